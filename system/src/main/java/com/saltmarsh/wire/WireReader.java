@@ -1,0 +1,115 @@
+package com.saltmarsh.wire;
+
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * Reads what {@link WireWriter} wrote. Malformed input throws {@link WireFormatException}, and a length is checked
+ * against the remaining input before anything is allocated for it.
+ */
+public final class WireReader {
+    private final byte[] buffer;
+    private final int limit;
+    private int position;
+
+    public WireReader(byte[] buffer) {
+        this(buffer, 0, buffer.length);
+    }
+
+    public WireReader(byte[] buffer, int offset, int length) {
+        this.buffer = buffer;
+        this.position = offset;
+        this.limit = offset + length;
+    }
+
+    public long readLong() {
+        long value = 0;
+        for (int shift = 0; shift < Long.SIZE; shift += 7) {
+            requireBytes(1);
+            byte next = buffer[position++];
+            value |= (next & 0x7FL) << shift;
+            if (next >= 0) {
+                return value;
+            }
+        }
+        throw new WireFormatException("integer before position=%d is longer than 64 bits".formatted(position));
+    }
+
+    public int readInt() {
+        long value = readLong();
+        if (value >>> Integer.SIZE != 0) {
+            throw new WireFormatException(
+                    "value=%d before position=%d is longer than 32 bits".formatted(value, position));
+        }
+        return (int) value;
+    }
+
+    public long readFixedLong() {
+        requireBytes(Long.BYTES);
+        long value = (long) WireWriter.LONG_VIEW.get(buffer, position);
+        position += Long.BYTES;
+        return value;
+    }
+
+    public boolean readBoolean() {
+        return readLong() != 0;
+    }
+
+    public <E extends Enum<E>> E readEnum(E[] constants) {
+        int ordinal = readInt();
+        if (ordinal < 0 || ordinal >= constants.length) {
+            throw new WireFormatException(
+                    "ordinal=%d must be below constantCount=%d".formatted(ordinal, constants.length));
+        }
+        return constants[ordinal];
+    }
+
+    /** Reads the size of a sequence whose elements take at least one byte each. */
+    public int readCount() {
+        int count = readInt();
+        requireBytes(count);
+        return count;
+    }
+
+    public byte[] readBytes() {
+        int length = readCount();
+        position += length;
+        return Arrays.copyOfRange(buffer, position - length, position);
+    }
+
+    public String readString() {
+        int length = readCount();
+        position += length;
+        return new String(buffer, position - length, length, StandardCharsets.UTF_8);
+    }
+
+    public <T> List<T> readList(Function<WireReader, T> elementReader) {
+        int count = readCount();
+        if (count <= 1) {
+            return count == 0 ? List.of() : List.of(elementReader.apply(this));
+        }
+        List<T> elements = new ArrayList<>(count);
+        for (int index = 0; index < count; index++) {
+            elements.add(elementReader.apply(this));
+        }
+        return List.copyOf(elements);
+    }
+
+    public boolean hasRemaining() {
+        return position < limit;
+    }
+
+    public int position() {
+        return position;
+    }
+
+    private void requireBytes(int byteCount) {
+        if (byteCount < 0 || byteCount > limit - position) {
+            throw new WireFormatException(
+                    "byteCount=%d at position=%d exceeds limit=%d".formatted(byteCount, position, limit));
+        }
+    }
+}

@@ -1,0 +1,104 @@
+package com.saltmarsh.wire;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.function.BiConsumer;
+
+/** A growable buffer that writes the primitives of every binary format. {@link WireReader} reads them back. */
+public final class WireWriter {
+    static final VarHandle LONG_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final int MAX_VARINT_BYTES = 10;
+
+    private byte[] buffer;
+    private int size;
+
+    public WireWriter() {
+        this(256);
+    }
+
+    public WireWriter(int initialCapacity) {
+        buffer = new byte[initialCapacity];
+    }
+
+    /** Writes an unsigned LEB128 integer. A negative value takes ten bytes. */
+    public void writeLong(long value) {
+        ensureCapacity(MAX_VARINT_BYTES);
+        long remaining = value;
+        while ((remaining & ~0x7FL) != 0) {
+            buffer[size++] = (byte) (remaining | 0x80);
+            remaining >>>= 7;
+        }
+        buffer[size++] = (byte) remaining;
+    }
+
+    public void writeInt(int value) {
+        writeLong(Integer.toUnsignedLong(value));
+    }
+
+    /** Writes eight bytes, which is shorter than {@link #writeLong} for random identifiers. */
+    public void writeFixedLong(long value) {
+        ensureCapacity(Long.BYTES);
+        LONG_VIEW.set(buffer, size, value);
+        size += Long.BYTES;
+    }
+
+    public void writeBoolean(boolean value) {
+        writeLong(value ? 1 : 0);
+    }
+
+    /** Writes the ordinal, so new constants of a stored enum go at its end. */
+    public void writeEnum(Enum<?> value) {
+        writeInt(value.ordinal());
+    }
+
+    /** Writes the length and then the bytes. */
+    public void writeBytes(byte[] bytes) {
+        writeInt(bytes.length);
+        writeRaw(bytes, 0, bytes.length);
+    }
+
+    /** Writes bytes with no length. */
+    public void writeRaw(byte[] bytes, int offset, int length) {
+        ensureCapacity(length);
+        System.arraycopy(bytes, offset, buffer, size, length);
+        size += length;
+    }
+
+    public void writeString(String value) {
+        writeBytes(value.getBytes(StandardCharsets.UTF_8));
+    }
+
+    public <T> void writeList(Collection<T> elements, BiConsumer<T, WireWriter> elementWriter) {
+        writeInt(elements.size());
+        for (T element : elements) {
+            elementWriter.accept(element, this);
+        }
+    }
+
+    public int size() {
+        return size;
+    }
+
+    /** Returns the backing array, whose first {@link #size} bytes are valid until the next write. */
+    public byte[] array() {
+        return buffer;
+    }
+
+    public byte[] toByteArray() {
+        return Arrays.copyOf(buffer, size);
+    }
+
+    public void clear() {
+        size = 0;
+    }
+
+    private void ensureCapacity(int byteCount) {
+        if (buffer.length - size < byteCount) {
+            buffer = Arrays.copyOf(buffer, Math.max(Math.addExact(size, byteCount), buffer.length * 2));
+        }
+    }
+}
