@@ -1,0 +1,12 @@
+package com.saltmarsh.load.workload;
+
+import java.util.List;
+
+/**
+ * A bid request with one {@code imp}, before {@link Workload#writeJson} renders it.
+ *
+ * @param id random bits, which also give the user's id and select the gateway
+ */
+public record GeneratedRequest(long id, Placement placement, String country, int deviceType, List<String> segments) {
+    public static final String IMPRESSION_ID = "1";
+}

@@ -1,0 +1,110 @@
+package com.saltmarsh.load.workload;
+
+import com.saltmarsh.campaign.Campaign;
+import com.saltmarsh.campaign.Targeting;
+import com.saltmarsh.load.workload.Placement.Deal;
+import com.saltmarsh.load.workload.Placement.Size;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/** The campaigns, placements and edits of one {@link Phase}. */
+final class PhaseInventory {
+    private static final long PRICE_MICROS = 2_500;
+    private static final long BACKFILL_PRICE_MICROS = 500;
+    private static final long BACKFILL_BUDGET_MICROS = 20_000_000_000_000L;
+    private static final Size SIZE = Market.BANNER_SIZES.getFirst();
+
+    final Phase phase;
+    final List<Campaign> campaigns = new ArrayList<>();
+    final List<Placement> placements = new ArrayList<>();
+    final List<CampaignEdit> edits = new ArrayList<>();
+
+    private final String idPrefix;
+    private final int firstCampaignIndex;
+    private final int firstPlacementIndex;
+    private final int durationSeconds;
+
+    PhaseInventory(WorkloadSpec spec, int phaseIndex, int firstCampaignIndex, int firstPlacementIndex) {
+        this.firstCampaignIndex = firstCampaignIndex;
+        this.firstPlacementIndex = firstPlacementIndex;
+        phase = spec.phases().get(phaseIndex);
+        idPrefix = spec.idPrefix() + "-phase" + phaseIndex;
+        durationSeconds = Math.min(phase.endSecond(), spec.durationSeconds()) - phase.startSecond();
+        SplittableRandom random = Sampling.createRandom(spec.seed(), Sampling.Purpose.PHASE, 0, phaseIndex);
+        for (int index = 0; index < phase.campaignCount(); index++) {
+            if (index == 0 || phase.kind() != Phase.Kind.CASCADE) {
+                addPlacement();
+            }
+            String id = idPrefix + "-c" + index;
+            String dealId = placements.getLast().deals().getFirst().id();
+            switch (phase.kind()) {
+                case PARALLEL -> addCampaign(id, dealId, phase.budgetMicros(), PRICE_MICROS);
+                case CASCADE ->
+                    addCampaign(
+                            id,
+                            dealId,
+                            Sampling.drawLogUniform(random, 2_000_000, 20_000_000),
+                            2 * BACKFILL_PRICE_MICROS + phase.campaignCount() - index);
+                case EDITS -> addEditedCampaign(id, dealId, index % 4);
+            }
+        }
+        addCampaign(formatBackfillId(), formatBackfillId(), BACKFILL_BUDGET_MICROS, BACKFILL_PRICE_MICROS);
+    }
+
+    /** Both budget edits set 60% of the phase's demand, so that the new budget is reached. */
+    private void addEditedCampaign(String id, String dealId, int variant) {
+        long demandMicros = PRICE_MICROS * Phase.PACED_REQUESTS_PER_SECOND * durationSeconds;
+        long budgetMicros = variant == 0 ? demandMicros / 4 : demandMicros * 100;
+        addCampaign(id, dealId, budgetMicros, PRICE_MICROS);
+        switch (variant) {
+            case 0 -> addEdit(40, CampaignEdit.Kind.RAISE_BUDGET, demandMicros * 6 / 10);
+            case 1 -> addEdit(30, CampaignEdit.Kind.LOWER_BUDGET, demandMicros * 6 / 10);
+            case 2 -> {
+                addEdit(20, CampaignEdit.Kind.PAUSE, budgetMicros);
+                addEdit(60, CampaignEdit.Kind.RESUME, budgetMicros);
+            }
+            default -> addEdit(50, CampaignEdit.Kind.END, budgetMicros);
+        }
+    }
+
+    private void addEdit(int elapsedPercent, CampaignEdit.Kind kind, long budgetMicros) {
+        long offsetMillis = phase.startSecond() * 1_000L + durationSeconds * 10L * elapsedPercent;
+        edits.add(new CampaignEdit(offsetMillis, firstCampaignIndex + campaigns.size() - 1, kind, budgetMicros));
+    }
+
+    private void addPlacement() {
+        List<Deal> deals = List.of(
+                new Deal(idPrefix + "-deal" + placements.size(), BACKFILL_PRICE_MICROS),
+                new Deal(formatBackfillId(), BACKFILL_PRICE_MICROS));
+        placements.add(new Placement(
+                firstPlacementIndex + placements.size(),
+                idPrefix + ".example",
+                false,
+                List.of(SIZE),
+                null,
+                0,
+                deals,
+                true,
+                List.of(),
+                List.of()));
+    }
+
+    private void addCampaign(String id, String dealId, long budgetMicros, long priceMicros) {
+        campaigns.add(new Campaign(
+                id,
+                "direct",
+                Campaign.Status.ACTIVE,
+                budgetMicros,
+                priceMicros,
+                priceMicros,
+                null,
+                null,
+                new Targeting(List.of(dealId), List.of(), List.of(), List.of(), List.of()),
+                List.of(Creatives.createBanner(id, "direct", SIZE, List.of("IAB22")))));
+    }
+
+    private String formatBackfillId() {
+        return idPrefix + "-backfill";
+    }
+}

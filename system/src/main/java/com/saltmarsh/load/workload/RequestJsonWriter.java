@@ -1,0 +1,110 @@
+package com.saltmarsh.load.workload;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.saltmarsh.wire.WireWriter;
+import java.math.BigDecimal;
+import java.util.HexFormat;
+import java.util.List;
+
+/**
+ * Renders requests as OpenRTB 2.6 JSON. Each placement's members are encoded once. The rest is concatenated, which is
+ * safe because generated ids hold no character that JSON escapes.
+ */
+final class RequestJsonWriter {
+    /** In the order of {@link Market#DEVICE_TYPES}. */
+    private static final List<String> USER_AGENTS = List.of(
+            "Mozilla/5.0 (Linux; Android 15; K) AppleWebKit/537.36 (KHTML, like Gecko) Chrome/140.0 Mobile Safari/537.36",
+            "Mozilla/5.0 (Windows NT 10.0; Win64; x64) AppleWebKit/537.36 (KHTML, like Gecko) Chrome/140.0 Safari/537.36",
+            "Mozilla/5.0 (iPad; CPU OS 18_6 like Mac OS X) AppleWebKit/605.1.15 (KHTML, like Gecko) Mobile/15E148",
+            "Mozilla/5.0 (SMART-TV; Linux; Tizen 8.0) AppleWebKit/537.36 (KHTML, like Gecko) TV Safari/537.36");
+
+    /** By placement index: a JSON object without its closing brace. */
+    private final byte[][] placementPrefixes;
+
+    RequestJsonWriter(List<Placement> placements) {
+        placementPrefixes = placements.stream()
+                .map(placement -> buildPlacementJson(placement).toString())
+                .map(json -> json.substring(0, json.length() - 1).getBytes(ISO_8859_1))
+                .toArray(byte[][]::new);
+    }
+
+    void writeRequest(GeneratedRequest request, WireWriter output) {
+        byte[] prefix = placementPrefixes[request.placement().index()];
+        output.writeRaw(prefix, 0, prefix.length);
+        String id = HexFormat.of().toHexDigits(request.id());
+        writeText(
+                ",\"id\":\"" + id + "\",\"source\":{\"fd\":1,\"tid\":\"t-" + id + "\"},\"device\":{\"ua\":\""
+                        + USER_AGENTS.get(Market.DEVICE_TYPES.indexOf(request.deviceType()))
+                        + "\",\"ip\":\"198.51.100." + (request.id() & 0xFF)
+                        + "\",\"language\":\"en\",\"js\":1,\"dnt\":0,\"connectiontype\":2,\"devicetype\":"
+                        + request.deviceType()
+                        + ",\"geo\":{\"type\":2,\"country\":\"" + request.country() + "\"}},\"user\":{\"id\":\"u-" + id
+                        + "\",\"data\":[{\"id\":\"audiences.example\",\"segment\":[{\"id\":\""
+                        + String.join("\"},{\"id\":\"", request.segments()) + "\"}]}]}}",
+                output);
+    }
+
+    private static void writeText(String text, WireWriter output) {
+        byte[] bytes = text.getBytes(ISO_8859_1);
+        output.writeRaw(bytes, 0, bytes.length);
+    }
+
+    private static ObjectNode buildPlacementJson(Placement placement) {
+        ObjectNode request = JsonNodeFactory.instance.objectNode().put("at", 1);
+        request.putArray("cur").add("USD");
+        fillImpression(request.putArray("imp").addObject(), placement);
+        ObjectNode channel = request.putObject(placement.inApp() ? "app" : "site")
+                .put("id", "inventory-" + placement.index())
+                .put(placement.inApp() ? "bundle" : "domain", placement.domain())
+                .put(placement.inApp() ? "storeurl" : "page", "https://" + placement.domain() + "/topics/latest");
+        channel.putArray("cat").add("IAB12");
+        channel.putObject("publisher").put("id", "publisher-" + placement.index());
+        placement.blockedCategories().forEach(request.putArray("bcat")::add);
+        placement.blockedAdvertiserDomains().forEach(request.putArray("badv")::add);
+        request.putObject("regs")
+                .put("coppa", 0)
+                .putObject("ext")
+                .put("gdpr", 0)
+                .put("us_privacy", "1YNN");
+        return request;
+    }
+
+    private static void fillImpression(ObjectNode impression, Placement placement) {
+        impression
+                .put("id", GeneratedRequest.IMPRESSION_ID)
+                .put("tagid", "slot-" + placement.index())
+                .put("secure", 1);
+        putFloor(impression, placement.floorMicros());
+        Placement.Video video = placement.video();
+        if (video == null) {
+            ArrayNode formats = impression.putObject("banner").put("pos", 1).putArray("format");
+            placement
+                    .bannerSizes()
+                    .forEach(size -> formats.addObject().put("w", size.width()).put("h", size.height()));
+        } else {
+            ObjectNode node = impression
+                    .putObject("video")
+                    .put("w", 1280)
+                    .put("h", 720)
+                    .put("linearity", 1)
+                    .put("minduration", video.minDurationSeconds())
+                    .put("maxduration", video.maxDurationSeconds());
+            video.mimeTypes().forEach(node.putArray("mimes")::add);
+        }
+        if (!placement.deals().isEmpty()) {
+            ArrayNode deals = impression
+                    .putObject("pmp")
+                    .put("private_auction", placement.privateAuction() ? 1 : 0)
+                    .putArray("deals");
+            placement.deals().forEach(deal -> putFloor(deals.addObject().put("id", deal.id()), deal.floorMicros()));
+        }
+    }
+
+    private static void putFloor(ObjectNode parent, long floorMicros) {
+        parent.put("bidfloor", BigDecimal.valueOf(floorMicros, 3)).put("bidfloorcur", "USD");
+    }
+}

@@ -1,0 +1,106 @@
+package com.saltmarsh.load.workload;
+
+import com.saltmarsh.campaign.Campaign;
+import com.saltmarsh.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/**
+ * Seeded campaigns, requests, arrival times and edits, with no I/O or clock. A request is a pure function of its
+ * generator and index, so a record of a run need not store it. Instances are immutable and thread-safe.
+ *
+ * <p>In second {@code s}, generator {@code g} sends the requests from index {@code s * getRequestsPerSecond(g)} on, at
+ * the times {@code computeSendOffsetsNanos(g, s)}.
+ */
+public final class Workload {
+    private static final long NANOS_PER_SECOND = 1_000_000_000;
+
+    private final WorkloadSpec spec;
+    private final Market market;
+    private final PhaseInventory[] phases;
+    private final List<Campaign> campaigns;
+    private final RequestJsonWriter jsonWriter;
+
+    public Workload(WorkloadSpec spec) {
+        this.spec = spec;
+        market = new Market(spec);
+        List<Campaign> allCampaigns = new ArrayList<>(new ZipfCampaigns(spec, market).createCampaigns());
+        List<Placement> placements = new ArrayList<>(market.placements);
+        phases = new PhaseInventory[spec.phases().size()];
+        for (int index = 0; index < phases.length; index++) {
+            phases[index] = new PhaseInventory(spec, index, allCampaigns.size(), placements.size());
+            allCampaigns.addAll(phases[index].campaigns);
+            placements.addAll(phases[index].placements);
+        }
+        campaigns = List.copyOf(allCampaigns);
+        jsonWriter = new RequestJsonWriter(placements);
+    }
+
+    public WorkloadSpec getSpec() {
+        return spec;
+    }
+
+    /** Returns the campaigns as they are before any edit: those under Zipf demand, then those of each phase. */
+    public List<Campaign> getCampaigns() {
+        return campaigns;
+    }
+
+    /** Returns the edits in the order in which they are due. */
+    public List<CampaignEdit> getEdits() {
+        return Arrays.stream(phases)
+                .flatMap(phase -> phase.edits.stream())
+                .sorted(Comparator.comparingLong(CampaignEdit::offsetMillis))
+                .toList();
+    }
+
+    public int getRequestsPerSecond(int generatorIndex) {
+        return (spec.requestsPerSecond() + spec.generatorCount() - 1 - generatorIndex) / spec.generatorCount();
+    }
+
+    /**
+     * Returns the ascending send times of one second's requests, counted from the start of the run. They are a Poisson
+     * process conditioned on its count in each second, so a request's index determines its second and phase.
+     */
+    public long[] computeSendOffsetsNanos(int generatorIndex, int second) {
+        SplittableRandom random = Sampling.createRandom(spec.seed(), Sampling.Purpose.ARRIVALS, generatorIndex, second);
+        double[] arrivals = new double[getRequestsPerSecond(generatorIndex) + 1];
+        double elapsed = 0;
+        for (int index = 0; index < arrivals.length; index++) {
+            elapsed += Sampling.drawExponential(random);
+            arrivals[index] = elapsed;
+        }
+        long[] offsetsNanos = new long[arrivals.length - 1];
+        for (int index = 0; index < offsetsNanos.length; index++) {
+            offsetsNanos[index] =
+                    second * NANOS_PER_SECOND + (long) (arrivals[index] / elapsed * (NANOS_PER_SECOND - 1));
+        }
+        return offsetsNanos;
+    }
+
+    /** Returns a request. {@code requestIndex} may lie beyond the end of the run. */
+    public GeneratedRequest createRequest(int generatorIndex, long requestIndex) {
+        SplittableRandom random =
+                Sampling.createRandom(spec.seed(), Sampling.Purpose.REQUEST, generatorIndex, requestIndex);
+        long second = requestIndex / getRequestsPerSecond(generatorIndex);
+        for (PhaseInventory inventory : phases) {
+            if (Sampling.drawBoolean(random, inventory.phase.computeTrafficShare(second, spec.requestsPerSecond()))) {
+                return market.drawRequest(random, Sampling.drawElement(random, inventory.placements));
+            }
+        }
+        return market.drawRequest(random, market.drawPlacement(random));
+    }
+
+    /** Appends the OpenRTB JSON of {@code request} to {@code output}. */
+    public void writeJson(GeneratedRequest request, WireWriter output) {
+        jsonWriter.writeRequest(request, output);
+    }
+
+    public byte[] createRequestJson(int generatorIndex, long requestIndex) {
+        WireWriter output = new WireWriter(1_536);
+        writeJson(createRequest(generatorIndex, requestIndex), output);
+        return output.toByteArray();
+    }
+}

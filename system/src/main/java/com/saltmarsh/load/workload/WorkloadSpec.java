@@ -1,0 +1,133 @@
+package com.saltmarsh.load.workload;
+
+import java.util.List;
+
+/**
+ * Everything that determines a {@link Workload}.
+ *
+ * @param idPrefix starts every campaign, deal, domain and segment id. Workloads with different prefixes never match
+ *     each other's requests, so they can share a cluster.
+ * @param campaignCount the number of campaigns under Zipf demand; each phase adds its own
+ * @param correlated whether the campaigns with the most demand have the largest budgets
+ * @param requestsPerSecond the rate of all generators together
+ */
+public record WorkloadSpec(
+        long seed,
+        String idPrefix,
+        int campaignCount,
+        Traffic traffic,
+        double zipfExponent,
+        boolean correlated,
+        int requestsPerSecond,
+        int durationSeconds,
+        int generatorCount,
+        List<Phase> phases) {
+
+    /** The kind of auction that requests offer. */
+    public enum Traffic {
+        /** Private auctions only. */
+        DEALS,
+        /** Open auctions only. */
+        OPEN,
+        /** Private auctions, open auctions, and open auctions that also list deals. */
+        MIXED
+    }
+
+    public WorkloadSpec {
+        if (!idPrefix.matches("[a-z0-9][a-z0-9-]{0,19}")) {
+            throw new IllegalArgumentException(
+                    "idPrefix='%s' must be 1 to 20 lower-case letters, digits or hyphens".formatted(idPrefix));
+        }
+        requireRange("campaignCount", campaignCount, 2, 4_000_000);
+        requireRange("zipfExponent", zipfExponent, 0, 4);
+        requireRange("generatorCount", generatorCount, 1, 1_000);
+        requireRange("requestsPerSecond", requestsPerSecond, generatorCount, 10_000_000);
+        requireRange("durationSeconds", durationSeconds, 1, 86_400);
+        for (Phase phase : phases) {
+            requireRange("phase start", phase.startSecond(), 0, durationSeconds - 1);
+        }
+        phases = List.copyOf(phases);
+    }
+
+    /** Returns mixed traffic from one generator, with Zipf 1.0 demand that is uncorrelated with budget. */
+    public static WorkloadSpec createZipf(long seed, int campaignCount, int requestsPerSecond, int durationSeconds) {
+        return new WorkloadSpec(
+                seed, "w", campaignCount, Traffic.MIXED, 1.0, false, requestsPerSecond, durationSeconds, 1, List.of());
+    }
+
+    public WorkloadSpec withIdPrefix(String newIdPrefix) {
+        return new WorkloadSpec(
+                seed,
+                newIdPrefix,
+                campaignCount,
+                traffic,
+                zipfExponent,
+                correlated,
+                requestsPerSecond,
+                durationSeconds,
+                generatorCount,
+                phases);
+    }
+
+    public WorkloadSpec withTraffic(Traffic newTraffic) {
+        return new WorkloadSpec(
+                seed,
+                idPrefix,
+                campaignCount,
+                newTraffic,
+                zipfExponent,
+                correlated,
+                requestsPerSecond,
+                durationSeconds,
+                generatorCount,
+                phases);
+    }
+
+    public WorkloadSpec withDemand(double newZipfExponent, boolean newCorrelated) {
+        return new WorkloadSpec(
+                seed,
+                idPrefix,
+                campaignCount,
+                traffic,
+                newZipfExponent,
+                newCorrelated,
+                requestsPerSecond,
+                durationSeconds,
+                generatorCount,
+                phases);
+    }
+
+    public WorkloadSpec withGeneratorCount(int newGeneratorCount) {
+        return new WorkloadSpec(
+                seed,
+                idPrefix,
+                campaignCount,
+                traffic,
+                zipfExponent,
+                correlated,
+                requestsPerSecond,
+                durationSeconds,
+                newGeneratorCount,
+                phases);
+    }
+
+    public WorkloadSpec withPhases(Phase... newPhases) {
+        return new WorkloadSpec(
+                seed,
+                idPrefix,
+                campaignCount,
+                traffic,
+                zipfExponent,
+                correlated,
+                requestsPerSecond,
+                durationSeconds,
+                generatorCount,
+                List.of(newPhases));
+    }
+
+    static void requireRange(String name, Number value, long minimum, long maximum) {
+        if (!(value.doubleValue() >= minimum && value.doubleValue() <= maximum)) {
+            throw new IllegalArgumentException("%s=%s must be from %d to %d".formatted(name, value, minimum, maximum));
+        }
+    }
+}
