@@ -14,8 +14,9 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
-    <!-- Messages are records that hold primitive arrays and enums with a fixed wire order. -->
-    <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/target/generated-.* -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF</errorprone.options>
+    <!-- Messages are records that hold primitive arrays and enums with a fixed wire order.
+         Every Netty operation returns a future, and its failures also reach the channel pipeline. -->
+    <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/target/generated-.* -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:FutureReturnValueIgnored:OFF</errorprone.options>
   </properties>
 
   <dependencyManagement>

@@ -1,21 +1,60 @@
 package com.saltmarsh.cli;
 
+import com.saltmarsh.transport.Address;
+import java.util.Arrays;
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.TypeConversionException;
 
 /** The root of the {@code saltmarsh} command tree. */
 @Command(
         name = "saltmarsh",
         description = "A bidding fleet with a budget wallet.",
         mixinStandardHelpOptions = true,
-        scope = CommandLine.ScopeType.INHERIT,
-        subcommands = {
-            CommandLine.HelpCommand.class,
-        })
+        scope = CommandLine.ScopeType.INHERIT)
 public final class Main {
+    private static final Class<?>[] SUBCOMMANDS = {
+        InitCommand.class, TokenCommand.class,
+    };
+
     private Main() {}
 
     public static void main(String[] arguments) {
-        System.exit(new CommandLine(new Main()).execute(arguments));
+        System.exit(createCommandLine(arguments).execute(arguments));
+    }
+
+    static CommandLine createCommandLine(String... arguments) {
+        var commandLine = new CommandLine(new Main());
+        commandLine
+                .getCommandSpec()
+                .version("saltmarsh " + Main.class.getPackage().getImplementationVersion());
+        selectSubcommands(arguments).forEach(commandLine::addSubcommand);
+        return commandLine
+                .addSubcommand(CommandLine.HelpCommand.class)
+                .registerConverter(Address.class, Main::parseAddress)
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExpandAtFiles(false)
+                .setParameterExceptionHandler((exception, _) -> ErrorPrinter.printUsageError(exception))
+                .setExecutionExceptionHandler((exception, command, _) -> ErrorPrinter.printFailure(exception, command));
+    }
+
+    /** Building the model of every command by reflection is slow, so only the one that runs is built. */
+    private static List<Class<?>> selectSubcommands(String[] arguments) {
+        for (Class<?> subcommand : SUBCOMMANDS) {
+            if (arguments.length > 0
+                    && subcommand.getAnnotation(Command.class).name().equals(arguments[0])) {
+                return List.of(subcommand);
+            }
+        }
+        return Arrays.asList(SUBCOMMANDS);
+    }
+
+    private static Address parseAddress(String text) {
+        try {
+            return Address.parse(text);
+        } catch (IllegalArgumentException exception) {
+            throw new TypeConversionException(exception.getMessage());
+        }
     }
 }

@@ -1,0 +1,31 @@
+package com.saltmarsh.cli;
+
+import com.saltmarsh.security.SecretsDirectory;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** {@code saltmarsh init}. */
+@Command(
+        name = "init",
+        description = "Create a cluster's certificates and tokens. Existing files are never overwritten.",
+        footer = {"", "Example:", "  saltmarsh init --secrets-dir /etc/saltmarsh"})
+final class InitCommand implements Callable<Integer> {
+    @Mixin
+    private SecretsDirectoryOption secretsDirectory;
+
+    @Override
+    public Integer call() throws IOException {
+        Path directory = secretsDirectory.getPath();
+        if (SecretsDirectory.initialize(directory)) {
+            System.out.println("Created certificates and the tokens bid, read-only and admin in " + directory);
+            System.out.println(
+                    "Copy this directory to every machine. The tokens are in " + directory.resolve("tokens"));
+        } else {
+            System.out.println(directory + " already holds certificates and tokens; nothing was changed.");
+        }
+        return 0;
+    }
+}

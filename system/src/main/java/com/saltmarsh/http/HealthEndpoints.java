@@ -1,0 +1,61 @@
+package com.saltmarsh.http;
+
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/** The endpoints that every node serves without a token. {@code /healthz} depends on no other node. */
+public final class HealthEndpoints {
+    public static final List<String> PATHS = List.of("/healthz", "/readyz", "/metrics");
+
+    /** A complete HTTP response. */
+    public record Response(int status, String contentType, byte[] body) {}
+
+    private final PrometheusRegistry registry;
+    private final BooleanSupplier readiness;
+
+    /** Both {@code readiness} and the registry's callbacks are called from other threads than the event loop. */
+    public HealthEndpoints(PrometheusRegistry registry, BooleanSupplier readiness) {
+        this.registry = registry;
+        this.readiness = readiness;
+    }
+
+    public void addRoutes(Router router) {
+        for (String path : PATHS) {
+            router.addPublicRoute(path, exchange -> {
+                Response response = createResponse(path);
+                exchange.sendResponse(response.status(), response.contentType(), response.body());
+            });
+        }
+    }
+
+    /** Answers a GET of one of {@link #PATHS}. */
+    public Response createResponse(String path) {
+        return switch (path) {
+            case "/healthz" -> createTextResponse(200, "ok\n");
+            case "/readyz" ->
+                readiness.getAsBoolean() ? createTextResponse(200, "ready\n") : createTextResponse(503, "not ready\n");
+            case "/metrics" -> new Response(200, PrometheusTextFormatWriter.CONTENT_TYPE, scrapeMetrics());
+            default -> throw new IllegalArgumentException("path=%s must be one of %s".formatted(path, PATHS));
+        };
+    }
+
+    private static Response createTextResponse(int status, String text) {
+        return new Response(status, "text/plain; charset=utf-8", text.getBytes(StandardCharsets.UTF_8));
+    }
+
+    private byte[] scrapeMetrics() {
+        var output = new ByteArrayOutputStream();
+        try {
+            PrometheusTextFormatWriter.create().write(output, registry.scrape());
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+        return output.toByteArray();
+    }
+}

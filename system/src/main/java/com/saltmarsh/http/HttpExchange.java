@@ -1,0 +1,167 @@
+package com.saltmarsh.http;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** One request and its response. One thread uses it at a time. */
+public final class HttpExchange {
+    private static final int CHUNK_BYTES = 64 << 10;
+    private static final int WRITE_TIMEOUT_SECONDS = 300;
+
+    private final Channel channel;
+    private final HttpRequest request;
+    private final QueryStringDecoder uri;
+    private final HttpHeaders responseHeaders = new DefaultHttpHeaders();
+    private Map<String, String> pathParameters = Map.of();
+    private String tokenName = "";
+    private byte[] body = new byte[0];
+    private @Nullable OutputStream responseStream;
+    private boolean isResponseStarted;
+
+    HttpExchange(Channel channel, HttpRequest request) {
+        this.channel = channel;
+        this.request = request;
+        this.uri = new QueryStringDecoder(request.uri());
+    }
+
+    public String getMethod() {
+        return request.method().name();
+    }
+
+    /** Returns the decoded value of a parameter of the route's path template. */
+    public String getPathParameter(String name) {
+        return Objects.requireNonNull(pathParameters.get(name), name);
+    }
+
+    public @Nullable String getQueryParameter(String name) {
+        List<String> values = getQueryParameters().get(name);
+        return values == null ? null : values.getLast();
+    }
+
+    public Map<String, List<String>> getQueryParameters() {
+        return uri.parameters();
+    }
+
+    public @Nullable String getHeader(String name) {
+        return request.headers().get(name);
+    }
+
+    public byte[] getBody() {
+        return body;
+    }
+
+    /** Returns the name of the caller's token, which is empty on a public route. */
+    public String getTokenName() {
+        return tokenName;
+    }
+
+    /** Sets a response header, which is also sent with a problem that the handler throws later. */
+    public void setHeader(String name, String value) {
+        responseHeaders.set(name, value);
+    }
+
+    /** Sets the whole response, which is sent when the handler returns. */
+    public void sendResponse(int status, String contentType, byte[] responseBody) {
+        responseHeaders.setInt(HttpHeaderNames.CONTENT_LENGTH, responseBody.length);
+        startResponse(status, contentType);
+        channel.write(new DefaultHttpContent(Unpooled.wrappedBuffer(responseBody)));
+    }
+
+    /**
+     * Starts a chunked response. Writes block while the caller reads slowly. The response ends when the handler
+     * returns, not when the stream is closed. If the handler throws, the connection is closed without the last chunk,
+     * so that the caller cannot take a part of the response for the whole.
+     */
+    public OutputStream openResponseStream(int status, String contentType) {
+        if (request.protocolVersion().equals(HttpVersion.HTTP_1_0)) {
+            throw new HttpProblem(505, "this response is chunked, which needs HTTP/1.1");
+        }
+        responseHeaders.set(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
+        startResponse(status, contentType);
+        responseStream = new BufferedOutputStream(new ChunkOutputStream(), CHUNK_BYTES);
+        return responseStream;
+    }
+
+    String getRawPath() {
+        return uri.rawPath();
+    }
+
+    void setPathParameters(Map<String, String> pathParameters) {
+        this.pathParameters = pathParameters;
+    }
+
+    void setTokenName(String tokenName) {
+        this.tokenName = tokenName;
+    }
+
+    void setBody(byte[] body) {
+        this.body = body;
+    }
+
+    ChannelFuture finishResponse() throws IOException {
+        if (!isResponseStarted) {
+            throw new IllegalStateException("the handler of path=%s sent no response".formatted(getRawPath()));
+        }
+        if (responseStream != null) {
+            responseStream.flush();
+        }
+        return channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT);
+    }
+
+    ChannelFuture sendProblem(HttpProblem problem) {
+        if (isResponseStarted) {
+            return channel.close();
+        }
+        sendResponse(problem.getStatus(), HttpProblem.CONTENT_TYPE, problem.toJson());
+        return channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT);
+    }
+
+    private void startResponse(int status, String contentType) {
+        if (isResponseStarted) {
+            throw new IllegalStateException("the handler of path=%s sent two responses".formatted(getRawPath()));
+        }
+        isResponseStarted = true;
+        responseHeaders.set(HttpHeaderNames.CONTENT_TYPE, contentType);
+        channel.write(new DefaultHttpResponse(
+                request.protocolVersion(), HttpResponseStatus.valueOf(status), responseHeaders));
+    }
+
+    /** Keeps one chunk in flight while the handler produces the next. */
+    private final class ChunkOutputStream extends OutputStream {
+        private ChannelFuture previousWrite = channel.newSucceededFuture();
+
+        @Override
+        public void write(int value) throws IOException {
+            write(new byte[] {(byte) value}, 0, 1);
+        }
+
+        @Override
+        public void write(byte[] bytes, int offset, int length) throws IOException {
+            if (!previousWrite.awaitUninterruptibly(WRITE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                    || !previousWrite.isSuccess()) {
+                throw new IOException("the caller stopped reading the response", previousWrite.cause());
+            }
+            previousWrite = channel.writeAndFlush(new DefaultHttpContent(Unpooled.copiedBuffer(bytes, offset, length)));
+        }
+    }
+}

@@ -1,0 +1,40 @@
+package com.saltmarsh.node;
+
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/** Builds the command that starts a node, with the JVM options in {@code conf/} that {@code bin/saltmarsh} uses. */
+public final class JvmCommand {
+    private static final String COMMON_OPTIONS = "conf/common.jvm";
+
+    private JvmCommand() {}
+
+    /** Returns the arguments up to and including {@code role}. The caller appends the node's options. */
+    public static List<String> createCommand(String role) {
+        Path codeSource = Path.of(URI.create(JvmCommand.class
+                .getProtectionDomain()
+                .getCodeSource()
+                .getLocation()
+                .toString()));
+        Path root = findInstallationRoot(codeSource);
+        return List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "@" + root.resolve(COMMON_OPTIONS),
+                "@" + root.resolve("conf/" + role + ".jvm"),
+                "-cp",
+                Files.isDirectory(codeSource) ? System.getProperty("java.class.path") : codeSource.toString(),
+                "com.saltmarsh.cli.Main",
+                role);
+    }
+
+    private static Path findInstallationRoot(Path codeSource) {
+        for (Path directory = codeSource.getParent(); directory != null; directory = directory.getParent()) {
+            if (Files.exists(directory.resolve(COMMON_OPTIONS))) {
+                return directory;
+            }
+        }
+        throw new IllegalStateException("no directory above %s contains %s".formatted(codeSource, COMMON_OPTIONS));
+    }
+}

@@ -1,0 +1,169 @@
+package com.saltmarsh.node;
+
+import com.saltmarsh.http.HttpBinding;
+import com.saltmarsh.transport.Address;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.File;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The command-line options that every role has. */
+public final class NodeOptions {
+    private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
+
+    @Option(
+            names = "--name",
+            required = true,
+            paramLabel = "NAME",
+            description = "The node's name: unique in the cluster, and the same after a restart.")
+    private String name;
+
+    @Option(
+            names = "--data-dir",
+            required = true,
+            paramLabel = "DIR",
+            description = "The node's own directory, created if missing.")
+    private Path dataDirectory;
+
+    @Option(
+            names = "--secrets-dir",
+            required = true,
+            paramLabel = "DIR",
+            defaultValue = "${env:SALTMARSH_SECRETS_DIR}",
+            description = "The directory that 'saltmarsh init' created. Default: $SALTMARSH_SECRETS_DIR.")
+    private Path secretsDirectory;
+
+    @Option(
+            names = "--listen-host",
+            paramLabel = "HOST",
+            defaultValue = "127.0.0.1",
+            description = "The address to listen on. Default: ${DEFAULT-VALUE}.")
+    private String listenHost;
+
+    @Option(
+            names = "--advertise-host",
+            paramLabel = "HOST",
+            description = "The address at which other nodes reach this one. Default: --listen-host.")
+    private @Nullable String advertiseHost;
+
+    @Option(
+            names = "--http-port",
+            required = true,
+            paramLabel = "PORT",
+            description = "The port of the node's HTTP endpoints.")
+    private int httpPort;
+
+    @Option(
+            names = "--peer-port",
+            paramLabel = "PORT",
+            description = "The port on which other nodes connect; a bidder opens none. Default: --http-port plus 1.")
+    private @Nullable Integer peerPort;
+
+    @Option(
+            names = "--zone",
+            paramLabel = "ZONE",
+            defaultValue = "",
+            description = "The availability zone. The two copies of a bid are kept in different zones.")
+    private String zone;
+
+    @Option(
+            names = "--host-id",
+            paramLabel = "ID",
+            description =
+                    "Identifies the machine. The two copies of a bid are kept on different machines. Default: --advertise-host.")
+    private @Nullable String hostId;
+
+    @Option(
+            names = "--https-certificate",
+            paramLabel = "FILE",
+            description = "Serve HTTPS with this PEM certificate chain.")
+    private @Nullable File httpsCertificate;
+
+    @Option(names = "--https-key", paramLabel = "FILE", description = "The PEM private key of --https-certificate.")
+    private @Nullable File httpsKey;
+
+    @Option(
+            names = "--allow-plain-http",
+            description = "Serve plain HTTP beyond loopback, which exposes tokens to the network.")
+    private boolean isPlainHttpAllowed;
+
+    public String getName() {
+        return name;
+    }
+
+    public Path getDataDirectory() {
+        return dataDirectory;
+    }
+
+    public Path getSecretsDirectory() {
+        return secretsDirectory;
+    }
+
+    /** Returns the zone, which is empty if none was given. */
+    public String getZone() {
+        return zone;
+    }
+
+    public String getHostId() {
+        return Objects.requireNonNullElse(hostId, getAdvertiseHost());
+    }
+
+    public String getAdvertiseHost() {
+        return Objects.requireNonNullElse(advertiseHost, listenHost);
+    }
+
+    public int getHttpPort() {
+        return httpPort;
+    }
+
+    public Address getPeerListenAddress() {
+        return new Address(listenHost, Objects.requireNonNullElse(peerPort, httpPort + 1));
+    }
+
+    public Address getAdvertisedPeerAddress() {
+        return new Address(getAdvertiseHost(), getPeerListenAddress().port());
+    }
+
+    public String getHttpUrl() {
+        return (httpsCertificate == null ? "http://" : "https://") + new Address(getAdvertiseHost(), httpPort);
+    }
+
+    /** Checks the options against each other. */
+    public void validate() {
+        if (!NAME.matcher(name).matches()) {
+            throw new IllegalArgumentException("--name='%s' must match %s".formatted(name, NAME));
+        }
+        InetAddress listenAddress = getPeerListenAddress().resolve().getAddress();
+        if (listenAddress == null) {
+            throw new IllegalArgumentException("--listen-host=%s cannot be resolved".formatted(listenHost));
+        }
+        if ((httpsCertificate == null) != (httpsKey == null)) {
+            throw new IllegalArgumentException("--https-certificate and --https-key must be given together");
+        }
+        if (httpsCertificate == null && !isPlainHttpAllowed && !listenAddress.isLoopbackAddress()) {
+            throw new IllegalArgumentException(
+                    "--listen-host=%s is not loopback, so it needs --https-certificate and --https-key, or --allow-plain-http"
+                            .formatted(listenHost));
+        }
+        if (listenAddress.isAnyLocalAddress() && advertiseHost == null) {
+            throw new IllegalArgumentException(
+                    "--listen-host=%s is a wildcard, so it needs --advertise-host".formatted(listenHost));
+        }
+    }
+
+    HttpBinding createHttpBinding() throws IOException {
+        return new HttpBinding(
+                new Address(listenHost, httpPort),
+                httpsCertificate == null
+                        ? null
+                        : SslContextBuilder.forServer(httpsCertificate, httpsKey)
+                                .sslProvider(SslProvider.OPENSSL)
+                                .build());
+    }
+}

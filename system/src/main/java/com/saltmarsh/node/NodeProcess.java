@@ -1,0 +1,89 @@
+package com.saltmarsh.node;
+
+import com.saltmarsh.http.HttpBinding;
+import com.saltmarsh.security.ClusterTls;
+import com.saltmarsh.security.TokenStore;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.lang.ref.Reference;
+import java.util.concurrent.CountDownLatch;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What every role does as a process: lock its directory, load its secrets, halt on an error and drain on SIGTERM. */
+public final class NodeProcess {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
+
+    private final NodeOptions options;
+    private final ClusterTls tls;
+    private final TokenStore tokens;
+    private final HttpBinding httpBinding;
+    private final DataDirectory dataDirectory;
+    private final PrometheusRegistry registry = new PrometheusRegistry();
+
+    private NodeProcess(NodeOptions options) throws IOException {
+        this.options = options;
+        dataDirectory = DataDirectory.lock(options.getDataDirectory());
+        tls = ClusterTls.load(options.getSecretsDirectory());
+        tokens = TokenStore.open(options.getSecretsDirectory());
+        httpBinding = options.createHttpBinding();
+    }
+
+    public static NodeProcess start(NodeOptions options) throws IOException {
+        options.validate();
+        Thread.setDefaultUncaughtExceptionHandler((_, exception) -> Halt.halt(exception));
+        return new NodeProcess(options);
+    }
+
+    public NodeOptions getOptions() {
+        return options;
+    }
+
+    public ClusterTls getTls() {
+        return tls;
+    }
+
+    public TokenStore getTokens() {
+        return tokens;
+    }
+
+    public HttpBinding getHttpBinding() {
+        return httpBinding;
+    }
+
+    public PrometheusRegistry getRegistry() {
+        return registry;
+    }
+
+    /**
+     * Blocks for the life of the process. On SIGTERM or SIGINT it runs {@code drain}, which must have its own timeout,
+     * and exits with status 0, or with status 1 if {@code drain} throws.
+     */
+    public void runUntilSigterm(AutoCloseable drain) throws InterruptedException {
+        Runtime.getRuntime()
+                .addShutdownHook(new Thread(() -> Runtime.getRuntime().halt(runDrain(drain)), "drain"));
+        LOG.info(
+                "Started name={} pid={} http_url={}",
+                options.getName(),
+                ProcessHandle.current().pid(),
+                options.getHttpUrl());
+        try {
+            new CountDownLatch(1).await();
+        } finally {
+            // An unreachable file channel is closed by the garbage collector, which would release the lock.
+            Reference.reachabilityFence(dataDirectory);
+        }
+    }
+
+    private static int runDrain(AutoCloseable drain) {
+        LOG.info("Draining");
+        try {
+            drain.close();
+            LOG.info("Drained");
+            return 0;
+        } catch (Exception exception) {
+            LOG.error("The drain failed, so the cluster treats this exit as a crash: {}", exception.toString());
+            return 1;
+        }
+    }
+}

@@ -1,0 +1,110 @@
+package com.saltmarsh.security;
+
+import io.netty.pkitesting.CertificateBuilder;
+import io.netty.pkitesting.CertificateBuilder.KeyUsage;
+import io.netty.pkitesting.X509Bundle;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The directory that holds a cluster's certificates and tokens. The certificate authority's key is discarded once it
+ * has signed the node certificate, so no other certificate can ever join the cluster.
+ */
+public final class SecretsDirectory {
+    static final String AUTHORITY_CERTIFICATE = "ca.pem";
+    static final String NODE_CERTIFICATE = "node.pem";
+    static final String NODE_KEY = "node-key.pem";
+    static final String TOKENS = "tokens";
+    private static final List<String> FILE_NAMES = List.of(AUTHORITY_CERTIFICATE, NODE_CERTIFICATE, NODE_KEY, TOKENS);
+    private static final Duration VALIDITY = Duration.ofDays(3650);
+    private static final Duration MAX_CLOCK_SKEW = Duration.ofDays(365);
+
+    private SecretsDirectory() {}
+
+    /**
+     * Creates the certificates and one token for each scope, named after it.
+     *
+     * @return false if {@code directory} already holds them, in which case nothing is changed
+     */
+    public static boolean initialize(Path directory) throws IOException {
+        List<String> missingFiles = FILE_NAMES.stream()
+                .filter(fileName -> !Files.exists(directory.resolve(fileName)))
+                .toList();
+        if (missingFiles.isEmpty()) {
+            return false;
+        }
+        if (missingFiles.size() < FILE_NAMES.size()) {
+            throw new IOException("secrets directory %s lacks %s; restore these files, or use an empty directory"
+                    .formatted(directory, missingFiles));
+        }
+        if (!Files.isDirectory(directory)) {
+            Files.createDirectories(directory);
+            Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
+        }
+        X509Bundle node = createNodeCertificate();
+        writePrivateFile(directory, AUTHORITY_CERTIFICATE, node.getRootCertificatePEM());
+        writePrivateFile(directory, NODE_CERTIFICATE, node.getCertificatePEM());
+        writePrivateFile(directory, NODE_KEY, node.getPrivateKeyPEM());
+        new TokenFile(directory)
+                .writeTokens(Arrays.stream(Scope.values())
+                        .map(scope -> TokenFile.generateToken(scope.getLabel(), scope))
+                        .toList());
+        return true;
+    }
+
+    static Path requireFile(Path directory, String fileName) throws IOException {
+        Path file = directory.resolve(fileName);
+        if (Files.notExists(file)) {
+            throw new IOException(
+                    "%s does not exist; copy the cluster's secrets directory, or run: saltmarsh init --secrets-dir %s"
+                            .formatted(file, directory));
+        }
+        return file;
+    }
+
+    /** Replaces a file atomically and durably with one that only its owner can read. */
+    static void writePrivateFile(Path directory, String fileName, String content) throws IOException {
+        Path temporaryFile = Files.createTempFile(
+                directory,
+                fileName,
+                ".tmp",
+                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        Files.writeString(temporaryFile, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+        Files.move(temporaryFile, directory.resolve(fileName), StandardCopyOption.ATOMIC_MOVE);
+        try (FileChannel directoryChannel = FileChannel.open(directory)) {
+            directoryChannel.force(true);
+        }
+    }
+
+    private static X509Bundle createNodeCertificate() throws IOException {
+        Instant now = Instant.now();
+        CertificateBuilder template = new CertificateBuilder()
+                .ecp256()
+                .notBefore(now.minus(MAX_CLOCK_SKEW))
+                .notAfter(now.plus(VALIDITY));
+        try {
+            X509Bundle authority = template.copy()
+                    .subject("CN=Saltmarsh cluster CA")
+                    .setKeyUsage(true, KeyUsage.keyCertSign)
+                    .setIsCertificateAuthority(true)
+                    .buildSelfSigned();
+            return template.copy()
+                    .subject("CN=Saltmarsh node")
+                    .setKeyUsage(true, KeyUsage.digitalSignature)
+                    .addExtendedKeyUsageServerAuth()
+                    .addExtendedKeyUsageClientAuth()
+                    .buildIssuedBy(authority);
+        } catch (Exception exception) {
+            throw new IOException("cannot create the cluster's certificates: " + exception.getMessage(), exception);
+        }
+    }
+}

@@ -1,0 +1,89 @@
+package com.saltmarsh.security;
+
+import io.netty.util.AsciiString;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Authenticates bearer tokens against a token file, which it reloads in the background. Thread-safe. */
+public final class TokenStore implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(TokenStore.class);
+    private static final Duration RELOAD_INTERVAL = Duration.ofMillis(500);
+    private static final String SCHEME = "Bearer ";
+
+    private final Thread reloadThread;
+    private volatile List<Token> tokens;
+
+    private TokenStore(TokenFile file) throws IOException {
+        tokens = file.readTokens();
+        reloadThread = Thread.ofPlatform().daemon().name("token-reload").unstarted(() -> reloadUntilClosed(file));
+    }
+
+    public static TokenStore open(Path secretsDirectory) throws IOException {
+        var store = new TokenStore(new TokenFile(secretsDirectory));
+        store.reloadThread.start();
+        return store;
+    }
+
+    /** Returns the token that an {@code Authorization} header presents, or null. Allocates nothing. */
+    public @Nullable Token authenticate(@Nullable CharSequence authorization) {
+        if (authorization == null
+                || !AsciiString.regionMatchesAscii(authorization, true, 0, SCHEME, 0, SCHEME.length())) {
+            return null;
+        }
+        int offset = SCHEME.length();
+        while (offset < authorization.length() && authorization.charAt(offset) == ' ') {
+            offset++;
+        }
+        List<Token> currentTokens = tokens;
+        for (int index = 0; index < currentTokens.size(); index++) {
+            Token token = currentTokens.get(index);
+            if (equalsInConstantTime(token.secret(), authorization, offset)) {
+                return token;
+            }
+        }
+        return null;
+    }
+
+    @Override
+    public void close() {
+        reloadThread.interrupt();
+    }
+
+    private static boolean equalsInConstantTime(String secret, CharSequence authorization, int offset) {
+        if (authorization.length() - offset != secret.length()) {
+            return false;
+        }
+        int difference = 0;
+        for (int index = 0; index < secret.length(); index++) {
+            difference |= secret.charAt(index) ^ authorization.charAt(offset + index);
+        }
+        return difference == 0;
+    }
+
+    private void reloadUntilClosed(TokenFile file) {
+        boolean isFailureLogged = false;
+        while (true) {
+            try {
+                Thread.sleep(RELOAD_INTERVAL);
+                List<Token> newTokens = file.readTokens();
+                isFailureLogged = false;
+                if (!newTokens.equals(tokens)) {
+                    tokens = newTokens;
+                    LOG.info("Reloaded tokens={}", newTokens);
+                }
+            } catch (IOException exception) {
+                if (!isFailureLogged) {
+                    LOG.warn("Cannot reload tokens, so the previous ones stay valid: {}", exception.getMessage());
+                }
+                isFailureLogged = true;
+            } catch (InterruptedException _) {
+                return;
+            }
+        }
+    }
+}

@@ -1,0 +1,144 @@
+package com.saltmarsh.transport;
+
+import com.saltmarsh.wire.WireWriter;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One end of an ordered stream of frames, each a 32-bit length and that many bytes. The frames sent during one event
+ * loop iteration leave in one TLS write. Any thread may call any method, and none blocks.
+ */
+public final class Connection {
+    public static final int MAX_FRAME_BYTES = 128 << 20;
+    private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+    private static final int BATCH_BYTES = 16 << 10;
+
+    private final Channel channel;
+    private final EventLoop loop;
+    private final String peerDescription;
+    private final Runnable flushTask = this::flush;
+    private int maxPendingBytes = BATCH_BYTES;
+    private @Nullable ByteBuf batch;
+    private long pendingBytes;
+    private boolean isFlushScheduled;
+    private volatile boolean isClosed;
+
+    Connection(Channel channel, EventLoop loop, String peerDescription) {
+        this.channel = channel;
+        this.loop = loop;
+        this.peerDescription = peerDescription;
+    }
+
+    public void send(byte[] frame) {
+        send(frame, 0, frame.length);
+    }
+
+    public void send(WireWriter frame) {
+        send(frame.array(), 0, frame.size());
+    }
+
+    /** Copies and queues one frame. It waits while the connection opens, and is dropped if the connection closes. */
+    public void send(byte[] bytes, int offset, int length) {
+        if (length > MAX_FRAME_BYTES) {
+            throw new IllegalArgumentException(
+                    "frame length=%d exceeds MAX_FRAME_BYTES=%d".formatted(length, MAX_FRAME_BYTES));
+        }
+        if (loop.inEventLoop()) {
+            appendFrame(bytes, offset, length);
+        } else if (!isClosed) {
+            byte[] copy = Arrays.copyOfRange(bytes, offset, offset + length);
+            loop.execute(() -> appendFrame(copy, 0, length));
+        }
+    }
+
+    /** Stops delivering frames, writes the queued frames that the socket can take, and closes it. */
+    public void close() {
+        if (isClosed) {
+            return;
+        }
+        if (!loop.inEventLoop()) {
+            loop.execute(this::close);
+            return;
+        }
+        isClosed = true;
+        loop.execute(() -> {
+            flush();
+            channel.close();
+        });
+    }
+
+    public boolean isClosed() {
+        return isClosed;
+    }
+
+    /** Returns the size of the frames that the socket has not taken yet. It is exact only on the event loop. */
+    public long getPendingBytes() {
+        return pendingBytes;
+    }
+
+    public EventLoop getEventLoop() {
+        return loop;
+    }
+
+    @Override
+    public String toString() {
+        return peerDescription;
+    }
+
+    void setService(Service service) {
+        maxPendingBytes = service.maxPendingBytes();
+    }
+
+    void markClosed() {
+        isClosed = true;
+    }
+
+    private void appendFrame(byte[] bytes, int offset, int length) {
+        if (isClosed) {
+            return;
+        }
+        if (pendingBytes > maxPendingBytes) {
+            LOG.warn(
+                    "Closing connection to peer={}: pendingBytes={} exceeds maxPendingBytes={}",
+                    this,
+                    pendingBytes,
+                    maxPendingBytes);
+            close();
+            return;
+        }
+        int frameBytes = Integer.BYTES + length;
+        if (batch == null || batch.writableBytes() < frameBytes) {
+            writeBatch();
+            batch = channel.alloc().directBuffer(Math.max(frameBytes, BATCH_BYTES));
+        }
+        batch.writeInt(length).writeBytes(bytes, offset, length);
+        pendingBytes += frameBytes;
+        if (!isFlushScheduled) {
+            isFlushScheduled = true;
+            EventLoops.runAfterIteration(loop, flushTask);
+        }
+    }
+
+    private void writeBatch() {
+        ByteBuf fullBatch = batch;
+        if (fullBatch != null) {
+            batch = null;
+            int batchBytes = fullBatch.readableBytes();
+            channel.write(fullBatch).addListener(_ -> pendingBytes -= batchBytes);
+        }
+    }
+
+    private void flush() {
+        isFlushScheduled = false;
+        writeBatch();
+        // Before the socket is connected, the TLS handler keeps the writes, and sends them after its handshake.
+        if (channel.isActive()) {
+            channel.flush();
+        }
+    }
+}

@@ -1,0 +1,110 @@
+package com.saltmarsh.transport;
+
+import com.saltmarsh.wire.WireFormatException;
+import com.saltmarsh.wire.WireReader;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.DecoderException;
+import java.io.IOException;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Turns a channel's events into calls of a {@link ConnectionListener}. The first frame is the handshake. */
+final class ConnectionHandler extends ChannelInboundHandlerAdapter {
+    private static final Logger LOG = LoggerFactory.getLogger(ConnectionHandler.class);
+
+    private final Connection connection;
+    private final Function<WireReader, ConnectionListener> handshake;
+    private final FrameDecoder decoder = new FrameDecoder(this::deliverFrame);
+    private @Nullable ConnectionListener listener;
+    private boolean isOpen;
+
+    /**
+     * Creates the handler of one channel.
+     *
+     * @param listener receives {@code onClose} if the handshake never completes
+     * @param handshake checks the first frame and returns the listener, or throws {@link WireFormatException}
+     */
+    ConnectionHandler(
+            Connection connection,
+            @Nullable ConnectionListener listener,
+            Function<WireReader, ConnectionListener> handshake) {
+        this.connection = connection;
+        this.listener = listener;
+        this.handshake = handshake;
+    }
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+        context.channel().closeFuture().addListener(_ -> {
+            connection.markClosed();
+            context.executor().execute(this::notifyClose);
+        });
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+        context.flush();
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        ByteBuf input = (ByteBuf) message;
+        try {
+            if (!connection.isClosed()) {
+                decoder.decodeFrames(input);
+            }
+        } finally {
+            input.release();
+        }
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        if (isOpen && listener != null && !connection.isClosed()) {
+            listener.onReadComplete(connection);
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        switch (cause) {
+            case WireFormatException _, DecoderException _ ->
+                LOG.warn("Closing connection to peer={}: {}", connection, cause.getMessage());
+            case IOException _ -> LOG.debug("Lost connection to peer={}: {}", connection, cause.getMessage());
+            default -> reportUncaughtException(cause);
+        }
+        connection.close();
+    }
+
+    private void deliverFrame(byte[] bytes, int length) {
+        if (connection.isClosed()) {
+            return;
+        }
+        if (isOpen && listener != null) {
+            listener.onFrame(connection, bytes, 0, length);
+        } else {
+            listener = handshake.apply(new WireReader(bytes, 0, length));
+            isOpen = true;
+            listener.onOpen(connection);
+        }
+    }
+
+    private void notifyClose() {
+        try {
+            if (listener != null) {
+                listener.onClose(connection);
+            }
+        } catch (RuntimeException | Error exception) {
+            reportUncaughtException(exception);
+        }
+    }
+
+    /** Netty would log the exception and continue, with the listener's state half updated. */
+    private static void reportUncaughtException(Throwable exception) {
+        Thread.currentThread().getUncaughtExceptionHandler().uncaughtException(Thread.currentThread(), exception);
+    }
+}

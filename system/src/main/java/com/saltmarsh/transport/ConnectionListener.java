@@ -1,0 +1,19 @@
+package com.saltmarsh.transport;
+
+/**
+ * Receives one connection's events, on its event loop. A {@code WireFormatException} from {@link #onFrame} closes
+ * the connection. Any other exception goes to the thread's uncaught exception handler, which halts a node.
+ */
+public interface ConnectionListener {
+    /** Both ends are authenticated and have the same protocol version. */
+    default void onOpen(Connection connection) {}
+
+    /** Delivers one frame. {@code bytes} is reused once this returns. */
+    void onFrame(Connection connection, byte[] bytes, int offset, int length);
+
+    /** All frames of the current read have been delivered. */
+    default void onReadComplete(Connection connection) {}
+
+    /** Called exactly once, also for a connection that never opened, and never from inside a call to it. */
+    default void onClose(Connection connection) {}
+}

@@ -1,0 +1,47 @@
+package com.saltmarsh.transport;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SingleThreadEventLoop;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.ServerSocketChannel;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+
+/** Creates Netty event loops and their channels: epoll on Linux, NIO elsewhere. The threads are daemons. */
+public final class EventLoops {
+    private EventLoops() {}
+
+    public static EventLoopGroup createGroup(String threadName, int threadCount) {
+        return new MultiThreadIoEventLoopGroup(
+                threadCount,
+                new DefaultThreadFactory(threadName, true),
+                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    }
+
+    public static EventLoop createLoop(String threadName) {
+        return createGroup(threadName, 1).next();
+    }
+
+    /** Runs {@code task} once the loop has handled its ready sockets and tasks, before it waits for more. */
+    public static void runAfterIteration(EventLoop loop, Runnable task) {
+        if (!loop.isShuttingDown()) {
+            ((SingleThreadEventLoop) loop).executeAfterEventLoopIteration(task);
+        }
+    }
+
+    static ServerSocketChannel createServerChannel() {
+        return Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
+    }
+
+    public static SocketChannel createClientChannel() {
+        return Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
+    }
+}

@@ -1,0 +1,131 @@
+package com.saltmarsh.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.saltmarsh.security.Scope;
+import com.saltmarsh.security.SecretsDirectory;
+import com.saltmarsh.security.TokenFile;
+import com.saltmarsh.security.TokenStore;
+import com.saltmarsh.transport.Address;
+import com.saltmarsh.transport.EventLoops;
+import io.netty.channel.EventLoopGroup;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.EOFException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class HttpServerTest {
+    @TempDir
+    Path directory;
+
+    private final EventLoopGroup group = EventLoops.createGroup("test", 1);
+    private TokenStore tokens;
+    private RawHttpClient client;
+
+    @BeforeEach
+    void startServer() throws Exception {
+        SecretsDirectory.initialize(directory);
+        tokens = TokenStore.open(directory);
+        Router router = new Router()
+                .addRoute(
+                        "POST",
+                        "/items/{id}:echo",
+                        Scope.ADMIN,
+                        10,
+                        exchange -> exchange.sendResponse(
+                                200,
+                                "text/plain",
+                                String.join(
+                                                ",",
+                                                exchange.getPathParameter("id"),
+                                                exchange.getTokenName(),
+                                                new String(exchange.getBody(), UTF_8))
+                                        .getBytes(UTF_8)))
+                .addRoute("GET", "/stream", Scope.READ_ONLY, exchange -> {
+                    try (var output = exchange.openResponseStream(200, "text/plain")) {
+                        for (int index = 0; index < 10_000; index++) {
+                            output.write(new byte[1000]);
+                        }
+                        if (exchange.getQueryParameter("fail") != null) {
+                            throw new HttpProblem(503, "failed");
+                        }
+                    }
+                });
+        new HealthEndpoints(new PrometheusRegistry(), () -> false).addRoutes(router);
+        client = new RawHttpClient(
+                HttpServer.start(group, new HttpBinding(new Address("127.0.0.1", 0), null), router, tokens)
+                        .getPort());
+    }
+
+    @AfterEach
+    void stopServer() throws Exception {
+        client.close();
+        tokens.close();
+        group.shutdownGracefully();
+    }
+
+    @Test
+    void answersPipelinedRequestsInOrder() throws Exception {
+        client.write(formatRequest("POST /items/a%2Fb+c:echo", Scope.ADMIN, "hello")
+                + formatRequest("POST /items/a:echo", Scope.BID, "hello")
+                + formatRequest("POST /items/a:echo", Scope.READ_ONLY, "hello")
+                + formatRequest("POST /items/a:echo", Scope.ADMIN, "x".repeat(11))
+                + formatRequest("PUT /items/a:echo", Scope.ADMIN, "")
+                + formatRequest("POST /items/:echo", Scope.ADMIN, "")
+                + formatRequest("POST /items/%zz:echo", Scope.ADMIN, "")
+                + "GET /readyz HTTP/1.1\r\n\r\nGET /healthz HTTP/1.1\r\n\r\nGET /metrics HTTP/1.1\r\n\r\n");
+        assertThat(client.readResponse().body()).isEqualTo("a/b+c,admin,hello");
+        for (int status : new int[] {401, 403, 413, 405, 404, 400}) {
+            var response = client.readResponse();
+            assertThat(response.status()).isEqualTo(status);
+            assertThat(response.headers().get("Content-Type")).isEqualTo("application/problem+json");
+            assertThat(response.body()).contains("\"status\":" + status);
+        }
+        for (int status : new int[] {503, 200, 200}) {
+            assertThat(client.readResponse().status()).isEqualTo(status);
+        }
+    }
+
+    @Test
+    void refusesBeforeTheBodyWhenContinueIsExpected() throws Exception {
+        assertThat(client.sendRequest(
+                                "POST /items/a:echo HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 5\r\n\r\n")
+                        .status())
+                .isEqualTo(401);
+    }
+
+    @Test
+    void continuesAuthorizedRequest() throws Exception {
+        String request = formatRequest("POST /items/a:echo", Scope.ADMIN, "hello");
+        assertThat(client.sendRequest(request.replace("\r\nhello", "Expect: 100-continue\r\n\r\n"))
+                        .status())
+                .isEqualTo(100);
+        assertThat(client.sendRequest("hello").body()).isEqualTo("a,admin,hello");
+    }
+
+    @Test
+    void streamsResponseAndOmitsLastChunkOnFailure() throws Exception {
+        assertThat(client.sendRequest(formatRequest("GET /stream", Scope.ADMIN, ""))
+                        .body())
+                .hasSize(10_000_000);
+        assertThatThrownBy(() -> client.sendRequest(formatRequest("GET /stream?fail", Scope.ADMIN, "")))
+                .isInstanceOf(EOFException.class);
+    }
+
+    private String formatRequest(String methodAndPath, Scope scope, String body) throws Exception {
+        return "%s HTTP/1.1\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s"
+                .formatted(
+                        methodAndPath,
+                        new TokenFile(directory)
+                                .readTokens()
+                                .get(scope.ordinal())
+                                .secret(),
+                        body.length(),
+                        body);
+    }
+}

@@ -1,0 +1,125 @@
+package com.saltmarsh.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.saltmarsh.security.ClusterTls;
+import com.saltmarsh.security.SecretsDirectory;
+import io.netty.channel.EventLoopGroup;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class TransportTest {
+    private static final Service ECHO = new Service("echo", 1);
+
+    @TempDir
+    Path directory;
+
+    private final EventLoopGroup group = EventLoops.createGroup("test", 2);
+    private final RecordingListener client = new RecordingListener();
+    private Transport transport;
+    private ServerSocket server;
+    private Address address;
+
+    @BeforeEach
+    void startServer() throws Exception {
+        SecretsDirectory.initialize(directory);
+        transport = new Transport(group, ClusterTls.load(directory));
+        server = transport.listen(new Address("127.0.0.1", 0), Map.of(ECHO, () -> Connection::send));
+        address = new Address("127.0.0.1", server.getPort());
+    }
+
+    @AfterEach
+    void stopServer() {
+        server.close();
+        group.shutdownGracefully();
+    }
+
+    @Test
+    void deliversFramesInOrderFromBeforeTheHandshake() throws Exception {
+        var random = new Random(1);
+        List<byte[]> frames = IntStream.concat(IntStream.of(0, 1, 20 << 20, 0), random.ints(500, 0, 40_000))
+                .mapToObj(byte[]::new)
+                .toList();
+        frames.forEach(random::nextBytes);
+        Connection connection = transport.connect(address, ECHO, client);
+        frames.forEach(connection::send);
+        for (byte[] frame : frames) {
+            assertThat(client.frames.take()).isEqualTo(frame);
+        }
+        server.close();
+        assertThat(client.closed.get().isClosed()).isTrue();
+    }
+
+    @Test
+    void refusesAnotherVersion() throws Exception {
+        transport.connect(address, new Service("echo", 2), client).send(new byte[1]);
+        assertNeverOpened();
+    }
+
+    @Test
+    void refusesCertificateOfAnotherCluster() throws Exception {
+        Path otherDirectory = directory.resolve("other");
+        SecretsDirectory.initialize(otherDirectory);
+        Files.copy(directory.resolve("ca.pem"), otherDirectory.resolve("ca.pem"), StandardCopyOption.REPLACE_EXISTING);
+        new Transport(group, ClusterTls.load(otherDirectory))
+                .connect(address, ECHO, client)
+                .send(new byte[1]);
+        assertNeverOpened();
+    }
+
+    @Test
+    void reportsFailedConnectAsClose() throws Exception {
+        server.close();
+        transport.connect(address, ECHO, client);
+        assertNeverOpened();
+    }
+
+    @Test
+    void closesWhenPendingBytesExceedLimit() throws Exception {
+        Connection connection = transport.connect(address, new Service("echo", 1, 1000), client);
+        connection.getEventLoop().execute(() -> IntStream.range(0, 3).forEach(_ -> connection.send(new byte[600])));
+        assertThat(client.closed.get().isClosed()).isTrue();
+    }
+
+    private void assertNeverOpened() throws Exception {
+        client.closed.get();
+        assertThat(client.wasOpened).isFalse();
+        assertThat(client.frames).isEmpty();
+    }
+
+    private static final class RecordingListener implements ConnectionListener {
+        final BlockingQueue<byte[]> frames = new LinkedBlockingQueue<>();
+        final CompletableFuture<Connection> closed = new CompletableFuture<>();
+        volatile boolean wasOpened;
+
+        @Override
+        public void onOpen(Connection connection) {
+            wasOpened = true;
+        }
+
+        @Override
+        public void onFrame(Connection connection, byte[] bytes, int offset, int length) {
+            frames.add(Arrays.copyOfRange(bytes, offset, offset + length));
+        }
+
+        @Override
+        public void onClose(Connection connection) {
+            closed.complete(connection);
+        }
+    }
+}
