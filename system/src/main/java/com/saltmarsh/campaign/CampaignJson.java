@@ -1,0 +1,139 @@
+package com.saltmarsh.campaign;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * The public JSON form of a campaign. Reading validates, and throws {@link InvalidCampaignException}. An unknown or
+ * duplicate field is an error, because a misspelled targeting list would otherwise match every request.
+ */
+public final class CampaignJson {
+    private static final JsonMapper MAPPER = JsonMapper.builder()
+            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+            .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+            .build();
+
+    private CampaignJson() {}
+
+    public static Campaign parse(String json) {
+        return parse(json.getBytes(StandardCharsets.UTF_8));
+    }
+
+    public static Campaign parse(byte[] json) {
+        return parse(json, 0, json.length);
+    }
+
+    public static Campaign parse(byte[] json, int offset, int length) {
+        try {
+            return fromTree(MAPPER.readTree(json, offset, length));
+        } catch (IOException e) {
+            String cause = e instanceof JsonProcessingException syntaxError
+                    ? syntaxError.getOriginalMessage()
+                    : e.getMessage();
+            throw new InvalidCampaignException(List.of(new FieldError("campaign", "malformed JSON: " + cause)));
+        }
+    }
+
+    public static Campaign fromTree(JsonNode tree) {
+        return CampaignValidator.requireValid(JsonFields.readRoot(tree, CampaignJson::readCampaign));
+    }
+
+    /** Returns the campaign as one line of JSON. */
+    public static String format(Campaign campaign) {
+        return toTree(campaign).toString();
+    }
+
+    public static ObjectNode toTree(Campaign campaign) {
+        ObjectNode tree = MAPPER.createObjectNode()
+                .put("id", campaign.id())
+                .put("advertiser_id", campaign.advertiserId())
+                .put("status", campaign.status().name().toLowerCase(Locale.ROOT))
+                .put("budget_micros", campaign.budgetMicros())
+                .put("bid_price_micros", campaign.bidPriceMicros())
+                .put("max_bid_price_micros", campaign.maxBidPriceMicros());
+        if (campaign.startTime() != null) {
+            tree.put("start_time", campaign.startTime().toString());
+        }
+        if (campaign.endTime() != null) {
+            tree.put("end_time", campaign.endTime().toString());
+        }
+        writeTargeting(campaign.targeting(), tree.putObject("targeting"));
+        ArrayNode creatives = tree.putArray("creatives");
+        campaign.creatives().forEach(creative -> writeCreative(creative, creatives.addObject()));
+        return tree;
+    }
+
+    private static Campaign readCampaign(JsonFields fields) {
+        fields.requireFields("id", "advertiser_id", "budget_micros", "bid_price_micros", "creatives");
+        long bidPriceMicros = fields.readLong("bid_price_micros", 0);
+        return new Campaign(
+                fields.readString("id"),
+                fields.readString("advertiser_id"),
+                fields.readEnum("status", Campaign.Status.ACTIVE),
+                fields.readLong("budget_micros", 0),
+                bidPriceMicros,
+                fields.readLong("max_bid_price_micros", bidPriceMicros),
+                fields.readTime("start_time"),
+                fields.readTime("end_time"),
+                fields.readObject("targeting", CampaignJson::readTargeting, Targeting.ANY),
+                fields.readObjects("creatives", CampaignJson::readCreative));
+    }
+
+    private static Targeting readTargeting(JsonFields fields) {
+        return new Targeting(
+                fields.readStrings("deal_ids"),
+                fields.readStrings("countries"),
+                fields.readStrings("domains"),
+                fields.readInts("device_types"),
+                fields.readStrings("segments"));
+    }
+
+    private static Creative readCreative(JsonFields fields) {
+        fields.requireFields("id", "markup");
+        return new Creative(
+                fields.readString("id"),
+                fields.readEnum("format", Creative.Format.BANNER),
+                fields.readInt("width"),
+                fields.readInt("height"),
+                fields.readInt("duration_seconds"),
+                fields.readString("mime_type"),
+                fields.readString("markup"),
+                fields.readString("advertiser_domain"),
+                fields.readStrings("categories"));
+    }
+
+    private static void writeTargeting(Targeting targeting, ObjectNode tree) {
+        targeting.dealIds().forEach(tree.putArray("deal_ids")::add);
+        targeting.countries().forEach(tree.putArray("countries")::add);
+        targeting.domains().forEach(tree.putArray("domains")::add);
+        targeting.deviceTypes().forEach(tree.putArray("device_types")::add);
+        targeting.segments().forEach(tree.putArray("segments")::add);
+    }
+
+    private static void writeCreative(Creative creative, ObjectNode tree) {
+        tree.put("id", creative.id()).put("format", creative.format().name().toLowerCase(Locale.ROOT));
+        if (creative.width() != 0 || creative.height() != 0) {
+            tree.put("width", creative.width()).put("height", creative.height());
+        }
+        if (creative.durationSeconds() != 0) {
+            tree.put("duration_seconds", creative.durationSeconds());
+        }
+        if (!creative.mimeType().isEmpty()) {
+            tree.put("mime_type", creative.mimeType());
+        }
+        tree.put("markup", creative.markup());
+        if (!creative.advertiserDomain().isEmpty()) {
+            tree.put("advertiser_domain", creative.advertiserDomain());
+        }
+        creative.categories().forEach(tree.putArray("categories")::add);
+    }
+}

@@ -1,0 +1,181 @@
+package com.saltmarsh.campaign;
+
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** The rules and size limits that every stored campaign satisfies, whatever format it arrived in. */
+public final class CampaignValidator {
+    public static final long MAX_PRICE_MICROS = 1_000_000_000_000L;
+    public static final int MAX_ID_LENGTH = 128;
+    public static final int MAX_VALUE_LENGTH = 256;
+    public static final int MAX_TARGETING_VALUES = 10_000;
+    public static final int MAX_CREATIVES = 64;
+    public static final int MAX_CATEGORIES = 64;
+    public static final int MAX_DIMENSION_PIXELS = 32_767;
+    public static final int MAX_DURATION_SECONDS = 86_400;
+
+    /** The limit on the result of {@link CampaignCodec#encode}, which bounds every message that holds a campaign. */
+    public static final int MAX_ENCODED_BYTES = 1024 * 1024;
+
+    public static final int MAX_MARKUP_BYTES = 256 * 1024;
+
+    private static final Instant MAX_TIME = Instant.parse("9999-12-31T23:59:59.999999999Z");
+
+    private final List<FieldError> errors = new ArrayList<>();
+
+    private CampaignValidator() {}
+
+    /** Returns every error of {@code campaign}; the list is empty when it is valid. */
+    public static List<FieldError> validate(Campaign campaign) {
+        var validator = new CampaignValidator();
+        validator.checkCampaign(campaign);
+        return List.copyOf(validator.errors);
+    }
+
+    /** Returns {@code campaign}, or throws {@link InvalidCampaignException} with all of its errors. */
+    public static Campaign requireValid(Campaign campaign) {
+        List<FieldError> errors = validate(campaign);
+        if (!errors.isEmpty()) {
+            throw new InvalidCampaignException(errors);
+        }
+        return campaign;
+    }
+
+    private void checkCampaign(Campaign campaign) {
+        checkName("id", campaign.id(), MAX_ID_LENGTH);
+        if (campaign.id().equals(".") || campaign.id().equals("..")) {
+            addError("id", campaign.id(), "must not be a dot segment of a URL path");
+        }
+        checkName("advertiser_id", campaign.advertiserId(), MAX_ID_LENGTH);
+        checkRange("budget_micros", campaign.budgetMicros(), 1, Long.MAX_VALUE);
+        checkRange("bid_price_micros", campaign.bidPriceMicros(), 1, MAX_PRICE_MICROS);
+        if (campaign.maxBidPriceMicros() < campaign.bidPriceMicros()) {
+            addError(
+                    "max_bid_price_micros",
+                    campaign.maxBidPriceMicros(),
+                    "must be at least bid_price_micros=" + campaign.bidPriceMicros());
+        } else if (campaign.maxBidPriceMicros() > campaign.bidPriceMicros()) {
+            checkRange("max_bid_price_micros", campaign.maxBidPriceMicros(), 1, MAX_PRICE_MICROS);
+        }
+        Instant startTime = campaign.startTime();
+        Instant endTime = campaign.endTime();
+        checkTime("start_time", startTime);
+        checkTime("end_time", endTime);
+        if (startTime != null && endTime != null && !endTime.isAfter(startTime)) {
+            addError("end_time", endTime, "must be after start_time=" + startTime);
+        }
+        checkTargeting(campaign.targeting());
+        checkCreatives(campaign.creatives());
+        if (errors.isEmpty()) {
+            checkByteCount("campaign", CampaignCodec.encode(campaign).length, MAX_ENCODED_BYTES);
+        }
+    }
+
+    private void checkTargeting(Targeting targeting) {
+        checkList("targeting.deal_ids", targeting.dealIds(), MAX_TARGETING_VALUES, this::checkValue);
+        checkList("targeting.countries", targeting.countries(), MAX_TARGETING_VALUES, (path, code) -> {
+            if (Countries.findIndex(code) == Countries.UNKNOWN) {
+                addError(path, code, "must be an ISO 3166-1 alpha-2 or alpha-3 code");
+            }
+        });
+        checkList("targeting.domains", targeting.domains(), MAX_TARGETING_VALUES, this::checkValue);
+        checkList(
+                "targeting.device_types",
+                targeting.deviceTypes(),
+                MAX_TARGETING_VALUES,
+                (path, type) -> checkRange(path, type, 1, Integer.MAX_VALUE));
+        checkList("targeting.segments", targeting.segments(), MAX_TARGETING_VALUES, this::checkValue);
+    }
+
+    private void checkCreatives(List<Creative> creatives) {
+        if (creatives.isEmpty()) {
+            addError("creatives", "[]", "must have at least one creative");
+        }
+        Set<String> creativeIds = new HashSet<>();
+        checkList("creatives", creatives, MAX_CREATIVES, (path, creative) -> {
+            if (!creativeIds.add(creative.id())) {
+                addError(path + ".id", creative.id(), "must be unique within the campaign");
+            }
+            checkCreative(path, creative);
+        });
+    }
+
+    private void checkCreative(String path, Creative creative) {
+        boolean isBanner = creative.format() == Creative.Format.BANNER;
+        checkName(path + ".id", creative.id(), MAX_ID_LENGTH);
+        checkRange(path + ".width", creative.width(), isBanner ? 1 : 0, MAX_DIMENSION_PIXELS);
+        checkRange(path + ".height", creative.height(), isBanner ? 1 : 0, MAX_DIMENSION_PIXELS);
+        checkRange(path + ".duration_seconds", creative.durationSeconds(), isBanner ? 0 : 1, MAX_DURATION_SECONDS);
+        if (!isBanner || !creative.mimeType().isEmpty()) {
+            checkValue(path + ".mime_type", creative.mimeType());
+        }
+        if (creative.markup().isEmpty()) {
+            addError(path + ".markup", "\"\"", "must not be empty");
+        }
+        checkUnicode(path + ".markup", creative.markup());
+        checkByteCount(path + ".markup", creative.markup().getBytes(StandardCharsets.UTF_8).length, MAX_MARKUP_BYTES);
+        if (!creative.advertiserDomain().isEmpty()) {
+            checkValue(path + ".advertiser_domain", creative.advertiserDomain());
+        }
+        checkList(path + ".categories", creative.categories(), MAX_CATEGORIES, this::checkValue);
+    }
+
+    private <T> void checkList(String path, List<T> elements, int maxSize, BiConsumer<String, T> elementCheck) {
+        if (elements.size() > maxSize) {
+            errors.add(new FieldError(path, "size=%d must be at most %d".formatted(elements.size(), maxSize)));
+            return;
+        }
+        for (int index = 0; index < elements.size(); index++) {
+            elementCheck.accept(path + "[" + index + "]", elements.get(index));
+        }
+    }
+
+    private void checkValue(String path, String value) {
+        checkName(path, value, MAX_VALUE_LENGTH);
+    }
+
+    private void checkName(String path, String value, int maxLength) {
+        if (value.isBlank() || value.length() > maxLength) {
+            addError(path, '"' + value + '"', "must have 1 to %d characters and not be blank".formatted(maxLength));
+        } else if (value.chars().anyMatch(Character::isISOControl)) {
+            addError(path, value.replaceAll("\\p{Cc}", "?"), "must not contain control characters");
+        } else {
+            checkUnicode(path, value);
+        }
+    }
+
+    /** An unpaired surrogate would change when it is stored as UTF-8. */
+    private void checkUnicode(String path, String value) {
+        if (!new String(value.getBytes(StandardCharsets.UTF_8), StandardCharsets.UTF_8).equals(value)) {
+            errors.add(new FieldError(path, "must not contain an unpaired UTF-16 surrogate"));
+        }
+    }
+
+    private void checkByteCount(String path, int byteCount, int maxByteCount) {
+        if (byteCount > maxByteCount) {
+            errors.add(new FieldError(path, "size=%d bytes must be at most %d".formatted(byteCount, maxByteCount)));
+        }
+    }
+
+    private void checkRange(String path, long value, long min, long max) {
+        if (value < min || value > max) {
+            addError(path, value, "must be between %d and %d".formatted(min, max));
+        }
+    }
+
+    private void checkTime(String path, @Nullable Instant time) {
+        if (time != null && (time.isBefore(Instant.EPOCH) || time.isAfter(MAX_TIME))) {
+            addError(path, time, "must be in the years 1970 to 9999");
+        }
+    }
+
+    private void addError(String path, Object value, String rule) {
+        errors.add(FieldError.of(path, value, rule));
+    }
+}
