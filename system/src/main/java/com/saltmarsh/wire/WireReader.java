@@ -58,7 +58,7 @@ public final class WireReader {
         return readLong() != 0;
     }
 
-    public <E extends Enum<E>> E readEnum(E[] constants) {
+    public <E extends Enum<?>> E readEnum(E[] constants) {
         int ordinal = readInt();
         if (ordinal < 0 || ordinal >= constants.length) {
             throw new WireFormatException(

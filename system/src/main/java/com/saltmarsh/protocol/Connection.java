@@ -1,0 +1,12 @@
+package com.saltmarsh.protocol;
+
+import com.saltmarsh.protocol.message.Message;
+
+/** An ordered message channel that loses only a suffix. Neither method calls back into the protocol. */
+public interface Connection {
+    /** Queues a message, or drops it if the connection is closed. */
+    void send(Message message);
+
+    /** Closes the connection after an attempt to send the queued messages. */
+    void close();
+}

@@ -1,0 +1,20 @@
+package com.saltmarsh.protocol.cell;
+
+import com.saltmarsh.protocol.model.Candidate;
+import com.saltmarsh.protocol.model.CatalogEntry;
+import com.saltmarsh.protocol.model.FundingSource;
+import com.saltmarsh.protocol.model.NoBidReason;
+import com.saltmarsh.protocol.model.Receipt;
+import java.util.List;
+
+/** The sender of one bid request. Exactly one method is called, once, and it must not call back into the cell. */
+public interface Caller {
+    /** A funded and recorded bid, with what is needed to render it. */
+    record Bid(Receipt receipt, CatalogEntry campaign, Candidate candidate, FundingSource source) {}
+
+    void sendBids(String requestId, List<Bid> bids);
+
+    void sendNoBid(NoBidReason reason);
+
+    void sendRejection(String error);
+}

@@ -1,0 +1,12 @@
+package com.saltmarsh.protocol.cell;
+
+import com.saltmarsh.protocol.Timeouts;
+import com.saltmarsh.protocol.model.LeaseTerms;
+import java.time.Duration;
+
+/**
+ * The settings of a gateway.
+ *
+ * @param deadline the longest time from a request's arrival to its answer
+ */
+public record CellConfig(LeaseTerms terms, Duration deadline, Timeouts timeouts) {}

@@ -1,0 +1,33 @@
+package com.saltmarsh.protocol.cell;
+
+import com.saltmarsh.protocol.model.NodeInfo;
+import com.saltmarsh.protocol.model.Receipt;
+import java.util.List;
+
+/**
+ * The gateway's disk and its backup. Each lease has its own log. A position is a count of records, and the opening
+ * record has position 1. No method blocks or calls back: results arrive later through {@link Cell#onLogSynced}, {@link
+ * Cell#onLogBackedUp}, {@link Cell#onLogRead} and {@link Cell#onLogFailed}.
+ */
+public interface ReceiptLog {
+    /** Starts the log of {@code leaseId} and appends its opening record. */
+    void openLog(long leaseId);
+
+    /** Returns the position of the new record. */
+    long appendReceipt(Receipt receipt);
+
+    /** Records whether the bid of an earlier receipt was sent, and returns the position of the new record. */
+    long appendOutcome(long streamId, long sequence, boolean sent);
+
+    /** Starts a group sync of all appended records. Synced records are then copied to the backup. */
+    void requestSync();
+
+    /** Syncs and ends the current log. */
+    void closeLog();
+
+    /** Sets the nodes that may hold the backup. The log uses the first that answers, and replaces a silent one. */
+    void assignBackups(List<NodeInfo> stores);
+
+    /** Reads the records after {@code replayPosition} in the log that an earlier process wrote for {@code leaseId}. */
+    void readLog(long leaseId, long replayPosition);
+}

@@ -1,0 +1,44 @@
+package com.saltmarsh.protocol.ledger;
+
+import com.saltmarsh.campaign.Campaign;
+import com.saltmarsh.protocol.model.CampaignDefinition;
+import com.saltmarsh.protocol.model.NodeInfo;
+import java.util.List;
+
+/** A command that any replica may propose. None of them takes money that the leader may have promised to a cell. */
+public sealed interface AdminCommand extends Command {
+    /**
+     * A new state for one campaign.
+     *
+     * @param expectedVersion the version that the campaign must have (0 if it must not exist), or {@link #ANY_VERSION}
+     */
+    record CampaignChange(CampaignDefinition definition, long budgetMicros, long expectedVersion) {
+        public static final long ANY_VERSION = -1;
+
+        public static CampaignChange of(Campaign campaign, long expectedVersion) {
+            return new CampaignChange(CampaignDefinition.of(campaign), campaign.budgetMicros(), expectedVersion);
+        }
+    }
+
+    /** Stores one part of a large import, with no effect until its {@link PutCampaigns}. */
+    record StageCampaigns(long importId, List<CampaignChange> changes) implements AdminCommand {}
+
+    /**
+     * Applies the {@code stagedCount} changes staged under {@code importId} and then {@code changes}, all or none.
+     * Campaign ids must be distinct.
+     */
+    record PutCampaigns(long importId, int stagedCount, List<CampaignChange> changes, String tokenName, long timeMillis)
+            implements AdminCommand {}
+
+    /** Charges all that an in-doubt lease holds as presumed spend, and closes it. */
+    record WriteOffLease(long leaseId) implements AdminCommand {}
+
+    /** States that a copied or restored log of a fenced lease is complete, and that its writer has stopped. */
+    record ConfirmLog(long leaseId) implements AdminCommand {}
+
+    /** Publishes the addresses of a wallet replica. */
+    record RegisterNode(NodeInfo node) implements AdminCommand {}
+
+    /** Forgets a wallet replica or gateway that will not return. */
+    record RemoveNode(String name) implements AdminCommand {}
+}

@@ -1,0 +1,177 @@
+package com.saltmarsh.protocol.ledger;
+
+import com.saltmarsh.campaign.Campaign;
+import com.saltmarsh.protocol.ledger.Accounts.Field;
+import com.saltmarsh.protocol.ledger.AdminCommand.CampaignChange;
+import com.saltmarsh.protocol.ledger.CommandResult.Reason;
+import com.saltmarsh.protocol.ledger.CommandResult.Refused;
+import com.saltmarsh.protocol.model.Amounts;
+import com.saltmarsh.protocol.model.CampaignDefinition;
+import com.saltmarsh.protocol.model.Catalog;
+import com.saltmarsh.protocol.model.CatalogEntry;
+import com.saltmarsh.protocol.model.PagedList;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** The part of the ledger that advertisers change: definitions, budgets and their audit log. */
+public final class CampaignTable {
+    /** Beyond this count the oldest staged import is dropped, which bounds what failed proposers leave behind. */
+    private static final int MAX_STAGED_IMPORTS = 8;
+
+    private final Catalog catalog;
+    private final Accounts accounts;
+    private final PagedList<AuditEntry> auditLog;
+    private final LinkedHashMap<Long, PagedList<CampaignChange>> stagedImports = new LinkedHashMap<>();
+    private final Map<String, Integer> indexById = new HashMap<>();
+    private final IntConsumer changeListener;
+
+    CampaignTable(LedgerSnapshot.Campaigns snapshot, IntConsumer changeListener) {
+        this.catalog = snapshot.catalog().copy();
+        this.accounts = snapshot.accounts().copy();
+        this.auditLog = PagedList.copyOf(snapshot.auditLog());
+        this.changeListener = changeListener;
+        snapshot.stagedImports()
+                .forEach(staged -> stagedImports.put(staged.importId(), PagedList.copyOf(staged.changes())));
+    }
+
+    public int size() {
+        return catalog.size();
+    }
+
+    public Catalog getCatalog() {
+        return catalog;
+    }
+
+    public Accounts getAccounts() {
+        return accounts;
+    }
+
+    public List<AuditEntry> getAuditLog() {
+        return Collections.unmodifiableList(auditLog);
+    }
+
+    public CampaignDefinition getDefinition(int campaignIndex) {
+        return catalog.getEntry(campaignIndex).definition();
+    }
+
+    /** Returns the campaign with its requested budget. */
+    public Campaign getCampaign(int campaignIndex) {
+        return getDefinition(campaignIndex).toCampaign(accounts.get(campaignIndex, Field.REQUESTED_BUDGET));
+    }
+
+    /** Returns the campaign's index, or -1 if it does not exist. */
+    public int findIndex(String campaignId) {
+        // The map is filled on demand, so that a copy of the ledger does not pay for it.
+        for (int index = indexById.size(); index < catalog.size(); index++) {
+            indexById.put(getDefinition(index).id(), index);
+        }
+        return indexById.getOrDefault(campaignId, -1);
+    }
+
+    /** Returns why {@code change} would be refused, or null if it would be applied. */
+    public @Nullable Refused checkChange(CampaignChange change) {
+        String campaignId = change.definition().id();
+        int index = findIndex(campaignId);
+        long version = index < 0 ? 0 : accounts.get(index, Field.VERSION);
+        if (change.expectedVersion() != CampaignChange.ANY_VERSION && change.expectedVersion() != version) {
+            return new Refused(
+                    Reason.VERSION_MISMATCH,
+                    "campaign %s has version=%d, not expected version=%d"
+                            .formatted(campaignId, version, change.expectedVersion()));
+        }
+        long minimumMicros = index < 0 ? 0 : accounts.get(index, Field.SPENT) + accounts.get(index, Field.IN_DOUBT);
+        if (change.budgetMicros() < minimumMicros
+                && change.budgetMicros() != accounts.get(index, Field.REQUESTED_BUDGET)) {
+            return new Refused(
+                    Reason.BUDGET_BELOW_SPEND,
+                    "campaign %s: budget_micros=%d is below spent_micros + in_doubt_micros=%d"
+                            .formatted(campaignId, change.budgetMicros(), minimumMicros));
+        }
+        return null;
+    }
+
+    CommandResult stageCampaigns(AdminCommand.StageCampaigns command) {
+        stagedImports
+                .computeIfAbsent(command.importId(), _ -> new PagedList<>())
+                .addAll(command.changes());
+        if (stagedImports.size() > MAX_STAGED_IMPORTS) {
+            stagedImports.pollFirstEntry();
+        }
+        return new CommandResult.Applied();
+    }
+
+    CommandResult putCampaigns(AdminCommand.PutCampaigns command) {
+        List<CampaignChange> changes =
+                Objects.requireNonNullElseGet(stagedImports.remove(command.importId()), PagedList::new);
+        if (changes.size() != command.stagedCount()) {
+            return new Refused(
+                    Reason.IMPORT_INCOMPLETE,
+                    "the ledger has %d of stagedCount=%d campaigns".formatted(changes.size(), command.stagedCount()));
+        }
+        changes.addAll(command.changes());
+        for (CampaignChange change : changes) {
+            Refused refusal = checkChange(change);
+            if (refusal != null) {
+                return refusal;
+            }
+        }
+        int auditStart = auditLog.size();
+        changes.forEach(change -> putCampaign(change, command));
+        List<AuditEntry> entries = List.copyOf(auditLog.subList(auditStart, auditLog.size()));
+        return new CommandResult.CampaignsPut(entries, changes.size() - entries.size());
+    }
+
+    private void putCampaign(CampaignChange change, AdminCommand.PutCampaigns command) {
+        CampaignDefinition definition = change.definition();
+        int existingIndex = findIndex(definition.id());
+        int index = existingIndex < 0 ? catalog.size() : existingIndex;
+        if (existingIndex < 0 || !getDefinition(index).hasSameContent(definition)) {
+            catalog.putEntry(new CatalogEntry(index, Math.incrementExact(catalog.getVersion()), definition));
+        } else if (change.budgetMicros() == accounts.get(index, Field.REQUESTED_BUDGET)) {
+            return;
+        }
+        // A decrease binds later, through lowerBudgets, when the leader knows that no cell can spend the difference.
+        accounts.set(index, Field.BUDGET, Math.max(change.budgetMicros(), accounts.get(index, Field.BUDGET)));
+        accounts.set(index, Field.REQUESTED_BUDGET, change.budgetMicros());
+        accounts.set(
+                index, Field.PEAK_PRICE, Math.max(definition.maxPriceMicros(), accounts.get(index, Field.PEAK_PRICE)));
+        auditLog.add(new AuditEntry(
+                auditLog.size() + 1L,
+                accounts.get(index, Field.VERSION),
+                index,
+                command.tokenName(),
+                command.timeMillis(),
+                getDefinition(index),
+                change.budgetMicros()));
+        accounts.set(index, Field.VERSION, auditLog.size());
+        changeListener.accept(index);
+    }
+
+    /** If spend passed a requested budget while the decrease was pending, the budget binds at that spend. */
+    CommandResult lowerBudgets(Amounts decreases) {
+        decreases.forEach((index, micros) -> {
+            long possibleMicros =
+                    Math.min(accounts.getPendingDecreaseMicros(index), accounts.getAvailableMicros(index));
+            accounts.add(index, Field.BUDGET, -Math.min(micros, possibleMicros));
+            if (accounts.get(index, Field.BUDGET) == accounts.get(index, Field.SPENT)) {
+                accounts.set(index, Field.REQUESTED_BUDGET, accounts.get(index, Field.BUDGET));
+            }
+            changeListener.accept(index);
+        });
+        return new CommandResult.Applied();
+    }
+
+    LedgerSnapshot.Campaigns captureSnapshot() {
+        List<AdminCommand.StageCampaigns> staged = new ArrayList<>();
+        stagedImports.forEach((importId, changes) ->
+                staged.add(new AdminCommand.StageCampaigns(importId, PagedList.copyOf(changes))));
+        return new LedgerSnapshot.Campaigns(catalog.copy(), accounts.copy(), PagedList.copyOf(auditLog), staged);
+    }
+}

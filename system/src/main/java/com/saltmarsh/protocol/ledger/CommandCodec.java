@@ -1,0 +1,28 @@
+package com.saltmarsh.protocol.ledger;
+
+import com.saltmarsh.wire.Codec;
+import com.saltmarsh.wire.Codecs;
+import java.util.List;
+
+/** The stored form of every {@link Command}. */
+public final class CommandCodec {
+    public static final Codec<Command> INSTANCE = Codecs.deriveUnionCodec(List.of(
+            LeaderCommand.ApplyReport.class,
+            LeaderCommand.RecordGrants.class,
+            LeaderCommand.RecordPending.class,
+            LeaderCommand.OpenLease.class,
+            LeaderCommand.OpenStream.class,
+            LeaderCommand.FenceLease.class,
+            LeaderCommand.MarkInDoubt.class,
+            LeaderCommand.RecoverStream.class,
+            LeaderCommand.RecoverLog.class,
+            LeaderCommand.LowerBudgets.class,
+            AdminCommand.StageCampaigns.class,
+            AdminCommand.PutCampaigns.class,
+            AdminCommand.WriteOffLease.class,
+            AdminCommand.ConfirmLog.class,
+            AdminCommand.RegisterNode.class,
+            AdminCommand.RemoveNode.class));
+
+    private CommandCodec() {}
+}

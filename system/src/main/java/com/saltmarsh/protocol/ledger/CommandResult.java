@@ -1,0 +1,36 @@
+package com.saltmarsh.protocol.ledger;
+
+import com.saltmarsh.protocol.model.Amounts;
+import com.saltmarsh.protocol.model.Grant;
+import java.util.List;
+
+/** What applying a {@link Command} did. Every replica computes the same result. */
+public sealed interface CommandResult {
+    /** Why a command had no effect. */
+    enum Reason {
+        NOT_FOUND,
+        WRONG_STATE,
+        VERSION_MISMATCH,
+        BUDGET_BELOW_SPEND,
+        IMPORT_INCOMPLETE,
+        LOG_NOT_TRUSTED
+    }
+
+    /** The command took effect. */
+    record Applied() implements CommandResult {}
+
+    /** The command had no effect. */
+    record Refused(Reason reason, String detail) implements CommandResult {}
+
+    /** A lease or stream was created. */
+    record Opened(long id) implements CommandResult {}
+
+    /** The refills that a report obtained. */
+    record Refilled(Amounts refills) implements CommandResult {}
+
+    /** The on-demand grants that were accepted. */
+    record Granted(List<Grant> grants) implements CommandResult {}
+
+    /** One audit entry for each campaign that changed. */
+    record CampaignsPut(List<AuditEntry> changes, int unchangedCount) implements CommandResult {}
+}

@@ -1,0 +1,119 @@
+package com.saltmarsh.protocol.ledger;
+
+import com.saltmarsh.protocol.ledger.Accounts.Field;
+import com.saltmarsh.protocol.model.InvariantViolation;
+import com.saltmarsh.protocol.model.LeaseState;
+import com.saltmarsh.protocol.model.Receipt;
+import com.saltmarsh.protocol.model.RecoveredReceipt;
+import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;
+import java.util.List;
+import java.util.function.IntConsumer;
+
+/** Every movement of money between a campaign's account and a cell lease. */
+final class Escrow {
+    private final Accounts accounts;
+    private final List<RecoveredReceipt> recoveredReceipts;
+    private final IntConsumer releaseListener;
+
+    Escrow(Accounts accounts, List<RecoveredReceipt> recoveredReceipts, IntConsumer releaseListener) {
+        this.accounts = accounts;
+        this.recoveredReceipts = recoveredReceipts;
+        this.releaseListener = releaseListener;
+    }
+
+    /** Leases as much of {@code micros} as is available, and returns that amount. */
+    long leaseMoney(CellLease lease, int campaignIndex, long micros) {
+        long leasedMicros = Math.min(micros, accounts.getAvailableMicros(campaignIndex));
+        changeHolding(lease, campaignIndex, leasedMicros);
+        return leasedMicros;
+    }
+
+    void releaseMoney(CellLease lease, int campaignIndex, long micros) {
+        changeHolding(lease, campaignIndex, -micros);
+        releaseListener.accept(campaignIndex);
+    }
+
+    void markInDoubt(CellLease lease) {
+        lease.state = LeaseState.IN_DOUBT;
+        lease.holdings.forEachNonZero((campaignIndex, micros) -> {
+            accounts.add(campaignIndex, Field.LEASED, -micros);
+            accounts.add(campaignIndex, Field.IN_DOUBT, micros);
+        });
+    }
+
+    void chargeHolding(CellLease lease, int campaignIndex, long micros) {
+        changeHolding(lease, campaignIndex, -micros);
+        accounts.add(campaignIndex, Field.SPENT, micros);
+    }
+
+    /** Charges sent bids whose on-demand grants have just been released, or were lost in an election. */
+    void chargeGrantSpend(CellLease lease, int campaignIndex, long micros) {
+        long chargedMicros = Math.min(micros, accounts.getAvailableMicros(campaignIndex));
+        accounts.add(campaignIndex, Field.SPENT, chargedMicros);
+        adjustPresumed(lease, campaignIndex, chargedMicros - micros);
+    }
+
+    /** Charges sent bids of a fenced lease. What exceeds its holding was presumed earlier, and is converted. */
+    void chargeConfirmed(CellLease lease, int campaignIndex, long micros) {
+        adjustPresumed(lease, campaignIndex, chargeUpToLimit(lease, campaignIndex, micros) - micros);
+    }
+
+    /** Stores and charges an unreported receipt of a fenced lease. */
+    void chargeRecovered(CellLease lease, RecoveredReceipt recovered) {
+        Receipt receipt = recovered.receipt();
+        storeReceipt(recovered);
+        if (recovered.kind() == Kind.PRESUMED) {
+            accounts.add(receipt.campaignIndex(), Field.PRESUMED, receipt.priceMicros());
+        }
+        chargeConfirmed(lease, receipt.campaignIndex(), receipt.priceMicros());
+    }
+
+    void storeReceipt(RecoveredReceipt recovered) {
+        recoveredReceipts.add(recovered);
+    }
+
+    /** Presumes that the cell spent all that it could. */
+    void writeOff(CellLease lease, int campaignIndex) {
+        adjustPresumed(lease, campaignIndex, chargeUpToLimit(lease, campaignIndex, Long.MAX_VALUE));
+    }
+
+    /** The limit on a cell's total charge is its holding, plus the grants that an election may have lost. */
+    private long chargeUpToLimit(CellLease lease, int campaignIndex, long micros) {
+        long shortfallMicros = micros - lease.getHeldMicros(campaignIndex);
+        if (shortfallMicros > 0 && lease.grantTerm != 0) {
+            long allowedMicros =
+                    accounts.getUncommittedLimitMicros(campaignIndex) - lease.overdrafts.get(campaignIndex);
+            lease.overdrafts.add(
+                    campaignIndex, leaseMoney(lease, campaignIndex, Math.min(shortfallMicros, allowedMicros)));
+        }
+        long chargedMicros = Math.min(micros, lease.getHeldMicros(campaignIndex));
+        chargeHolding(lease, campaignIndex, chargedMicros);
+        return chargedMicros;
+    }
+
+    private void adjustPresumed(CellLease lease, int campaignIndex, long deltaMicros) {
+        if (deltaMicros != 0) {
+            accounts.add(campaignIndex, Field.PRESUMED, deltaMicros);
+            storeReceipt(new RecoveredReceipt(
+                    Kind.ADJUSTMENT,
+                    new Receipt(
+                            lease.id,
+                            recoveredReceipts.size(),
+                            campaignIndex,
+                            deltaMicros,
+                            lease.progress.asOfMillis(),
+                            "",
+                            "")));
+        }
+    }
+
+    private void changeHolding(CellLease lease, int campaignIndex, long deltaMicros) {
+        long heldMicros = Math.addExact(lease.getHeldMicros(campaignIndex), deltaMicros);
+        if (heldMicros < 0) {
+            throw new InvariantViolation("leaseId=%d campaignIndex=%d: heldMicros=%d is negative"
+                    .formatted(lease.id, campaignIndex, heldMicros));
+        }
+        lease.holdings.set(campaignIndex, heldMicros);
+        accounts.add(campaignIndex, lease.state == LeaseState.IN_DOUBT ? Field.IN_DOUBT : Field.LEASED, deltaMicros);
+    }
+}

@@ -1,0 +1,43 @@
+package com.saltmarsh.protocol.ledger;
+
+import com.saltmarsh.protocol.message.BidderMessage;
+import com.saltmarsh.protocol.message.CellMessage;
+import com.saltmarsh.protocol.model.Amounts;
+import com.saltmarsh.protocol.model.Grant;
+import com.saltmarsh.protocol.model.LeaseTerms;
+import com.saltmarsh.protocol.model.NodeInfo;
+import com.saltmarsh.protocol.model.Receipt;
+import java.util.List;
+
+/** A decision of the wallet leader. The ledger holds no policy: it only checks that a decision is still safe. */
+public sealed interface LeaderCommand extends Command {
+    /** Opens a cell lease, and fences every earlier lease of a gateway with the same name. */
+    record OpenLease(LeaseTerms terms, long timeMillis) implements LeaderCommand {}
+
+    /** Creates a stream between a bidder incarnation and an open lease. */
+    record OpenStream(long leaseId, NodeInfo bidder) implements LeaderCommand {}
+
+    /** Applies a cell's report once, and leases {@code refills} to the cell. */
+    record ApplyReport(CellMessage.CellReport report, Amounts refills) implements LeaderCommand {}
+
+    /** Leases on-demand grants. If the leader has {@code answered} already, none is refused for lack of money. */
+    record RecordGrants(long leaseId, List<Grant> grants, boolean answered) implements LeaderCommand {}
+
+    /** Records receipts that a fence would presume. */
+    record RecordPending(long leaseId, List<Receipt> receipts) implements LeaderCommand {}
+
+    /** Ends all grants and renewals of a lease. */
+    record FenceLease(long leaseId) implements LeaderCommand {}
+
+    /** Reports the money of a fenced lease as in doubt. */
+    record MarkInDoubt(long leaseId) implements LeaderCommand {}
+
+    /** Closes a stream from its bidder's memory. */
+    record RecoverStream(BidderMessage.RecoveryReport report) implements LeaderCommand {}
+
+    /** Closes all remaining streams of a lease from its gateway's log. */
+    record RecoverLog(CellMessage.LogReport report) implements LeaderCommand {}
+
+    /** Moves budgets toward their requested values, by at most {@code decreases}. */
+    record LowerBudgets(Amounts decreases) implements LeaderCommand {}
+}

@@ -1,0 +1,146 @@
+package com.saltmarsh.protocol.ledger;
+
+import com.saltmarsh.protocol.EventListener;
+import com.saltmarsh.protocol.EventListener.Event;
+import com.saltmarsh.protocol.ledger.ClosedStream.Closer;
+import com.saltmarsh.protocol.message.CellMessage;
+import com.saltmarsh.protocol.model.Amounts;
+import com.saltmarsh.protocol.model.LeaseState;
+import com.saltmarsh.protocol.model.LeaseTerms;
+import com.saltmarsh.protocol.model.LongColumn;
+import com.saltmarsh.protocol.model.NodeInfo;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The ledger's cell leases and streams. Both take their ids from one increasing counter. */
+public final class LeaseTable {
+    private final Map<Long, CellLease> leases = new LinkedHashMap<>();
+    private final Map<Long, LedgerStream> openStreams = new HashMap<>();
+    private final Map<Long, ClosedStream> closedStreams = new LinkedHashMap<>();
+    private final Escrow escrow;
+    private final EventListener listener;
+    private long lastId;
+
+    LeaseTable(LedgerSnapshot.Leases snapshot, Escrow escrow, EventListener listener) {
+        this.escrow = escrow;
+        this.listener = listener;
+        this.lastId = snapshot.lastId();
+        for (LedgerSnapshot.Lease leaseSnapshot : snapshot.leases()) {
+            var lease = new CellLease(leaseSnapshot);
+            leases.put(lease.id, lease);
+            openStreams.putAll(lease.streams);
+        }
+        snapshot.closedStreams().forEach(stream -> closedStreams.put(stream.streamId(), stream));
+    }
+
+    /** Returns every lease that is not closed, oldest first. */
+    public Collection<CellLease> getLeases() {
+        return Collections.unmodifiableCollection(leases.values());
+    }
+
+    public Collection<ClosedStream> getClosedStreams() {
+        return Collections.unmodifiableCollection(closedStreams.values());
+    }
+
+    public @Nullable CellLease findLease(long leaseId) {
+        return leases.get(leaseId);
+    }
+
+    public @Nullable CellLease findOpenLease(long leaseId) {
+        CellLease lease = leases.get(leaseId);
+        return lease != null && lease.isOpen() ? lease : null;
+    }
+
+    public @Nullable LedgerStream findOpenStream(long streamId) {
+        return openStreams.get(streamId);
+    }
+
+    public @Nullable ClosedStream findClosedStream(long streamId) {
+        return closedStreams.get(streamId);
+    }
+
+    long openLease(LeaseTerms terms, long timeMillis) {
+        var lease = new CellLease(new LedgerSnapshot.Lease(
+                ++lastId,
+                terms,
+                LeaseState.OPEN,
+                new CellMessage.CellProgress(0, timeMillis, 0, 0, 0),
+                new Amounts(),
+                0,
+                false,
+                new LongColumn(),
+                new LongColumn(),
+                List.of()));
+        leases.put(lease.id, lease);
+        publishEvent(Event.LEASE_OPENED, lease);
+        return lease.id;
+    }
+
+    long openStream(CellLease lease, NodeInfo bidder) {
+        var stream = new LedgerStream(lease, new LedgerSnapshot.Stream(++lastId, bidder, 0, List.of(), List.of()));
+        lease.streams.put(stream.id, stream);
+        openStreams.put(stream.id, stream);
+        return stream.id;
+    }
+
+    void closeStream(LedgerStream stream, Closer closer) {
+        stream.lease.streams.remove(stream.id);
+        openStreams.remove(stream.id);
+        closedStreams.put(
+                stream.id,
+                new ClosedStream(
+                        stream.id,
+                        stream.lease.id,
+                        stream.reportedSequence,
+                        closer,
+                        stream.lease.progress.logPosition(),
+                        closer == Closer.GATEWAY || closer == Closer.BIDDER));
+    }
+
+    void markReplicated(ClosedStream stream) {
+        closedStreams.put(
+                stream.streamId(),
+                new ClosedStream(
+                        stream.streamId(),
+                        stream.leaseId(),
+                        stream.reportedSequence(),
+                        stream.closer(),
+                        stream.logPosition(),
+                        true));
+    }
+
+    /** Closes the remaining streams, whose bids must all be charged, and releases what the cell still holds. */
+    void closeLease(CellLease lease, Closer closer) {
+        List.copyOf(lease.streams.values()).forEach(stream -> closeStream(stream, closer));
+        lease.holdings.forEachNonZero((campaignIndex, micros) -> escrow.releaseMoney(lease, campaignIndex, micros));
+        lease.state = LeaseState.CLOSED;
+        leases.remove(lease.id);
+        publishEvent(Event.LEASE_CLOSED, lease);
+    }
+
+    /** A fenced lease gets no new stream, so it is settled when its last stream is closed. */
+    void closeLeaseIfSettled(CellLease lease) {
+        if (!lease.isOpen() && lease.streams.isEmpty()) {
+            closeLease(lease, Closer.GATEWAY);
+        }
+    }
+
+    void publishEvent(Event event, CellLease lease) {
+        listener.onEvent(
+                event,
+                "leaseId=%d gateway=%s"
+                        .formatted(lease.id, lease.terms.gateway().name()));
+    }
+
+    LedgerSnapshot.Leases captureSnapshot() {
+        return new LedgerSnapshot.Leases(
+                lastId,
+                leases.values().stream().map(CellLease::captureSnapshot).toList(),
+                List.copyOf(closedStreams.values()));
+    }
+}

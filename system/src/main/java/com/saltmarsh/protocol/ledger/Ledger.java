@@ -1,0 +1,178 @@
+package com.saltmarsh.protocol.ledger;
+
+import com.saltmarsh.protocol.EventListener;
+import com.saltmarsh.protocol.ledger.Accounts.Field;
+import com.saltmarsh.protocol.ledger.CommandResult.Applied;
+import com.saltmarsh.protocol.ledger.CommandResult.Opened;
+import com.saltmarsh.protocol.ledger.CommandResult.Reason;
+import com.saltmarsh.protocol.ledger.CommandResult.Refused;
+import com.saltmarsh.protocol.model.LeaseState;
+import com.saltmarsh.protocol.model.NodeInfo;
+import com.saltmarsh.protocol.model.PagedList;
+import com.saltmarsh.protocol.model.RecoveredReceipt;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.IntConsumer;
+
+/** The wallet's deterministic state machine. Its state depends only on the commands applied to it. */
+public final class Ledger {
+    private static final List<LeaseState> OPEN = List.of(LeaseState.OPEN);
+    private static final List<LeaseState> RECOVERING = List.of(LeaseState.FENCED, LeaseState.IN_DOUBT);
+    private static final List<LeaseState> ANY_STATE = List.of(LeaseState.values());
+
+    private final CampaignTable campaigns;
+    private final LeaseTable leases;
+    private final PagedList<RecoveredReceipt> recoveredReceipts;
+    private final Map<String, NodeInfo> nodes = new TreeMap<>();
+    private final ReportRules reportRules;
+    private final RecoveryRules recoveryRules;
+    private long appliedIndex;
+
+    /** Creates a ledger that reports to nobody. */
+    public Ledger(LedgerSnapshot snapshot) {
+        this(snapshot, (_, _) -> {}, _ -> {});
+    }
+
+    /** Creates a ledger that gives {@code campaignListener} each campaign that is edited or gets money back. */
+    public Ledger(LedgerSnapshot snapshot, EventListener listener, IntConsumer campaignListener) {
+        appliedIndex = snapshot.appliedIndex();
+        campaigns = new CampaignTable(snapshot.campaigns(), campaignListener);
+        recoveredReceipts = PagedList.copyOf(snapshot.recoveredReceipts());
+        var escrow = new Escrow(campaigns.getAccounts(), recoveredReceipts, campaignListener);
+        leases = new LeaseTable(snapshot.leases(), escrow, listener);
+        reportRules = new ReportRules(campaigns, leases, escrow);
+        recoveryRules = new RecoveryRules(leases, escrow, listener);
+        snapshot.nodes().forEach(node -> nodes.put(node.name(), node));
+    }
+
+    /** Applies the committed log entry with the given index and term. */
+    public CommandResult applyCommand(long index, long term, Command command) {
+        appliedIndex = index;
+        return switch (command) {
+            case LeaderCommand.ApplyReport(var report, var refills) ->
+                applyToLease(report.leaseId(), ANY_STATE, lease -> reportRules.applyReport(lease, report, refills));
+            case LeaderCommand.RecordGrants grants ->
+                applyToLease(grants.leaseId(), OPEN, lease -> reportRules.recordGrants(lease, grants));
+            case LeaderCommand.RecordPending(long leaseId, var receipts) ->
+                applyToLease(leaseId, OPEN, lease -> reportRules.recordPending(lease, receipts));
+            case LeaderCommand.OpenLease open -> openLease(open, term);
+            case LeaderCommand.OpenStream(long leaseId, var bidder) ->
+                applyToLease(leaseId, OPEN, lease -> new Opened(leases.openStream(lease, bidder)));
+            case LeaderCommand.FenceLease(long leaseId) ->
+                applyToLease(leaseId, OPEN, lease -> recoveryRules.fenceLease(lease, term));
+            case LeaderCommand.MarkInDoubt(long leaseId) ->
+                applyToLease(leaseId, List.of(LeaseState.FENCED), recoveryRules::markInDoubt);
+            case LeaderCommand.RecoverStream(var report) -> recoveryRules.recoverStream(report);
+            case LeaderCommand.RecoverLog(var report) ->
+                applyToLease(report.leaseId(), RECOVERING, lease -> recoveryRules.recoverLog(lease, report));
+            case LeaderCommand.LowerBudgets(var decreases) -> campaigns.lowerBudgets(decreases);
+            case AdminCommand.StageCampaigns stage -> campaigns.stageCampaigns(stage);
+            case AdminCommand.PutCampaigns put -> campaigns.putCampaigns(put);
+            case AdminCommand.WriteOffLease(long leaseId) ->
+                applyToLease(
+                        leaseId,
+                        List.of(LeaseState.IN_DOUBT),
+                        lease -> recoveryRules.writeOffLease(lease, campaigns.size()));
+            case AdminCommand.ConfirmLog(long leaseId) -> applyToLease(leaseId, RECOVERING, recoveryRules::confirmLog);
+            case AdminCommand.RegisterNode(var node) -> {
+                nodes.put(node.name(), node);
+                yield new Applied();
+            }
+            case AdminCommand.RemoveNode(var name) ->
+                nodes.remove(name) != null
+                        ? new Applied()
+                        : new Refused(Reason.NOT_FOUND, "node %s is not registered".formatted(name));
+        };
+    }
+
+    private CommandResult applyToLease(
+            long leaseId, List<LeaseState> expectedStates, Function<CellLease, CommandResult> action) {
+        CellLease lease = leases.findLease(leaseId);
+        if (lease == null) {
+            return new Refused(Reason.NOT_FOUND, "lease %d is closed or does not exist".formatted(leaseId));
+        }
+        if (!expectedStates.contains(lease.state)) {
+            return new Refused(
+                    Reason.WRONG_STATE,
+                    "lease %d has state=%s, expected one of %s".formatted(leaseId, lease.state, expectedStates));
+        }
+        return action.apply(lease);
+    }
+
+    private CommandResult openLease(LeaderCommand.OpenLease command, long term) {
+        NodeInfo gateway = command.terms().gateway();
+        for (CellLease lease : List.copyOf(leases.getLeases())) {
+            if (lease.isOpen() && lease.terms.gateway().name().equals(gateway.name())) {
+                recoveryRules.fenceLease(lease, term);
+            }
+        }
+        nodes.put(gateway.name(), gateway);
+        return new Opened(leases.openLease(command.terms(), command.timeMillis()));
+    }
+
+    public long getAppliedIndex() {
+        return appliedIndex;
+    }
+
+    public CampaignTable getCampaigns() {
+        return campaigns;
+    }
+
+    public LeaseTable getLeaseTable() {
+        return leases;
+    }
+
+    /** Returns the wallet replicas and every gateway that has had a lease, by name. All of them store receipts. */
+    public Collection<NodeInfo> getNodes() {
+        return Collections.unmodifiableCollection(nodes.values());
+    }
+
+    public List<RecoveredReceipt> getRecoveredReceipts() {
+        return Collections.unmodifiableList(recoveredReceipts);
+    }
+
+    /** Returns a campaign's balance. {@code readStartMillis} is the time just before the read barrier began. */
+    public SpendReport getSpendReport(int campaignIndex, long readStartMillis) {
+        long asOfMillis = readStartMillis;
+        for (CellLease lease : leases.getLeases()) {
+            if (lease.progress.asOfMillis() < asOfMillis && lease.couldHoldMoney(campaignIndex)) {
+                asOfMillis = lease.progress.asOfMillis();
+            }
+        }
+        Accounts accounts = campaigns.getAccounts();
+        return new SpendReport(
+                campaigns.getDefinition(campaignIndex).id(),
+                accounts.get(campaignIndex, Field.BUDGET),
+                accounts.get(campaignIndex, Field.SPENT),
+                accounts.get(campaignIndex, Field.LEASED),
+                accounts.get(campaignIndex, Field.IN_DOUBT),
+                accounts.getAvailableMicros(campaignIndex),
+                accounts.get(campaignIndex, Field.PRESUMED),
+                asOfMillis);
+    }
+
+    /** Returns whether the requested budget binds, and every cell that could bid has the latest definition. */
+    public boolean isChangeBound(int campaignIndex) {
+        int revision = campaigns.getCatalog().getEntry(campaignIndex).revision();
+        for (CellLease lease : leases.getLeases()) {
+            if (lease.progress.catalogVersion() < revision && lease.couldHoldMoney(campaignIndex)) {
+                return false;
+            }
+        }
+        return campaigns.getAccounts().getPendingDecreaseMicros(campaignIndex) == 0;
+    }
+
+    /** Captures the state without copying balances or campaigns, so it does not stall grants. */
+    public LedgerSnapshot captureSnapshot() {
+        return new LedgerSnapshot(
+                appliedIndex,
+                campaigns.captureSnapshot(),
+                leases.captureSnapshot(),
+                PagedList.copyOf(recoveredReceipts),
+                List.copyOf(nodes.values()));
+    }
+}

@@ -1,0 +1,61 @@
+package com.saltmarsh.protocol.ledger;
+
+import com.saltmarsh.protocol.message.CellMessage;
+import com.saltmarsh.protocol.model.Amounts;
+import com.saltmarsh.protocol.model.Catalog;
+import com.saltmarsh.protocol.model.Grant;
+import com.saltmarsh.protocol.model.LeaseState;
+import com.saltmarsh.protocol.model.LeaseTerms;
+import com.saltmarsh.protocol.model.LongColumn;
+import com.saltmarsh.protocol.model.NodeInfo;
+import com.saltmarsh.protocol.model.Receipt;
+import com.saltmarsh.protocol.model.RecoveredReceipt;
+import com.saltmarsh.wire.Codec;
+import com.saltmarsh.wire.Codecs;
+import java.util.List;
+
+/** The whole state of a {@link Ledger} at one log index. It never changes, so another thread can encode it. */
+public record LedgerSnapshot(
+        long appliedIndex,
+        Campaigns campaigns,
+        Leases leases,
+        List<RecoveredReceipt> recoveredReceipts,
+        List<NodeInfo> nodes) {
+    public static final Codec<LedgerSnapshot> CODEC = Codecs.deriveCodec(LedgerSnapshot.class);
+
+    /** The state of a {@link CampaignTable}. */
+    public record Campaigns(
+            Catalog catalog,
+            Accounts accounts,
+            List<AuditEntry> auditLog,
+            List<AdminCommand.StageCampaigns> stagedImports) {}
+
+    /** The state of a {@link LeaseTable}. */
+    public record Leases(long lastId, List<Lease> leases, List<ClosedStream> closedStreams) {}
+
+    /** The state of a {@link CellLease}. */
+    public record Lease(
+            long id,
+            LeaseTerms terms,
+            LeaseState state,
+            CellMessage.CellProgress progress,
+            Amounts lastRefills,
+            long grantTerm,
+            boolean logConfirmed,
+            LongColumn holdings,
+            LongColumn overdrafts,
+            List<Stream> streams) {}
+
+    /** The state of a {@link LedgerStream}. */
+    public record Stream(
+            long id, NodeInfo bidder, long reportedSequence, List<Grant> grants, List<Receipt> pendingReceipts) {}
+
+    public static LedgerSnapshot createEmpty() {
+        return new LedgerSnapshot(
+                0,
+                new Campaigns(new Catalog(), new Accounts(new LongColumn()), List.of(), List.of()),
+                new Leases(0, List.of(), List.of()),
+                List.of(),
+                List.of());
+    }
+}

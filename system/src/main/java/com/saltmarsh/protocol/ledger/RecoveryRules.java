@@ -1,0 +1,144 @@
+package com.saltmarsh.protocol.ledger;
+
+import com.saltmarsh.protocol.EventListener;
+import com.saltmarsh.protocol.EventListener.Event;
+import com.saltmarsh.protocol.ledger.ClosedStream.Closer;
+import com.saltmarsh.protocol.ledger.CommandResult.Applied;
+import com.saltmarsh.protocol.ledger.CommandResult.Reason;
+import com.saltmarsh.protocol.ledger.CommandResult.Refused;
+import com.saltmarsh.protocol.message.BidderMessage.RecoveryReport;
+import com.saltmarsh.protocol.message.CellMessage.LogOrigin;
+import com.saltmarsh.protocol.message.CellMessage.LogReport;
+import com.saltmarsh.protocol.model.LeaseState;
+import com.saltmarsh.protocol.model.LeaseTerms;
+import com.saltmarsh.protocol.model.RecoveredReceipt;
+import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;
+import java.util.List;
+
+/** Fences a lease and settles it without its gateway's reports. Money returns only when every stream is closed. */
+final class RecoveryRules {
+    private final LeaseTable leases;
+    private final Escrow escrow;
+    private final EventListener listener;
+
+    RecoveryRules(LeaseTable leases, Escrow escrow, EventListener listener) {
+        this.leases = leases;
+        this.escrow = escrow;
+        this.listener = listener;
+    }
+
+    CommandResult fenceLease(CellLease lease, long term) {
+        lease.state = LeaseState.FENCED;
+        leases.publishEvent(Event.LEASE_FENCED, lease);
+        if (lease.grantTerm == term) {
+            lease.grantTerm = 0; // Every grant that this term's leader answered precedes its fence in the log.
+        }
+        if (lease.terms.durability() == LeaseTerms.Durability.QUORUM) {
+            for (LedgerStream stream : lease.streams.values()) {
+                stream.pendingReceipts
+                        .values()
+                        .forEach(
+                                receipt -> escrow.chargeRecovered(lease, new RecoveredReceipt(Kind.PRESUMED, receipt)));
+            }
+            leases.closeLease(lease, Closer.QUORUM_FENCE);
+        } else {
+            leases.closeLeaseIfSettled(lease);
+        }
+        return new Applied();
+    }
+
+    CommandResult markInDoubt(CellLease lease) {
+        escrow.markInDoubt(lease);
+        leases.publishEvent(Event.LEASE_IN_DOUBT, lease);
+        return new Applied();
+    }
+
+    CommandResult recoverStream(RecoveryReport report) {
+        ClosedStream closedStream = leases.findClosedStream(report.streamId());
+        if (closedStream != null) {
+            acceptLateReport(closedStream, report);
+            return new Applied();
+        }
+        LedgerStream stream = leases.findOpenStream(report.streamId());
+        if (stream == null || stream.lease.isOpen() || stream.bidder.incarnation() != report.incarnation()) {
+            return new Refused(
+                    Reason.WRONG_STATE,
+                    "streamId=%d is not a fenced stream of incarnation=%d"
+                            .formatted(report.streamId(), report.incarnation()));
+        }
+        CellLease lease = stream.lease;
+        lease.updateProgress(lease.progress, report.logPosition());
+        storeReportedReceipts(report, stream.reportedSequence);
+        chargeUnreportedReceipts(lease, report.receipts());
+        leases.closeStream(stream, Closer.BIDDER);
+        leases.closeLeaseIfSettled(lease);
+        return new Applied();
+    }
+
+    private void acceptLateReport(ClosedStream stream, RecoveryReport report) {
+        if (stream.replicated()) {
+            return;
+        }
+        storeReportedReceipts(report, stream.reportedSequence());
+        leases.markReplicated(stream);
+        if (stream.closer() == Closer.LOG && report.logPosition() > stream.logPosition()) {
+            listener.onEvent(
+                    Event.LOG_LOST_WRITES,
+                    "leaseId=%d was closed at logPosition=%d, but a bidder saw logPosition=%d synced"
+                            .formatted(stream.leaseId(), stream.logPosition(), report.logPosition()));
+        }
+    }
+
+    /** These bids are charged already, but the gateway's disk may hold the only other copy of their receipts. */
+    private void storeReportedReceipts(RecoveryReport report, long reportedSequence) {
+        for (RecoveredReceipt recovered : report.receipts()) {
+            if (recovered.kind() == Kind.CONFIRMED && recovered.receipt().sequence() < reportedSequence) {
+                escrow.storeReceipt(recovered);
+            }
+        }
+    }
+
+    private void chargeUnreportedReceipts(CellLease lease, List<RecoveredReceipt> receipts) {
+        for (RecoveredReceipt recovered : receipts) {
+            LedgerStream stream = lease.streams.get(recovered.receipt().streamId());
+            if (stream != null && recovered.receipt().sequence() >= stream.reportedSequence) {
+                escrow.chargeRecovered(lease, recovered);
+            }
+        }
+    }
+
+    CommandResult recoverLog(CellLease lease, LogReport report) {
+        boolean authentic =
+                report.origin() == LogOrigin.ORIGINAL || (report.origin() == LogOrigin.COPY && lease.logConfirmed);
+        long knownPosition = Math.max(lease.progress.logPosition(), report.backupPosition());
+        if (!authentic || report.logPosition() < knownPosition) {
+            String detail =
+                    "leaseId=%d: the log of gateway=%s has origin=%s and logPosition=%d; it must be original or confirmed, and reach knownPosition=%d"
+                            .formatted(
+                                    lease.id,
+                                    lease.terms.gateway().name(),
+                                    report.origin(),
+                                    report.logPosition(),
+                                    knownPosition);
+            listener.onEvent(Event.LOG_REFUSED, detail);
+            return new Refused(Reason.LOG_NOT_TRUSTED, detail);
+        }
+        lease.updateProgress(lease.progress, report.logPosition());
+        chargeUnreportedReceipts(lease, report.receipts());
+        leases.closeLease(lease, Closer.LOG);
+        return new Applied();
+    }
+
+    CommandResult confirmLog(CellLease lease) {
+        lease.logConfirmed = true;
+        return new Applied();
+    }
+
+    CommandResult writeOffLease(CellLease lease, int campaignCount) {
+        for (int campaignIndex = 0; campaignIndex < campaignCount; campaignIndex++) {
+            escrow.writeOff(lease, campaignIndex);
+        }
+        leases.closeLease(lease, Closer.OPERATOR);
+        return new Applied();
+    }
+}

@@ -1,0 +1,120 @@
+package com.saltmarsh.protocol.ledger;
+
+import com.saltmarsh.protocol.ledger.ClosedStream.Closer;
+import com.saltmarsh.protocol.message.CellMessage.CellPhase;
+import com.saltmarsh.protocol.message.CellMessage.CellReport;
+import com.saltmarsh.protocol.message.CellMessage.StreamRange;
+import com.saltmarsh.protocol.model.Amounts;
+import com.saltmarsh.protocol.model.Grant;
+import com.saltmarsh.protocol.model.InvariantViolation;
+import com.saltmarsh.protocol.model.Receipt;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+
+/** Applies what a running gateway sends: reports, on-demand grants and pending receipts. */
+final class ReportRules {
+    private final CampaignTable campaigns;
+    private final LeaseTable leases;
+    private final Escrow escrow;
+
+    ReportRules(CampaignTable campaigns, LeaseTable leases, Escrow escrow) {
+        this.campaigns = campaigns;
+        this.leases = leases;
+        this.escrow = escrow;
+    }
+
+    /** A fenced lease may still report spend and close streams, but it gets nothing and returns nothing. */
+    CommandResult applyReport(CellLease lease, CellReport report, Amounts refills) {
+        if (report.progress().reportSequence() <= lease.progress.reportSequence()) {
+            return new CommandResult.Refilled(lease.lastRefills);
+        }
+        lease.updateProgress(report.progress(), report.progress().logPosition());
+        lease.lastRefills = new Amounts();
+        report.ranges().forEach(range -> applyRange(lease, range));
+        if (report.phase() == CellPhase.FINISHED) {
+            leases.closeLease(lease, Closer.GATEWAY);
+        } else if (lease.isOpen()) {
+            report.receivedGrants().forEach(grant -> tryRecordGrant(lease, grant, true));
+            lease.grantTerm = report.grantTerm();
+            report.returns().forEach((campaignIndex, micros) -> escrow.releaseMoney(lease, campaignIndex, micros));
+            refills.forEach((campaignIndex, micros) -> {
+                if (!campaigns.getDefinition(campaignIndex).isPaused()) {
+                    lease.lastRefills.add(campaignIndex, escrow.leaseMoney(lease, campaignIndex, micros));
+                }
+            });
+        } else {
+            leases.closeLeaseIfSettled(lease);
+        }
+        return new CommandResult.Refilled(lease.lastRefills);
+    }
+
+    private void applyRange(CellLease lease, StreamRange range) {
+        LedgerStream stream = lease.streams.get(range.streamId());
+        if (stream == null) {
+            return; // The bidder's recovery report closed the stream, and covered this range.
+        }
+        if (range.fromSequence() != stream.reportedSequence) {
+            throw new InvariantViolation("streamId=%d: fromSequence=%d differs from reportedSequence=%d"
+                    .formatted(stream.id, range.fromSequence(), stream.reportedSequence));
+        }
+        stream.reportedSequence = range.toSequence();
+        stream.pendingReceipts.headMap(range.toSequence()).clear();
+        if (lease.isOpen()) {
+            Collection<Grant> decidedGrants =
+                    stream.grants.headMap(range.toSequence()).values();
+            decidedGrants.forEach(grant -> escrow.releaseMoney(lease, grant.campaignIndex(), grant.priceMicros()));
+            decidedGrants.clear();
+            range.sliceSpend().forEach((campaignIndex, micros) -> escrow.chargeHolding(lease, campaignIndex, micros));
+            range.grantSpend()
+                    .forEach((campaignIndex, micros) -> escrow.chargeGrantSpend(lease, campaignIndex, micros));
+        } else {
+            Amounts.Visitor charger = (campaignIndex, micros) -> escrow.chargeConfirmed(lease, campaignIndex, micros);
+            range.sliceSpend().forEach(charger);
+            range.grantSpend().forEach(charger);
+        }
+        if (range.closed()) {
+            leases.closeStream(stream, Closer.GATEWAY);
+        }
+    }
+
+    CommandResult recordGrants(CellLease lease, LeaderCommand.RecordGrants command) {
+        List<Grant> accepted = new ArrayList<>();
+        for (Grant grant : command.grants()) {
+            if (tryRecordGrant(lease, grant, command.answered())) {
+                accepted.add(grant);
+            }
+        }
+        return new CommandResult.Granted(accepted);
+    }
+
+    private boolean tryRecordGrant(CellLease lease, Grant grant, boolean answered) {
+        LedgerStream stream = lease.streams.get(grant.streamId());
+        if (stream == null
+                || grant.sequence() < stream.reportedSequence
+                || stream.grants.containsKey(grant.sequence())) {
+            return false;
+        }
+        int campaignIndex = grant.campaignIndex();
+        if (!answered
+                && (campaigns.getDefinition(campaignIndex).isPaused()
+                        || campaigns.getAccounts().getAvailableMicros(campaignIndex) < grant.priceMicros())) {
+            return false;
+        }
+        // An answered grant finds too little only if recovery presumed its money; its spend then converts that.
+        long leasedMicros = escrow.leaseMoney(lease, campaignIndex, grant.priceMicros());
+        stream.grants.put(grant.sequence(), new Grant(stream.id, grant.sequence(), campaignIndex, leasedMicros));
+        return true;
+    }
+
+    CommandResult recordPending(CellLease lease, List<Receipt> receipts) {
+        for (Receipt receipt : receipts) {
+            LedgerStream stream = lease.streams.get(receipt.streamId());
+            // Otherwise the gateway has already reported the offer as void.
+            if (stream != null && receipt.sequence() >= stream.reportedSequence) {
+                stream.pendingReceipts.put(receipt.sequence(), receipt);
+            }
+        }
+        return new CommandResult.Applied();
+    }
+}

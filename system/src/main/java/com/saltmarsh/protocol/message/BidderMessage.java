@@ -1,0 +1,52 @@
+package com.saltmarsh.protocol.message;
+
+import com.saltmarsh.protocol.model.NodeInfo;
+import com.saltmarsh.protocol.model.RecoveredReceipt;
+import java.util.List;
+
+/** Messages between a bidder and the wallet leader. */
+public sealed interface BidderMessage extends Message {
+    /** STARTING until the bidder's stream gets requests, READY while it does, DRAINING before an exit. */
+    enum BidderPhase {
+        STARTING,
+        READY,
+        DRAINING
+    }
+
+    /**
+     * The bidder's registration and heartbeat.
+     *
+     * @param activeStreamId 0 if the bidder has no stream
+     * @param highestStreamId the bidder refuses every assignment at or below it
+     * @param endedStreamIds streams that make no more offers, and whose offers the bidder still retains
+     * @param unreachableLeaseId a cell whose gateway recently did not answer this bidder, or 0
+     */
+    record BidderStatus(
+            NodeInfo bidder,
+            BidderPhase phase,
+            long activeStreamId,
+            long highestStreamId,
+            List<Long> endedStreamIds,
+            long unreachableLeaseId)
+            implements BidderMessage {}
+
+    /** Assigns a committed stream to the bidder. */
+    record StreamAssignment(long leaseId, long streamId, String gatewayAddress) implements BidderMessage {}
+
+    /** Asks the bidder to end its stream without losing a request, so that it can join another cell. */
+    record LeaveRequest(long streamId) implements BidderMessage {}
+
+    /** The stream's lease is fenced: the bidder must stop the stream and send a {@link RecoveryReport}. */
+    record RecoveryRequest(long streamId) implements BidderMessage {}
+
+    /**
+     * Every retained offer of a stream that is not known to be void.
+     *
+     * @param logPosition the highest position of the gateway's log that the bidder knows
+     */
+    record RecoveryReport(long streamId, long incarnation, long logPosition, List<RecoveredReceipt> receipts)
+            implements BidderMessage {}
+
+    /** The stream's close is committed and its receipts are on two disks, so the bidder may forget it. */
+    record StreamRelease(long streamId) implements BidderMessage {}
+}

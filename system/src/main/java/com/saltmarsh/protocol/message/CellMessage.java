@@ -1,0 +1,140 @@
+package com.saltmarsh.protocol.message;
+
+import com.saltmarsh.protocol.model.Amounts;
+import com.saltmarsh.protocol.model.Grant;
+import com.saltmarsh.protocol.model.LeaseState;
+import com.saltmarsh.protocol.model.LeaseTerms;
+import com.saltmarsh.protocol.model.NodeInfo;
+import com.saltmarsh.protocol.model.Receipt;
+import com.saltmarsh.protocol.model.RecoveredReceipt;
+import java.util.List;
+
+/** Messages between a gateway and the wallet. */
+public sealed interface CellMessage extends Message {
+    /** A gateway's first message to each leader. It resumes {@code leaseId}, or asks for a new lease if that is 0. */
+    record CellHello(LeaseTerms terms, long leaseId) implements CellMessage {}
+
+    /** The lease is committed. Its first report starts its validity. */
+    record LeaseOpened(long leaseId) implements CellMessage {}
+
+    /**
+     * The spend of the offers from {@code fromSequence} up to, and excluding, {@code toSequence}.
+     *
+     * @param closed the stream has no later offer, and all of its receipts and outcomes are on two disks
+     */
+    record StreamRange(
+            long streamId,
+            long fromSequence,
+            long toSequence,
+            Amounts sliceSpend,
+            Amounts grantSpend,
+            boolean closed) {}
+
+    /**
+     * What the ledger remembers from a cell's latest report.
+     *
+     * @param asOfMillis a leader timestamp; every bid that the cell sent before it is reported
+     * @param logPosition the synced position of the receipt log
+     * @param replayPosition every unreported receipt is after this log position
+     */
+    record CellProgress(
+            long reportSequence, long asOfMillis, int catalogVersion, long logPosition, long replayPosition) {}
+
+    /** Whether a cell takes new streams (SERVING), is ending its streams (DRAINING) or has ended them all (FINISHED). */
+    enum CellPhase {
+        SERVING,
+        DRAINING,
+        FINISHED
+    }
+
+    /**
+     * Spend, returns, refill requests and the lease renewal in one message. One is in flight at a time, and it is sent
+     * unchanged to each new leader until it is answered.
+     *
+     * @param grantTerm the term from which the cell accepts uncommitted grants; 0 if it accepts none
+     * @param receivedGrants when {@code grantTerm} changes, the grants of all offers that are still unreported
+     */
+    record CellReport(
+            long leaseId,
+            CellProgress progress,
+            CellPhase phase,
+            List<StreamRange> ranges,
+            Amounts returns,
+            Amounts refillRequests,
+            long grantTerm,
+            List<Grant> receivedGrants)
+            implements CellMessage {}
+
+    /**
+     * The answer to a committed {@link CellReport}.
+     *
+     * @param limits for each refill request, the most that the cell may hold at present
+     * @param isolatedStreamIds open streams whose bidder has lost the wallet
+     */
+    record ReportReply(
+            long leaseId,
+            long reportSequence,
+            LeaseState state,
+            long commitIndex,
+            long leaderMillis,
+            int catalogVersion,
+            Amounts refills,
+            Amounts limits,
+            List<Long> openStreamIds,
+            List<Long> isolatedStreamIds)
+            implements CellMessage {}
+
+    /**
+     * Wallet to gateway, unrequested.
+     *
+     * @param recalls the most that the cell may keep of each campaign
+     * @param exhaustionChanges 1 for a campaign that became exhausted, 0 for one that has money again
+     * @param complete no campaign is exhausted except those listed
+     */
+    record BudgetNotice(Amounts recalls, Amounts exhaustionChanges, boolean complete) implements CellMessage {}
+
+    /** The nodes that may store the copy of the cell's receipt log, in order of preference. */
+    record BackupAssignment(List<NodeInfo> stores) implements CellMessage {}
+
+    /** Asks for a grant for the first of {@code prices} that the wallet can fund. */
+    record GrantRequest(long streamId, long sequence, Amounts prices) {}
+
+    /** A batch that is never retried, and is worthless after {@code timeoutNanos}. */
+    record GrantBatch(long leaseId, long batchId, long timeoutNanos, List<GrantRequest> requests)
+            implements CellMessage {}
+
+    /** The grants of a batch, in request order. A request without a grant is refused. */
+    record GrantReply(long leaseId, long batchId, List<Grant> grants) implements CellMessage {}
+
+    /** Under quorum durability, receipts whose bids wait for the ledger. */
+    record PendingBatch(long leaseId, long batchId, List<Receipt> receipts) implements CellMessage {}
+
+    /** The ledger has committed and accepted a {@link PendingBatch}. */
+    record PendingAccepted(long leaseId, long batchId) implements CellMessage {}
+
+    /** Any wallet replica to a gateway: asks for recent request bodies. */
+    record SampleRequest(long sampleId) implements CellMessage {}
+
+    /** The answer to a {@link SampleRequest}. */
+    record SampleReply(long sampleId, List<byte[]> bodies) implements CellMessage {}
+
+    /** Asks a restarted gateway for the receipts after {@code replayPosition} in the log of an earlier lease. */
+    record LogRequest(long leaseId, long replayPosition) implements CellMessage {}
+
+    /** Whether a log is the file that the gateway wrote, a copy of it, or lacks its opening record or is corrupt. */
+    enum LogOrigin {
+        ORIGINAL,
+        COPY,
+        UNUSABLE
+    }
+
+    /**
+     * The answer to a {@link LogRequest}.
+     *
+     * @param backupPosition the highest position of this log on any other reachable node
+     * @param receipts CONFIRMED if the outcome is sent, PRESUMED if there is no outcome; void receipts are omitted
+     */
+    record LogReport(
+            long leaseId, LogOrigin origin, long logPosition, long backupPosition, List<RecoveredReceipt> receipts)
+            implements CellMessage {}
+}

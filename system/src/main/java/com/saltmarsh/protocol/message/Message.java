@@ -1,0 +1,59 @@
+package com.saltmarsh.protocol.message;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
+import com.saltmarsh.protocol.model.CatalogEntry;
+import com.saltmarsh.wire.Codec;
+import com.saltmarsh.wire.Codecs;
+import com.saltmarsh.wire.WireFormatException;
+import com.saltmarsh.wire.WireReader;
+import com.saltmarsh.wire.WireWriter;
+import com.saltmarsh.wire.Writable;
+import java.util.List;
+
+/** Anything that one node sends to another. Messages are immutable. */
+public sealed interface Message
+        permits StreamMessage,
+                CellMessage,
+                BidderMessage,
+                Message.LeaderAnnouncement,
+                Message.CatalogRequest,
+                Message.CatalogDelta {
+    /**
+     * Wallet leader to every gateway and bidder, after an election and on each new connection.
+     *
+     * @param walletAddresses the peer address of every replica; a node stays connected to all of them
+     */
+    record LeaderAnnouncement(long term, long commitIndex, List<String> walletAddresses) implements Message {}
+
+    /** Asks for one {@link CatalogDelta}, which is sent as soon as the source is past {@code afterVersion}. */
+    record CatalogRequest(int afterVersion) implements Message {}
+
+    /** Catalog entries in revision order, compressed on the wire. */
+    record CatalogDelta(List<CatalogEntry> entries) implements Message, Writable {
+        private static final Codec<CatalogEntry> ENTRY_CODEC = Codecs.deriveCodec(CatalogEntry.class);
+        private static final int MAX_UNCOMPRESSED_BYTES = 32 << 20;
+
+        @Override
+        public void write(WireWriter output) {
+            var uncompressed = new WireWriter();
+            uncompressed.writeList(entries, ENTRY_CODEC.writer());
+            output.writeInt(uncompressed.size());
+            output.writeBytes(Zstd.compress(uncompressed.toByteArray(), 1));
+        }
+
+        public static CatalogDelta read(WireReader input) {
+            int size = input.readInt();
+            if (size < 0 || size > MAX_UNCOMPRESSED_BYTES) {
+                throw new WireFormatException(
+                        "catalog delta size=%d exceeds limit=%d".formatted(size, MAX_UNCOMPRESSED_BYTES));
+            }
+            try {
+                return new CatalogDelta(
+                        new WireReader(Zstd.decompress(input.readBytes(), size)).readList(ENTRY_CODEC.reader()));
+            } catch (ZstdException exception) {
+                throw new WireFormatException("catalog delta cannot be decompressed: " + exception.getMessage());
+            }
+        }
+    }
+}

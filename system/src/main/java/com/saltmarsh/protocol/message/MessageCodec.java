@@ -1,0 +1,43 @@
+package com.saltmarsh.protocol.message;
+
+import com.saltmarsh.wire.Codec;
+import com.saltmarsh.wire.Codecs;
+import java.util.List;
+
+/** The wire form of every {@link Message}. */
+public final class MessageCodec {
+    public static final Codec<Message> INSTANCE = Codecs.deriveUnionCodec(List.of(
+            StreamMessage.AuctionRequest.class,
+            StreamMessage.Offers.class,
+            StreamMessage.StreamUpdate.class,
+            StreamMessage.NoOffer.class,
+            StreamMessage.Rejection.class,
+            StreamMessage.StreamHeartbeat.class,
+            StreamMessage.StreamHello.class,
+            StreamMessage.StreamReady.class,
+            Message.LeaderAnnouncement.class,
+            Message.CatalogRequest.class,
+            Message.CatalogDelta.class,
+            CellMessage.CellHello.class,
+            CellMessage.LeaseOpened.class,
+            CellMessage.CellReport.class,
+            CellMessage.ReportReply.class,
+            CellMessage.BudgetNotice.class,
+            CellMessage.BackupAssignment.class,
+            CellMessage.GrantBatch.class,
+            CellMessage.GrantReply.class,
+            CellMessage.PendingBatch.class,
+            CellMessage.PendingAccepted.class,
+            CellMessage.SampleRequest.class,
+            CellMessage.SampleReply.class,
+            CellMessage.LogRequest.class,
+            CellMessage.LogReport.class,
+            BidderMessage.BidderStatus.class,
+            BidderMessage.StreamAssignment.class,
+            BidderMessage.LeaveRequest.class,
+            BidderMessage.RecoveryRequest.class,
+            BidderMessage.RecoveryReport.class,
+            BidderMessage.StreamRelease.class));
+
+    private MessageCodec() {}
+}

@@ -1,0 +1,67 @@
+package com.saltmarsh.protocol.model;
+
+import com.saltmarsh.wire.WireReader;
+import com.saltmarsh.wire.WireWriter;
+import com.saltmarsh.wire.Writable;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** A list of (campaign index, micros) pairs. It must not change once it is part of a message. */
+public final class Amounts implements Writable {
+    private static final long[] NO_PAIRS = {};
+
+    private long[] pairs = NO_PAIRS;
+    private int size;
+
+    /** Receives one pair. */
+    public interface Visitor {
+        void visit(int campaignIndex, long micros);
+    }
+
+    public void add(int campaignIndex, long micros) {
+        if (2 * size == pairs.length) {
+            pairs = Arrays.copyOf(pairs, Math.max(8, 4 * size));
+        }
+        pairs[2 * size] = campaignIndex;
+        pairs[2 * size + 1] = micros;
+        size++;
+    }
+
+    public int size() {
+        return size;
+    }
+
+    public boolean isEmpty() {
+        return size == 0;
+    }
+
+    public void forEach(Visitor visitor) {
+        for (int index = 0; index < size; index++) {
+            visitor.visit((int) pairs[2 * index], pairs[2 * index + 1]);
+        }
+    }
+
+    @Override
+    public void write(WireWriter output) {
+        output.writeInt(size);
+        for (int index = 0; index < 2 * size; index++) {
+            output.writeLong(pairs[index]);
+        }
+    }
+
+    public static Amounts read(WireReader input) {
+        var amounts = new Amounts();
+        for (int remaining = input.readCount(); remaining > 0; remaining--) {
+            amounts.add(input.readInt(), input.readLong());
+        }
+        return amounts;
+    }
+
+    @Override
+    public String toString() {
+        List<String> entries = new ArrayList<>();
+        forEach((campaignIndex, micros) -> entries.add(campaignIndex + "=" + micros));
+        return entries.toString();
+    }
+}

@@ -1,0 +1,27 @@
+package com.saltmarsh.protocol.model;
+
+/** What a gateway fixes for the lifetime of a cell lease. */
+public record LeaseTerms(NodeInfo gateway, Durability durability, GrantMode grantMode) {
+    /** Where a bid is recorded before its response is sent. */
+    public enum Durability {
+        /** On the gateway's disk and in the bidder's memory. */
+        LOCAL,
+        /**
+         * Also in the ledger, so money is never in doubt. Off by default, because it adds a Raft commit to every bid;
+         * turn it on where that fits the deadline. See journal/receipt-durability.md.
+         */
+        QUORUM
+    }
+
+    /** When the wallet leader answers a request for an on-demand grant. */
+    public enum GrantMode {
+        /** After the Raft commit. */
+        COMMITTED,
+        /**
+         * Before the commit, which saves a round trip and a disk sync. Off by default, because small campaigns get no
+         * grants after an election until every cell has switched terms; turn it on where a commit does not fit the
+         * deadline. See journal/on-demand-grants.md.
+         */
+        MEMORY
+    }
+}
