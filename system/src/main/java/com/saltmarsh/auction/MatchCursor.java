@@ -1,0 +1,184 @@
+package com.saltmarsh.auction;
+
+import com.saltmarsh.openrtb.BidRequest;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+
+/**
+ * The eligible campaigns of one impression in descending price. It is valid until the next call to its {@link
+ * CampaignIndex}.
+ *
+ * <p>The cursor merges the leaves that the query reaches, and draws the postings of one price in random order. A
+ * campaign can be in several of those leaves, for example under two of the user's segments. Only its canonical posting
+ * is accepted, so each campaign appears once, and each tied campaign is first with the same probability.
+ */
+public final class MatchCursor {
+    private final CampaignIndex index;
+    private final Query query;
+    private final LazyShuffle shuffle;
+    private final TargetingTrie.LeafVisitor leafOpener = this::openLeaf;
+
+    private LeafCursor[] leaves = new LeafCursor[0];
+    private int leafCount;
+
+    /** The leaves that have postings at the current price, and the offset of each one's group in the shuffle. */
+    private final IntArrayList groupLeafIndexes = new IntArrayList();
+
+    private final IntArrayList groupOffsets = new IntArrayList();
+
+    private boolean isValid;
+    private long epochMillis;
+    private int campaignIndex;
+    private int creativeIndex;
+    private int dealIndex;
+    private long priceMicros;
+
+    MatchCursor(CampaignIndex index, Terms terms, long tieSeed) {
+        this.index = index;
+        query = new Query(terms);
+        shuffle = new LazyShuffle(tieSeed);
+    }
+
+    /** Moves to the next eligible campaign that is not exhausted, and returns false if there is none. */
+    public boolean next() {
+        if (!isValid) {
+            throw new IllegalStateException("put or setExhausted changed the index after this cursor's match");
+        }
+        do {
+            while (shuffle.hasNext()) {
+                int offset = shuffle.drawNext();
+                int searchResult = Arrays.binarySearch(groupOffsets.elements(), 1, groupOffsets.size(), offset);
+                int group = searchResult >= 0 ? searchResult : ~searchResult - 1;
+                LeafCursor leaf = leaves[groupLeafIndexes.getInt(group)];
+                if (acceptPosting(leaf, leaf.getPosting(offset - groupOffsets.getInt(group)))) {
+                    return true;
+                }
+            }
+        } while (advancePrice());
+        return false;
+    }
+
+    public int campaignIndex() {
+        return campaignIndex;
+    }
+
+    /** Returns the index of the campaign's first creative that fits the impression and is not blocked. */
+    public int creativeIndex() {
+        return creativeIndex;
+    }
+
+    public long priceMicros() {
+        return priceMicros;
+    }
+
+    /** Returns the first deal on which the campaign has its highest price, or an empty string in the open auction. */
+    public String dealId() {
+        return query.getDealId(dealIndex);
+    }
+
+    /** Returns whether an exhausted campaign is eligible. This ends the iteration. */
+    public boolean hasExhaustedMatch() {
+        openTrie(index.getTrie(/* exhausted= */ true));
+        boolean hasMatch = next();
+        closeLeaves();
+        return hasMatch;
+    }
+
+    void open(BidRequest request, int impressionIndex, long newEpochMillis) {
+        isValid = true;
+        epochMillis = newEpochMillis;
+        query.load(request, request.impressions().get(impressionIndex));
+        openTrie(index.getTrie(/* exhausted= */ false));
+    }
+
+    void invalidate() {
+        isValid = false;
+    }
+
+    private void closeLeaves() {
+        leafCount = 0;
+        shuffle.reset(0);
+    }
+
+    private void openTrie(TargetingTrie trie) {
+        closeLeaves();
+        trie.findLeaves(query, leafOpener);
+    }
+
+    private void openLeaf(SortedLongSet postings, int leafDealIndex, int depth, long pathHash) {
+        if (leafCount == leaves.length) {
+            leaves = Arrays.copyOf(leaves, leafCount * 2 + 16);
+            for (int leafIndex = leafCount; leafIndex < leaves.length; leafIndex++) {
+                leaves[leafIndex] = new LeafCursor();
+            }
+        }
+        LeafCursor leaf = leaves[leafCount++];
+        leaf.dealIndex = leafDealIndex;
+        leaf.depth = depth;
+        leaf.pathHash = pathHash;
+        leaf.open(postings, query.getFloorMicros(leafDealIndex));
+    }
+
+    /** Starts a shuffle of all postings at the next lower price, and returns false if there is none. */
+    private boolean advancePrice() {
+        long highestPriceMicros = LeafCursor.END;
+        for (int leafIndex = 0; leafIndex < leafCount; leafIndex++) {
+            highestPriceMicros = Math.max(highestPriceMicros, leaves[leafIndex].nextPriceMicros);
+        }
+        if (highestPriceMicros == LeafCursor.END) {
+            return false;
+        }
+        priceMicros = highestPriceMicros;
+        groupLeafIndexes.clear();
+        groupOffsets.clear();
+        int postingCount = 0;
+        for (int leafIndex = 0; leafIndex < leafCount; leafIndex++) {
+            int groupSize = leaves[leafIndex].nextPriceMicros == priceMicros ? leaves[leafIndex].advanceGroup() : 0;
+            if (groupSize > 0) {
+                groupLeafIndexes.add(leafIndex);
+                groupOffsets.add(postingCount);
+                postingCount += groupSize;
+            }
+        }
+        shuffle.reset(postingCount);
+        return true;
+    }
+
+    private boolean acceptPosting(LeafCursor leaf, long posting) {
+        IndexedCampaign campaign = index.getCampaign(Postings.getCampaignIndex(posting));
+        if (!campaign.isScheduledAt(epochMillis)) {
+            index.requestSuspension(campaign);
+            return false;
+        }
+        boolean isCoveredByBidPosting = !Postings.isBid(posting) && campaign.bidPriceMicros >= priceMicros;
+        if (isCoveredByBidPosting || !matchesTargetingAt(leaf, campaign)) {
+            return false;
+        }
+        campaignIndex = campaign.campaignIndex;
+        dealIndex = leaf.dealIndex;
+        creativeIndex = campaign.findCreative(query);
+        return creativeIndex != IndexedCampaign.NO_MATCH;
+    }
+
+    /**
+     * Returns whether every targeting list matches, and {@code leaf} is canonical: it is under the campaign's best deal
+     * and its first matching term in each dimension.
+     */
+    private boolean matchesTargetingAt(LeafCursor leaf, IndexedCampaign campaign) {
+        long pathHash = 0;
+        for (int dimension = Terms.DEAL + 1; dimension < Terms.DIMENSION_COUNT; dimension++) {
+            if (campaign.getTermCount(dimension) == 0) {
+                continue;
+            }
+            TermSet terms = query.getTerms(dimension);
+            int termIndex = campaign.findFirstTerm(dimension, terms);
+            if (termIndex == IndexedCampaign.NO_MATCH) {
+                return false;
+            }
+            if (dimension < leaf.depth && campaign.isIndexedBy(dimension)) {
+                pathHash = TargetingTrie.extendPath(pathHash, terms.get(termIndex));
+            }
+        }
+        return pathHash == leaf.pathHash && query.findBestDeal(campaign) == leaf.dealIndex;
+    }
+}
