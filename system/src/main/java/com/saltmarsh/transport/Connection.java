@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,13 +20,13 @@ public final class Connection {
     private static final int BATCH_BYTES = 16 << 10;
 
     private final Channel channel;
-    private final EventLoop loop;
     private final String peerDescription;
     private final Runnable flushTask = this::flush;
     private int maxPendingBytes = BATCH_BYTES;
     private @Nullable ByteBuf batch;
     private long pendingBytes;
     private boolean isFlushScheduled;
+    private volatile EventLoop loop;
     private volatile boolean isClosed;
 
     Connection(Channel channel, EventLoop loop, String peerDescription) {
@@ -70,6 +71,22 @@ public final class Connection {
             flush();
             channel.close();
         });
+    }
+
+    /**
+     * Moves an accepted connection to {@code target}, so that its traffic does not delay the port's event loop. Call it
+     * from {@code onOpen}, and send nothing until the result completes.
+     */
+    public CompletableFuture<Boolean> moveToLoop(EventLoop target) {
+        var isMoved = new CompletableFuture<Boolean>();
+        // The handshake reply is flushed first, because its task was scheduled earlier.
+        EventLoops.runAfterIteration(
+                loop,
+                () -> channel.deregister().addListener(_ -> {
+                    loop = target;
+                    target.register(channel).addListener(registration -> isMoved.complete(registration.isSuccess()));
+                }));
+        return isMoved;
     }
 
     public boolean isClosed() {

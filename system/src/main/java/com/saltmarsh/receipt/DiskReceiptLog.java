@@ -1,0 +1,147 @@
+package com.saltmarsh.receipt;
+
+import com.saltmarsh.protocol.cell.ReceiptLog;
+import com.saltmarsh.protocol.message.CellMessage.LogReport;
+import com.saltmarsh.protocol.model.NodeInfo;
+import com.saltmarsh.protocol.model.Receipt;
+import com.saltmarsh.receipt.replication.BackupShipper;
+import com.saltmarsh.receipt.replication.StoreClients;
+import com.saltmarsh.receipt.storage.LogRecord;
+import com.saltmarsh.receipt.storage.LogRecovery;
+import com.saltmarsh.receipt.storage.ReceiptStore;
+import com.saltmarsh.transport.Transport;
+import com.saltmarsh.wire.WireWriter;
+import io.prometheus.metrics.core.metrics.Histogram;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/** The event loop's side of a gateway's receipt log: it encodes records, and leaves all I/O to other threads. */
+final class DiskReceiptLog implements ReceiptLog, AutoCloseable {
+    private static final Duration POSITION_QUERY_TIMEOUT = Duration.ofSeconds(1);
+
+    private final ReceiptStore store;
+    private final Transport transport;
+    private final Executor eventLoop;
+    private final LogListener listener;
+    private final BackupShipper shipper;
+    private final LogWriter writer;
+    private final ExecutorService background = Executors.newCachedThreadPool(
+            Thread.ofPlatform().daemon().name("receipt-background").factory());
+    private final Set<Long> leaseIdsBeingRead = ConcurrentHashMap.newKeySet();
+    private final WireWriter records = new WireWriter();
+    private long position;
+    private boolean isOpen;
+
+    DiskReceiptLog(
+            ReceiptStore store, Transport transport, ReceiptMetrics metrics, Executor eventLoop, LogListener listener) {
+        this.store = store;
+        this.transport = transport;
+        this.eventLoop = eventLoop;
+        this.listener = listener;
+        shipper = BackupShipper.start(
+                store,
+                transport,
+                (leaseId, backedUpPosition) ->
+                        eventLoop.execute(() -> listener.onLogBackedUp(leaseId, backedUpPosition)));
+        Histogram syncSeconds = metrics.addSyncHistogram();
+        writer = new LogWriter(store, background, new LogWriter.Listener() {
+            @Override
+            public void onSynced(long leaseId, long syncedPosition, long durationNanos) {
+                eventLoop.execute(() -> listener.onLogSynced(leaseId, syncedPosition));
+                shipper.onLogSynced(leaseId, syncedPosition);
+                syncSeconds.observe(durationNanos / 1e9);
+            }
+
+            @Override
+            public void onFailed() {
+                eventLoop.execute(listener::onLogFailed);
+            }
+        });
+        metrics.addGauge(
+                "backup_lag_records", "Synced records that no backup has acknowledged", shipper::countLagRecords);
+        metrics.addGauge("log_failed", "1 if the receipt log has failed", () -> writer.hasFailed() ? 1 : 0);
+    }
+
+    @Override
+    public void openLog(long leaseId) {
+        closeLog();
+        isOpen = true;
+        writer.openLog(leaseId);
+        LogRecord.writeOpening(records);
+        position = 1;
+        requestSync();
+    }
+
+    @Override
+    public long appendReceipt(Receipt receipt) {
+        LogRecord.writeReceipt(receipt, records);
+        return advancePosition();
+    }
+
+    @Override
+    public long appendOutcome(long streamId, long sequence, boolean sent) {
+        LogRecord.writeOutcome(streamId, sequence, sent, records);
+        return advancePosition();
+    }
+
+    private long advancePosition() {
+        if (!isOpen) {
+            throw new IllegalStateException("a record was appended while no log is open");
+        }
+        return ++position;
+    }
+
+    @Override
+    public void requestSync() {
+        if (records.size() > 0) {
+            writer.appendRecords(records.toByteArray(), position);
+            records.clear();
+        }
+    }
+
+    @Override
+    public void closeLog() {
+        if (isOpen) {
+            isOpen = false;
+            requestSync();
+            writer.closeLog();
+        }
+    }
+
+    @Override
+    public void assignBackups(List<NodeInfo> stores) {
+        shipper.assignStores(stores);
+    }
+
+    @Override
+    public void readLog(long leaseId, long replayPosition) {
+        if (leaseIdsBeingRead.add(leaseId)) {
+            background.execute(() -> {
+                LogReport report =
+                        LogRecovery.createReport(store, leaseId, replayPosition, fetchBackupPosition(leaseId));
+                leaseIdsBeingRead.remove(leaseId);
+                eventLoop.execute(() -> listener.onLogRead(report));
+            });
+        }
+    }
+
+    private long fetchBackupPosition(long leaseId) {
+        try (var clients = new StoreClients(transport)) {
+            return clients.fetchInventory(shipper.getAssignedStores(), POSITION_QUERY_TIMEOUT)
+                    .findLastPositions()
+                    .getOrDefault(leaseId, 0L);
+        }
+    }
+
+    /** Stops the threads, from any thread. Records for which no sync was requested are dropped. */
+    @Override
+    public void close() {
+        writer.close();
+        shipper.close();
+    }
+}

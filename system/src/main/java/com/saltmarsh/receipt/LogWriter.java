@@ -1,0 +1,133 @@
+package com.saltmarsh.receipt;
+
+import com.saltmarsh.receipt.storage.LogAppender;
+import com.saltmarsh.receipt.storage.ReceiptStore;
+import com.saltmarsh.wire.WireWriter;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The thread that writes a gateway's logs. All batches that arrive during one sync share the next. */
+final class LogWriter implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(LogWriter.class);
+    private static final long MAX_QUEUED_BYTES = 64 << 20;
+    private static final int MAX_BLOCK_BYTES = 256 << 10;
+    private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
+
+    /** Receives results on the writer's thread. A failure may also be reported on the submitting thread. */
+    interface Listener {
+        void onSynced(long leaseId, long position, long durationNanos);
+
+        void onFailed();
+    }
+
+    private sealed interface Task {}
+
+    private record OpenLog(long leaseId) implements Task {}
+
+    @SuppressWarnings("ArrayRecordComponent") // Tasks are never compared.
+    private record AppendRecords(byte[] bytes, long lastPosition) implements Task {}
+
+    private record CloseLog() implements Task {}
+
+    private final ReceiptStore store;
+    private final ExecutorService background;
+    private final Listener listener;
+    private final BlockingQueue<Task> tasks = new LinkedBlockingQueue<>();
+    private final AtomicLong queuedBytes = new AtomicLong();
+    private final AtomicBoolean hasFailed = new AtomicBoolean();
+    private final WireWriter group = new WireWriter();
+    private final Thread thread;
+
+    LogWriter(ReceiptStore store, ExecutorService background, Listener listener) {
+        this.store = store;
+        this.background = background;
+        this.listener = listener;
+        this.thread = Thread.ofPlatform().daemon().name("receipt-writer").start(this::runLoop);
+    }
+
+    void openLog(long leaseId) {
+        submitTask(new OpenLog(leaseId));
+    }
+
+    void appendRecords(byte[] bytes, long lastPosition) {
+        if (queuedBytes.addAndGet(bytes.length) > MAX_QUEUED_BYTES) {
+            reportFailure(
+                    "the disk has stalled with more than maxQueuedBytes=%d unwritten".formatted(MAX_QUEUED_BYTES));
+        }
+        submitTask(new AppendRecords(bytes, lastPosition));
+    }
+
+    void closeLog() {
+        submitTask(new CloseLog());
+    }
+
+    boolean hasFailed() {
+        return hasFailed.get();
+    }
+
+    private void submitTask(Task task) {
+        if (!hasFailed.get()) {
+            tasks.add(task);
+        }
+    }
+
+    private void runLoop() {
+        try {
+            while (tasks.take() instanceof OpenLog(long leaseId)) {
+                try (var appender = new LogAppender(store, leaseId, background)) {
+                    while (tasks.take() instanceof AppendRecords first) {
+                        long lastPosition = collectGroup(first);
+                        long startNanos = System.nanoTime();
+                        appender.appendRecords(group, lastPosition);
+                        listener.onSynced(leaseId, lastPosition, System.nanoTime() - startNanos);
+                    }
+                }
+            }
+        } catch (IOException | InterruptedException exception) {
+            // A sync is never retried: the kernel may have dropped the dirty pages, and would then report success.
+            reportFailure(exception.toString());
+        }
+    }
+
+    /** Fills {@code group} with {@code first} and the batches queued behind it, and returns their last position. */
+    private long collectGroup(AppendRecords first) {
+        group.clear();
+        AppendRecords batch = first;
+        group.writeRaw(batch.bytes(), 0, batch.bytes().length);
+        while (group.size() < MAX_BLOCK_BYTES && tasks.peek() instanceof AppendRecords) {
+            batch = (AppendRecords) tasks.remove();
+            group.writeRaw(batch.bytes(), 0, batch.bytes().length);
+        }
+        queuedBytes.addAndGet(-group.size());
+        return batch.lastPosition();
+    }
+
+    private void reportFailure(String cause) {
+        if (!hasFailed.getAndSet(true)) {
+            LOG.error(
+                    "The receipt log failed, so this gateway no longer bids. Repair or free its disk, and restart it: {}",
+                    cause);
+            listener.onFailed();
+        }
+    }
+
+    /** Waits for the submitted tasks, and closes the log if it is open. */
+    @Override
+    public void close() {
+        // The first task ends an open log, and a task that finds no open log ends the thread.
+        tasks.addAll(List.of(new CloseLog(), new CloseLog()));
+        try {
+            thread.join(CLOSE_TIMEOUT);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+    }
+}

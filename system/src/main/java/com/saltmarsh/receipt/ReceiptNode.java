@@ -1,0 +1,60 @@
+package com.saltmarsh.receipt;
+
+import com.saltmarsh.protocol.cell.ReceiptLog;
+import com.saltmarsh.receipt.replication.StoreMessage;
+import com.saltmarsh.receipt.replication.StoreServer;
+import com.saltmarsh.receipt.storage.ReceiptStore;
+import com.saltmarsh.security.ClusterTls;
+import com.saltmarsh.transport.ConnectionListener;
+import com.saltmarsh.transport.EventLoops;
+import com.saltmarsh.transport.Service;
+import com.saltmarsh.transport.Transport;
+import io.netty.channel.EventLoop;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+
+/** The receipt subsystem of a gateway or wallet replica: its store, and an event loop for all receipt traffic. */
+public final class ReceiptNode implements AutoCloseable {
+    /** The service to offer on the node's peer port, with {@link #createListener}. */
+    public static final Service SERVICE = StoreMessage.SERVICE;
+
+    private final ReceiptStore store;
+    private final ReceiptMetrics metrics;
+    private final EventLoop loop = EventLoops.createLoop("receipt-network");
+    private final Transport transport;
+    private final List<Runnable> closeActions = new CopyOnWriteArrayList<>();
+
+    private ReceiptNode(ReceiptStore store, ClusterTls tls, PrometheusRegistry registry) {
+        this.store = store;
+        transport = new Transport(loop, tls);
+        metrics = new ReceiptMetrics(registry);
+        metrics.addGauge("stored_bytes", "Size of this node's receipt logs and copies", store::getStoredBytes);
+        metrics.addGauge(
+                "disk_free_bytes", "Usable space on the file system of the data directory", store::getFreeBytes);
+    }
+
+    public static ReceiptNode open(Path dataDirectory, ClusterTls tls, PrometheusRegistry registry) throws IOException {
+        return new ReceiptNode(ReceiptStore.open(dataDirectory.resolve("receipts")), tls, registry);
+    }
+
+    public ConnectionListener createListener() {
+        return new StoreServer(store, loop);
+    }
+
+    /** Starts a gateway's log. Only {@code eventLoop} may call the log, and {@code listener} is called through it. */
+    public ReceiptLog startLog(Executor eventLoop, LogListener listener) {
+        var log = new DiskReceiptLog(store, transport, metrics, eventLoop, listener);
+        closeActions.add(log::close);
+        return log;
+    }
+
+    /** Seals the log and stops the background tasks. The event loop is a daemon, and serves requests in progress. */
+    @Override
+    public void close() {
+        closeActions.forEach(Runnable::run);
+    }
+}

@@ -1,0 +1,93 @@
+package com.saltmarsh.receipt.replication;
+
+import com.saltmarsh.receipt.storage.Block;
+import com.saltmarsh.receipt.storage.Extent;
+import com.saltmarsh.transport.Address;
+import com.saltmarsh.transport.Connection;
+import com.saltmarsh.transport.ConnectionListener;
+import com.saltmarsh.transport.Transport;
+import com.saltmarsh.wire.WireReader;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** A blocking client of one receipt store, for one thread at a time. It connects on demand, and again after a failure. */
+public final class StoreClient implements AutoCloseable {
+    private final Transport transport;
+    private final String address;
+    private @Nullable Session session;
+
+    private record Session(Connection connection, BlockingQueue<StoreMessage> replies) {}
+
+    public StoreClient(Transport transport, String address) {
+        this.transport = transport;
+        this.address = address;
+    }
+
+    public List<Block> readBlocks(long leaseId, long position, Duration timeout) throws IOException {
+        var reply = sendRequest(new StoreMessage.ReadBlocks(leaseId, position), StoreMessage.Blocks.class, timeout);
+        return Block.decodeAll(leaseId, reply.bytes());
+    }
+
+    public void storeBlocks(long leaseId, List<Block> blocks, Duration timeout) throws IOException {
+        sendRequest(
+                new StoreMessage.Blocks(leaseId, Block.concatenateBlocks(blocks)), StoreMessage.Done.class, timeout);
+    }
+
+    public List<Extent> listExtents(Duration timeout) throws IOException {
+        return sendRequest(new StoreMessage.ListExtents(), StoreMessage.Extents.class, timeout)
+                .extents();
+    }
+
+    private <T extends StoreMessage> T sendRequest(StoreMessage request, Class<T> replyType, Duration timeout)
+            throws IOException {
+        if (session == null || session.connection().isClosed()) {
+            session = openSession();
+        }
+        session.connection().send(StoreMessage.CODEC.encode(request));
+        StoreMessage reply;
+        try {
+            reply = session.replies().poll(timeout.toNanos(), TimeUnit.NANOSECONDS);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            reply = new StoreMessage.Failure("the request was interrupted");
+        }
+        if (replyType.isInstance(reply)) {
+            return replyType.cast(reply);
+        }
+        close();
+        String detail = reply instanceof StoreMessage.Failure failure
+                ? failure.detail()
+                : "no valid reply within timeoutMillis=" + timeout.toMillis();
+        throw new IOException("receipt store address=%s: %s".formatted(address, detail));
+    }
+
+    private Session openSession() {
+        BlockingQueue<StoreMessage> replies = new LinkedBlockingQueue<>(2);
+        Connection connection =
+                transport.connect(Address.parse(address), StoreMessage.SERVICE, new ConnectionListener() {
+                    @Override
+                    public void onFrame(Connection source, byte[] bytes, int offset, int length) {
+                        replies.offer(StoreMessage.CODEC.read(new WireReader(bytes, offset, length)));
+                    }
+
+                    @Override
+                    public void onClose(Connection source) {
+                        replies.offer(new StoreMessage.Failure("the connection was refused or closed"));
+                    }
+                });
+        return new Session(connection, replies);
+    }
+
+    @Override
+    public void close() {
+        if (session != null) {
+            session.connection().close();
+            session = null;
+        }
+    }
+}

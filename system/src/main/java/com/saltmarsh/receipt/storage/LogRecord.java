@@ -1,0 +1,66 @@
+package com.saltmarsh.receipt.storage;
+
+import com.saltmarsh.protocol.model.Receipt;
+import com.saltmarsh.wire.WireReader;
+import com.saltmarsh.wire.WireWriter;
+import java.io.IOException;
+
+/** Encodes and decodes the records of a receipt log. A record is a type and then the fields of that type. */
+public final class LogRecord {
+    private enum Type {
+        OPENING,
+        RECEIPT,
+        SENT,
+        VOID
+    }
+
+    private static final Type[] TYPES = Type.values();
+
+    /** Receives decoded records in log order. */
+    public interface Visitor {
+        void onReceipt(long position, Receipt receipt) throws IOException;
+
+        void onOutcome(long position, long streamId, long sequence, boolean sent) throws IOException;
+    }
+
+    private LogRecord() {}
+
+    public static void writeOpening(WireWriter output) {
+        output.writeEnum(Type.OPENING);
+    }
+
+    public static void writeReceipt(Receipt receipt, WireWriter output) {
+        output.writeEnum(Type.RECEIPT);
+        receipt.write(output);
+    }
+
+    public static void writeOutcome(long streamId, long sequence, boolean sent, WireWriter output) {
+        output.writeEnum(sent ? Type.SENT : Type.VOID);
+        output.writeLong(streamId);
+        output.writeLong(sequence);
+    }
+
+    /** Decodes {@code block}, and passes its records from {@code fromPosition} on to {@code visitor}. */
+    public static void visitRecords(Block block, long fromPosition, Visitor visitor) throws IOException {
+        WireReader input = block.openPayload();
+        for (long position = block.firstPosition(); position <= block.lastPosition(); position++) {
+            Type type = input.readEnum(TYPES);
+            switch (type) {
+                case OPENING -> {}
+                case RECEIPT -> {
+                    Receipt receipt = Receipt.read(input);
+                    if (position >= fromPosition) {
+                        visitor.onReceipt(position, receipt);
+                    }
+                }
+                case SENT, VOID -> {
+                    long streamId = input.readLong();
+                    long sequence = input.readLong();
+                    if (position >= fromPosition) {
+                        visitor.onOutcome(position, streamId, sequence, type == Type.SENT);
+                    }
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,220 @@
+package com.saltmarsh.receipt.storage;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The receipt segments on one node's disk, in one directory per lease: the logs that the node wrote, and its copies of
+ * parts of other logs. Any thread may call any method. Only the methods that throw {@link IOException} block.
+ */
+public final class ReceiptStore {
+    /** The usual size of one read, and so of one network transfer. */
+    public static final int CHUNK_BYTES = 1 << 20;
+
+    /** Copies are refused below this much free space, which is left to the node's own log. */
+    private static final long RESERVED_BYTES = 256 << 20;
+
+    private static final Pattern LEASE_DIRECTORY_NAME = Pattern.compile("lease-(\\d{1,18})");
+    private static final Logger LOG = LoggerFactory.getLogger(ReceiptStore.class);
+
+    /** One log's segments by first position. Its monitor serializes copying and pruning. */
+    private static final class LogSegments {
+        final NavigableMap<Long, Segment> segments = new ConcurrentSkipListMap<>();
+        final Set<Segment> openCopies = new HashSet<>();
+    }
+
+    private final Path directory;
+    private final Map<Long, LogSegments> logs = new ConcurrentSkipListMap<>();
+
+    private ReceiptStore(Path directory) {
+        this.directory = directory;
+    }
+
+    /** Indexes {@code directory}, and seals the segments that an earlier process left open. */
+    public static ReceiptStore open(Path directory) throws IOException {
+        FileAccess.createDirectory(directory);
+        var store = new ReceiptStore(directory);
+        for (Path leaseDirectory : FileAccess.listFiles(directory)) {
+            Matcher name =
+                    LEASE_DIRECTORY_NAME.matcher(leaseDirectory.getFileName().toString());
+            if (name.matches()) {
+                for (Path file : FileAccess.listFiles(leaseDirectory)) {
+                    store.loadSegment(file, Long.parseLong(name.group(1)));
+                }
+            }
+        }
+        return store;
+    }
+
+    private void loadSegment(Path file, long leaseId) throws IOException {
+        try {
+            Segment segment = Segment.load(file, leaseId);
+            if (segment != null) {
+                addSegment(segment);
+            }
+        } catch (CorruptSegmentException exception) {
+            quarantineFile(file, exception);
+        }
+    }
+
+    /** Returns the synced records, as maximal extents ordered by lease and position. */
+    public List<Extent> listExtents() {
+        List<Extent> extents = new ArrayList<>();
+        for (LogSegments log : logs.values()) {
+            for (Segment segment : log.segments.values()) {
+                boolean isAdjacent = !extents.isEmpty()
+                        && extents.getLast().containsPosition(segment.leaseId, segment.firstPosition - 1);
+                long firstPosition = isAdjacent ? extents.removeLast().firstPosition() : segment.firstPosition;
+                extents.add(new Extent(segment.leaseId, firstPosition, segment.getLastPosition()));
+            }
+        }
+        return extents;
+    }
+
+    /** Reads the block that contains {@code position}, and following blocks up to about {@link #CHUNK_BYTES}. */
+    public List<Block> readBlocks(long leaseId, long position) throws IOException {
+        Segment segment = findSegment(leaseId, position);
+        if (segment == null) {
+            throw new IOException(
+                    "directory=%s has no record of leaseId=%d at position=%d".formatted(directory, leaseId, position));
+        }
+        try {
+            return segment.readBlocks(position, CHUNK_BYTES);
+        } catch (CorruptSegmentException | NoSuchFileException exception) {
+            if (getSegments(leaseId).remove(segment.firstPosition, segment)) {
+                quarantineFile(segment.markRemoved(), exception);
+            }
+            throw exception;
+        }
+    }
+
+    /** Stores consecutive {@code blocks} of another node's log durably. Blocks that are already here are skipped. */
+    public void storeBlocks(long leaseId, List<Block> blocks) throws IOException {
+        long freeBytes = getFreeBytes();
+        if (freeBytes < RESERVED_BYTES) {
+            throw new IOException("directory=%s has freeBytes=%d, below the reservedBytes=%d that copies may not use"
+                    .formatted(directory, freeBytes, RESERVED_BYTES));
+        }
+        LogSegments log = getLog(leaseId);
+        synchronized (log) {
+            List<Block> newBlocks = new ArrayList<>();
+            for (Block block : blocks) {
+                if (findSegment(leaseId, block.firstPosition()) == null) {
+                    newBlocks.add(block);
+                } else {
+                    appendCopy(log, leaseId, newBlocks);
+                    newBlocks.clear();
+                }
+            }
+            appendCopy(log, leaseId, newBlocks);
+        }
+    }
+
+    private void appendCopy(LogSegments log, long leaseId, List<Block> blocks) throws IOException {
+        if (blocks.isEmpty()) {
+            return;
+        }
+        long firstPosition = blocks.getFirst().firstPosition();
+        Segment segment = findSegment(leaseId, firstPosition - 1);
+        // The segment returns to openCopies only after a successful sync: a file that failed is never appended to.
+        if (segment == null || !log.openCopies.remove(segment)) {
+            segment = new Segment(createFile(leaseId), leaseId, firstPosition);
+        }
+        boolean isNew = segment.firstPosition == firstPosition;
+        try (FileChannel channel = FileChannel.open(segment.getFile(), StandardOpenOption.WRITE)) {
+            if (isNew) {
+                new SegmentHeader(leaseId, SegmentHeader.FileIdentity.NONE, false).write(channel);
+            }
+            FileAccess.writeBytes(channel, segment.getByteCount(), ByteBuffer.wrap(Block.concatenateBlocks(blocks)));
+            channel.force(false);
+        } catch (IOException exception) {
+            if (isNew) {
+                Files.deleteIfExists(segment.getFile());
+            }
+            throw exception;
+        }
+        blocks.forEach(segment::publishBlock);
+        if (isNew) {
+            addSegment(segment);
+        }
+        if (segment.getByteCount() < Segment.MAX_BYTES) {
+            log.openCopies.add(segment);
+        } else {
+            segment.sealFile();
+        }
+    }
+
+    public long getFreeBytes() {
+        return directory.toFile().getUsableSpace();
+    }
+
+    public long getStoredBytes() {
+        return logs.values().stream()
+                .flatMap(log -> log.segments.values().stream())
+                .mapToLong(Segment::getByteCount)
+                .sum();
+    }
+
+    /** Creates an empty open segment file with a durable name. */
+    Path createFile(long leaseId) throws IOException {
+        Path leaseDirectory = getLeaseDirectory(leaseId);
+        if (!Files.isDirectory(leaseDirectory)) {
+            FileAccess.createDirectory(leaseDirectory);
+        }
+        Path file = Files.createTempFile(leaseDirectory, "", Segment.OPEN_SUFFIX);
+        FileAccess.syncDirectory(leaseDirectory);
+        return file;
+    }
+
+    Path getLeaseDirectory(long leaseId) {
+        return directory.resolve("lease-" + leaseId);
+    }
+
+    /** Files restored over a newer directory can start at the same position. The longer one is used. */
+    void addSegment(Segment segment) {
+        getSegments(segment.leaseId)
+                .merge(
+                        segment.firstPosition,
+                        segment,
+                        (first, second) -> first.getLastPosition() > second.getLastPosition() ? first : second);
+    }
+
+    NavigableMap<Long, Segment> getSegments(long leaseId) {
+        return getLog(leaseId).segments;
+    }
+
+    private LogSegments getLog(long leaseId) {
+        return logs.computeIfAbsent(leaseId, _ -> new LogSegments());
+    }
+
+    private @Nullable Segment findSegment(long leaseId, long position) {
+        Map.Entry<Long, Segment> entry = getSegments(leaseId).floorEntry(position);
+        return entry != null && entry.getValue().getLastPosition() >= position ? entry.getValue() : null;
+    }
+
+    private static void quarantineFile(Path file, IOException cause) throws IOException {
+        LOG.error(
+                "A receipt segment is unreadable, and will be replicated again from another copy: {}",
+                cause.toString());
+        if (Files.exists(file)) {
+            Files.move(file, file.resolveSibling(file.getFileName() + "." + System.currentTimeMillis() + ".corrupt"));
+        }
+    }
+}

@@ -1,0 +1,209 @@
+package com.saltmarsh.receipt.storage;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A file of consecutive blocks of one log. It is named {@code *.open} while it can grow, and {@code FIRST-LAST.segment}
+ * once it is sealed, so that a restart scans only the open files. Readers see only synced blocks, and never block the
+ * one thread that appends.
+ */
+final class Segment {
+    static final String OPEN_SUFFIX = ".open";
+    static final int MAX_BYTES = 32 << 20;
+
+    private static final Pattern SEALED_NAME = Pattern.compile("(\\d{16})-(\\d{16})\\.segment");
+    private static final int MAX_BOUNDARY_COUNT = 32;
+
+    /** The end of a block: its last position, and the file offset after it. */
+    private record Boundary(long position, long offset) {}
+
+    final long leaseId;
+    final long firstPosition;
+
+    /** Where recent reads ended, so that a sequential reader does not scan from the start again. */
+    private final NavigableMap<Long, Boundary> readBoundaries = new TreeMap<>();
+
+    private volatile Boundary end;
+    private volatile Path file;
+    private volatile boolean isRemoved;
+
+    Segment(Path file, long leaseId, long firstPosition) {
+        this.file = file;
+        this.leaseId = leaseId;
+        this.firstPosition = firstPosition;
+        this.end = getStart();
+    }
+
+    /** Returns the sealed segment that {@code file} holds, or null if it holds none. An open file is recovered. */
+    static @Nullable Segment load(Path file, long leaseId) throws IOException {
+        Matcher name = SEALED_NAME.matcher(file.getFileName().toString());
+        if (name.matches()) {
+            var segment = new Segment(file, leaseId, Long.parseLong(name.group(1)));
+            segment.end = new Boundary(Long.parseLong(name.group(2)), Files.size(file));
+            return segment;
+        }
+        if (!file.toString().endsWith(OPEN_SUFFIX)) {
+            return null;
+        }
+        Segment segment = scanOpenFile(file, leaseId);
+        if (segment == null) {
+            Files.delete(file);
+        } else {
+            segment.sealFile();
+        }
+        return segment;
+    }
+
+    private static @Nullable Segment scanOpenFile(Path file, long leaseId) throws IOException {
+        try (FileChannel channel = FileChannel.open(file)) {
+            ByteBuffer bytes = FileAccess.readBytes(channel, 0, channel.size());
+            Segment segment = null;
+            int offset = SegmentHeader.BYTE_COUNT;
+            Block block;
+            while ((block = Block.tryDecode(leaseId, bytes, offset)) != null) {
+                if (segment == null) {
+                    segment = new Segment(file, leaseId, block.firstPosition());
+                } else if (block.firstPosition() != segment.getLastPosition() + 1) {
+                    throw new CorruptSegmentException(file, offset, "the block is out of sequence");
+                }
+                segment.publishBlock(block);
+                offset += block.getByteCount();
+            }
+            // A gateway syncs each block before it writes the next, so only its last block can be torn. A copy is
+            // synced several blocks at a time, and whatever it lacks is replicated again.
+            boolean isCopy = segment != null
+                    && SegmentHeader.read(channel, file, leaseId).identity().equals(SegmentHeader.FileIdentity.NONE);
+            if (!isCopy && containsBlockAfter(leaseId, bytes, offset)) {
+                throw new CorruptSegmentException(file, offset, "an invalid block precedes a synced block");
+            }
+            return segment;
+        }
+    }
+
+    private static boolean containsBlockAfter(long leaseId, ByteBuffer bytes, int invalidOffset) {
+        for (int offset = invalidOffset + 1; offset < bytes.limit() - Block.HEADER_BYTES; offset++) {
+            // Positions are far below 2^48. Testing that first avoids most checksum computations.
+            if (Block.peekFirstPosition(bytes, offset) >>> 48 == 0 && Block.tryDecode(leaseId, bytes, offset) != null) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    long getLastPosition() {
+        return end.position();
+    }
+
+    long getByteCount() {
+        return end.offset();
+    }
+
+    Path getFile() {
+        return file;
+    }
+
+    boolean isOpen() {
+        return !isRemoved && file.toString().endsWith(OPEN_SUFFIX);
+    }
+
+    /** Makes {@code block}, which is synced at the end of the file, visible to readers. */
+    void publishBlock(Block block) {
+        long offset = getByteCount() + block.getByteCount();
+        end = new Boundary(block.lastPosition(), offset);
+    }
+
+    /** Frees the space after the last block, and gives the file its final name. */
+    synchronized void sealFile() throws IOException {
+        if (!isOpen()) {
+            return;
+        }
+        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+            channel.truncate(getByteCount()).force(true);
+        }
+        String name = String.format(Locale.ROOT, "%016d-%016d.segment", firstPosition, getLastPosition());
+        Path sealedFile = file.resolveSibling(name);
+        Files.move(file, sealedFile, StandardCopyOption.ATOMIC_MOVE);
+        file = sealedFile;
+    }
+
+    /** Returns the file, which the caller deletes or renames. */
+    synchronized Path markRemoved() {
+        isRemoved = true;
+        return file;
+    }
+
+    synchronized SegmentHeader readHeader() throws IOException {
+        try (FileChannel channel = FileChannel.open(file)) {
+            return SegmentHeader.read(channel, file, leaseId);
+        }
+    }
+
+    synchronized boolean isOriginal() throws IOException {
+        return readHeader().identity().equals(SegmentHeader.FileIdentity.read(file));
+    }
+
+    /** Reads the block that contains {@code position}, and the following blocks up to about {@code maxBytes}. */
+    synchronized List<Block> readBlocks(long position, int maxBytes) throws IOException {
+        Map.Entry<Long, Boundary> nearest = readBoundaries.lowerEntry(position);
+        Boundary boundary = nearest == null ? getStart() : nearest.getValue();
+        List<Block> blocks = new ArrayList<>();
+        try (FileChannel channel = FileChannel.open(file)) {
+            SegmentHeader.read(channel, file, leaseId);
+            while (blocks.isEmpty()) {
+                for (Block block : readChunk(channel, boundary, maxBytes)) {
+                    boundary = new Boundary(block.lastPosition(), boundary.offset() + block.getByteCount());
+                    if (block.lastPosition() >= position) {
+                        blocks.add(block);
+                    }
+                }
+            }
+        }
+        if (readBoundaries.size() == MAX_BOUNDARY_COUNT) {
+            readBoundaries.pollFirstEntry();
+        }
+        readBoundaries.put(boundary.position(), boundary);
+        return blocks;
+    }
+
+    /** Reads at least one block after {@code start}. */
+    private List<Block> readChunk(FileChannel channel, Boundary start, int maxBytes) throws IOException {
+        long availableBytes = Math.max(0, getByteCount() - start.offset());
+        ByteBuffer bytes = FileAccess.readBytes(channel, start.offset(), Math.min(maxBytes, availableBytes));
+        if (bytes.limit() >= Block.HEADER_BYTES && Block.peekByteCount(bytes, 0) > bytes.limit()) {
+            bytes = FileAccess.readBytes(
+                    channel, start.offset(), Math.min(Block.peekByteCount(bytes, 0), availableBytes));
+        }
+        List<Block> blocks = new ArrayList<>();
+        long nextPosition = start.position() + 1;
+        int offset = 0;
+        Block block;
+        while ((block = Block.tryDecode(leaseId, bytes, offset)) != null && block.firstPosition() == nextPosition) {
+            blocks.add(block);
+            nextPosition = block.lastPosition() + 1;
+            offset += block.getByteCount();
+        }
+        if (blocks.isEmpty()) {
+            throw new CorruptSegmentException(file, start.offset(), "no valid block has position=" + nextPosition);
+        }
+        return blocks;
+    }
+
+    private Boundary getStart() {
+        return new Boundary(firstPosition - 1, SegmentHeader.BYTE_COUNT);
+    }
+}

@@ -1,0 +1,108 @@
+package com.saltmarsh.receipt;
+
+import static com.saltmarsh.receipt.TestNode.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.saltmarsh.protocol.message.CellMessage.LogOrigin;
+import com.saltmarsh.protocol.message.CellMessage.LogReport;
+import com.saltmarsh.protocol.model.NodeInfo;
+import com.saltmarsh.protocol.model.RecoveredReceipt;
+import com.saltmarsh.receipt.replication.StoreClient;
+import com.saltmarsh.receipt.storage.Extent;
+import com.saltmarsh.transport.Address;
+import com.saltmarsh.transport.ConnectionListener;
+import com.saltmarsh.transport.ServerSocket;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ReceiptBackupTest {
+    @TempDir
+    Path root;
+
+    private TestNode gateway;
+    private TestNode first;
+    private TestNode second;
+
+    @BeforeEach
+    void startNodes() throws Exception {
+        gateway = new TestNode(root, "gateway", NodeInfo.Role.GATEWAY);
+        first = new TestNode(root, "first", NodeInfo.Role.GATEWAY);
+        second = new TestNode(root, "second", NodeInfo.Role.GATEWAY);
+    }
+
+    @AfterEach
+    void stopNodes() {
+        List.of(gateway, first, second).forEach(TestNode::close);
+    }
+
+    private List<Extent> listExtents(TestNode node) {
+        try (var client = new StoreClient(node.transport, node.info.peerAddress())) {
+            return client.listExtents(Duration.ofSeconds(30));
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    @Test
+    void resumesOnNextStoreFromLastAcknowledgedPosition() throws Exception {
+        gateway.log.assignBackups(List.of(first.info));
+        gateway.log.openLog(7);
+        long firstPosition = gateway.appendBids(8, 0, 100);
+        waitUntil(() -> gateway.backedUpPosition == firstPosition);
+        assertThat(listExtents(first)).containsExactly(new Extent(7, 1, 201));
+
+        gateway.log.assignBackups(List.of(first.info, second.info));
+        first.close();
+        long secondPosition = gateway.appendBids(8, 100, 150);
+        waitUntil(() -> gateway.backedUpPosition == secondPosition);
+        assertThat(listExtents(second)).containsExactly(new Extent(7, 202, 301));
+    }
+
+    @Test
+    void replacesSilentStore() throws Exception {
+        ConnectionListener silentListener = (_, _, _, _) -> {};
+        try (ServerSocket silent = first.transport.listen(
+                new Address("127.0.0.1", 0), Map.of(ReceiptNode.SERVICE, () -> silentListener))) {
+            var silentInfo =
+                    new NodeInfo(NodeInfo.Role.GATEWAY, "silent", 1, "silent", "", "127.0.0.1:" + silent.getPort(), "");
+            gateway.log.assignBackups(List.of(silentInfo, second.info));
+            gateway.log.openLog(7);
+            long position = gateway.appendBids(8, 0, 10);
+            waitUntil(() -> gateway.backedUpPosition == position);
+        }
+        assertThat(listExtents(second)).containsExactly(new Extent(7, 1, 21));
+    }
+
+    @Test
+    void reportsEarlierLogWithPositionOfItsBackup() throws Exception {
+        gateway.log.assignBackups(List.of(first.info));
+        gateway.log.openLog(7);
+        long position = gateway.appendBids(8, 0, 3);
+        waitUntil(() -> gateway.backedUpPosition == position);
+        gateway.close();
+
+        gateway = new TestNode(root, "gateway", NodeInfo.Role.GATEWAY);
+        gateway.log.assignBackups(List.of(second.info, first.info));
+        gateway.log.readLog(7, 5);
+        waitUntil(() -> gateway.report != null);
+        var expectedReceipt = new RecoveredReceipt(RecoveredReceipt.Kind.CONFIRMED, TestNode.createReceipt(8, 2));
+        assertThat(gateway.report).isEqualTo(new LogReport(7, LogOrigin.ORIGINAL, 7, 7, List.of(expectedReceipt)));
+    }
+
+    @Test
+    void publishesNoPositionWhenLogCannotBeWritten() throws Exception {
+        Files.createFile(root.resolve("gateway/receipts/lease-7"));
+        gateway.log.openLog(7);
+        waitUntil(() -> gateway.hasFailed);
+        assertThat(gateway.syncedPosition).isZero();
+    }
+}

@@ -1,0 +1,164 @@
+package com.saltmarsh.receipt.storage;
+
+import static com.saltmarsh.receipt.TestNode.createReceipt;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.saltmarsh.protocol.message.CellMessage.LogOrigin;
+import com.saltmarsh.protocol.message.CellMessage.LogReport;
+import com.saltmarsh.protocol.model.Receipt;
+import com.saltmarsh.protocol.model.RecoveredReceipt;
+import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;
+import com.saltmarsh.wire.WireWriter;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The appender is never closed in these tests, which leaves the files as a crash does. */
+class LogRecoveryTest {
+    private static final long LEASE_ID = 5;
+
+    @TempDir
+    Path directory;
+
+    private final ExecutorService background = Executors.newSingleThreadExecutor();
+    private ReceiptStore store;
+    private LogAppender appender;
+    private long position;
+
+    @BeforeEach
+    void writeLog() throws IOException {
+        store = ReceiptStore.open(directory);
+        appender = new LogAppender(store, LEASE_ID, background);
+        appendBlock(LogRecord::writeOpening);
+        for (int sequence = 0; sequence < 3; sequence++) {
+            Receipt receipt = createReceipt(6, sequence);
+            appendBlock(output -> LogRecord.writeReceipt(receipt, output));
+        }
+        appendBlock(output -> LogRecord.writeOutcome(6, 0, true, output));
+        appendBlock(output -> LogRecord.writeOutcome(6, 1, false, output));
+    }
+
+    @AfterEach
+    void stopBackground() {
+        background.close();
+    }
+
+    private void appendBlock(Consumer<WireWriter> recordWriter) throws IOException {
+        var output = new WireWriter();
+        recordWriter.accept(output);
+        appender.appendRecords(output, ++position);
+    }
+
+    private void fillSegments(int segmentCount) throws Exception {
+        while (store.getSegments(LEASE_ID).size() < segmentCount) {
+            var receipt = new Receipt(9, position, 0, 1, 1, "x".repeat(200_000), "1");
+            appendBlock(output -> LogRecord.writeReceipt(receipt, output));
+            background.submit(() -> {}).get();
+        }
+    }
+
+    private Segment getLastSegment() {
+        return store.getSegments(LEASE_ID).lastEntry().getValue();
+    }
+
+    private LogReport recoverLog() throws IOException {
+        return LogRecovery.createReport(ReceiptStore.open(directory), LEASE_ID, 0, 0);
+    }
+
+    private static void flipByte(Path file, long offset) throws IOException {
+        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+            ByteBuffer bytes = FileAccess.readBytes(channel, offset, 1);
+            FileAccess.writeBytes(channel, offset, bytes.put(0, (byte) ~bytes.get(0)));
+        }
+    }
+
+    @Test
+    void confirmsSentPresumesUndecidedAndOmitsVoidAfterEveryRestart() throws IOException {
+        var expected = new LogReport(
+                LEASE_ID,
+                LogOrigin.ORIGINAL,
+                6,
+                0,
+                List.of(
+                        new RecoveredReceipt(Kind.CONFIRMED, createReceipt(6, 0)),
+                        new RecoveredReceipt(Kind.PRESUMED, createReceipt(6, 2))));
+        assertThat(recoverLog()).isEqualTo(expected);
+        assertThat(recoverLog()).isEqualTo(expected);
+    }
+
+    @Test
+    void toleratesTornLastBlock() throws IOException {
+        flipByte(getLastSegment().getFile(), getLastSegment().getByteCount() - 1);
+        LogReport report = recoverLog();
+        assertThat(report.origin()).isEqualTo(LogOrigin.ORIGINAL);
+        assertThat(report.logPosition()).isEqualTo(5);
+        assertThat(report.receipts())
+                .extracting(RecoveredReceipt::kind)
+                .containsExactly(Kind.CONFIRMED, Kind.PRESUMED, Kind.PRESUMED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 9, 20, 39, 40, 44, 47, 55, 60, 61, 100, 150})
+    void refusesCorruptionBeforeSyncedDataAndKeepsFile(int offset) throws IOException {
+        flipByte(getLastSegment().getFile(), offset);
+        assertThat(recoverLog().origin()).isEqualTo(LogOrigin.UNUSABLE);
+        assertThat(recoverLog().origin()).isEqualTo(LogOrigin.UNUSABLE);
+        assertThat(store.getLeaseDirectory(LEASE_ID)).isDirectoryContaining("glob:**.corrupt");
+    }
+
+    @Test
+    void recognizesRestoredFile() throws IOException {
+        Path file = getLastSegment().getFile();
+        Path copy = Files.copy(file, directory.resolve("copy"), StandardCopyOption.COPY_ATTRIBUTES);
+        Files.move(copy, file, StandardCopyOption.REPLACE_EXISTING);
+        assertThat(recoverLog().origin()).isEqualTo(LogOrigin.COPY);
+    }
+
+    @Test
+    void readsAcrossSegments() throws Exception {
+        fillSegments(3);
+        LogReport report = recoverLog();
+        assertThat(report.origin()).isEqualTo(LogOrigin.ORIGINAL);
+        assertThat(report.logPosition()).isEqualTo(position);
+        assertThat(report.receipts()).hasSize((int) position - 4);
+        assertThat(store.listExtents()).containsExactly(new Extent(LEASE_ID, 1, position));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void refusesLogThatLacksAnySegment(int segmentIndex) throws Exception {
+        fillSegments(3);
+        Files.delete(List.copyOf(store.getSegments(LEASE_ID).values())
+                .get(segmentIndex)
+                .getFile());
+        assertThat(recoverLog().origin()).isEqualTo(LogOrigin.UNUSABLE);
+    }
+
+    @Test
+    void stopsListingSealedSegmentOnceItIsFoundCorrupt() throws Exception {
+        fillSegments(2);
+        flipByte(store.getSegments(LEASE_ID).firstEntry().getValue().getFile(), 41);
+        assertThatThrownBy(() -> store.readBlocks(LEASE_ID, 1)).hasMessageContaining("corrupt at offset=40");
+        assertThat(store.listExtents()).containsExactly(new Extent(LEASE_ID, position, position));
+    }
+
+    @Test
+    void refusesToOpenLogTwice() {
+        assertThatThrownBy(() -> new LogAppender(store, LEASE_ID, background)).hasMessageContaining("another cluster");
+    }
+}
