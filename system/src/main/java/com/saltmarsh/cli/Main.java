@@ -15,7 +15,7 @@ import picocli.CommandLine.TypeConversionException;
         scope = CommandLine.ScopeType.INHERIT)
 public final class Main {
     private static final Class<?>[] SUBCOMMANDS = {
-        InitCommand.class, TokenCommand.class,
+        ClusterCommand.class, InitCommand.class, TokenCommand.class,
     };
 
     private Main() {}

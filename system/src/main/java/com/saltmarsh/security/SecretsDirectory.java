@@ -72,7 +72,7 @@ public final class SecretsDirectory {
     }
 
     /** Replaces a file atomically and durably with one that only its owner can read. */
-    static void writePrivateFile(Path directory, String fileName, String content) throws IOException {
+    public static void writePrivateFile(Path directory, String fileName, String content) throws IOException {
         Path temporaryFile = Files.createTempFile(
                 directory,
                 fileName,

@@ -1,0 +1,172 @@
+package com.saltmarsh.admin.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublisher;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Calls the admin API on the first ready wallet replica, and selects again after a failure. It never repeats a
+ * request, because a change whose response was lost may have been applied. Thread-safe.
+ */
+public final class AdminClient implements AutoCloseable {
+    private static final ObjectMapper JSON =
+            new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration RESPONSE_TIMEOUT = Duration.ofMinutes(5);
+
+    private final List<String> walletUrls;
+    private final String token;
+    private final HttpClient httpClient;
+    private volatile @Nullable String selectedUrl;
+
+    public AdminClient(List<String> walletUrls, String token) {
+        this(walletUrls, token, null);
+    }
+
+    /** Creates a client that verifies HTTPS servers with {@code sslContext}, or with the JDK's default if null. */
+    public AdminClient(List<String> walletUrls, String token, @Nullable SSLContext sslContext) {
+        this.walletUrls = walletUrls.stream().map(AdminClient::normalizeUrl).toList();
+        if (!token.matches("\\p{Graph}+")) {
+            throw new IllegalArgumentException("the token must be one word of printable ASCII characters");
+        }
+        this.token = token;
+        HttpClient.Builder builder =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(PROBE_TIMEOUT);
+        httpClient = (sslContext == null ? builder : builder.sslContext(sslContext)).build();
+    }
+
+    /** Percent-encodes a path segment or a query value. */
+    public static String encodeComponent(String text) {
+        return URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20");
+    }
+
+    public static JsonNode readJson(HttpResponse<InputStream> response) throws IOException {
+        try (InputStream body = response.body()) {
+            return JSON.readTree(body);
+        }
+    }
+
+    public JsonNode getJson(String target) throws IOException {
+        return readJson(sendRequest("GET", target, Map.of(), BodyPublishers.noBody()));
+    }
+
+    /** Returns the response body of a GET, which the caller closes. A truncated body throws when it is read. */
+    public InputStream openStream(String target) throws IOException {
+        return sendRequest("GET", target, Map.of(), BodyPublishers.noBody()).body();
+    }
+
+    /** Sends {@code body} as Jackson serializes it, with snake-case property names. */
+    public JsonNode sendJson(String method, String target, Object body) throws IOException {
+        return readJson(sendRequest(
+                method,
+                target,
+                Map.of("Content-Type", "application/json"),
+                BodyPublishers.ofByteArray(JSON.writeValueAsBytes(body))));
+    }
+
+    /**
+     * Sends one request and returns its 2xx response.
+     *
+     * @param target an encoded path and query, such as {@code /v1/spend?allow_stale=true}
+     * @throws AdminApiException for any other status
+     */
+    public HttpResponse<InputStream> sendRequest(
+            String method, String target, Map<String, String> headers, BodyPublisher body) throws IOException {
+        String url = selectUrl();
+        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(url + target))
+                .method(method, body)
+                .timeout(RESPONSE_TIMEOUT)
+                .header("Authorization", "Bearer " + token);
+        headers.forEach(request::header);
+        HttpResponse<InputStream> response;
+        try {
+            response = send(request.build(), BodyHandlers.ofInputStream());
+        } catch (IOException exception) {
+            selectedUrl = null;
+            throw new IOException("no response from the wallet at " + describeFailure(url, exception), exception);
+        }
+        if (response.statusCode() / 100 == 2) {
+            return response;
+        }
+        if (response.statusCode() == 503) {
+            selectedUrl = null;
+        }
+        try (InputStream problem = response.body()) {
+            boolean isJson =
+                    response.headers().firstValue("Content-Type").orElse("").contains("json");
+            throw new AdminApiException(response.statusCode(), isJson ? JSON.readTree(problem) : JSON.missingNode());
+        }
+    }
+
+    @Override
+    public void close() {
+        httpClient.shutdownNow();
+    }
+
+    /** Returns a ready replica, or else any that responds, so that the caller gets that replica's own error. */
+    private String selectUrl() throws IOException {
+        String reachableUrl = walletUrls.size() == 1 ? walletUrls.getFirst() : selectedUrl;
+        if (reachableUrl != null) {
+            return reachableUrl;
+        }
+        List<String> failures = new ArrayList<>();
+        for (String url : walletUrls) {
+            HttpRequest probe = HttpRequest.newBuilder(URI.create(url + "/readyz"))
+                    .timeout(PROBE_TIMEOUT)
+                    .build();
+            try {
+                if (send(probe, BodyHandlers.discarding()).statusCode() == 200) {
+                    selectedUrl = url;
+                    return url;
+                }
+                reachableUrl = url;
+            } catch (IOException exception) {
+                failures.add(describeFailure(url, exception));
+            }
+        }
+        if (reachableUrl == null) {
+            throw new IOException("no wallet responds: " + String.join("; ", failures));
+        }
+        return reachableUrl;
+    }
+
+    private <T> HttpResponse<T> send(HttpRequest request, HttpResponse.BodyHandler<T> handler) throws IOException {
+        try {
+            return httpClient.send(request, handler);
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
+            throw new IOException("interrupted", exception);
+        }
+    }
+
+    private static String describeFailure(String url, IOException exception) {
+        String fallback = exception instanceof ConnectException ? "cannot connect" : exception.toString();
+        return url + ": " + Objects.requireNonNullElse(exception.getMessage(), fallback);
+    }
+
+    private static String normalizeUrl(String url) {
+        if (!url.strip().matches("https?://\\S+")) {
+            throw new IllegalArgumentException("wallet URL '%s' must start with http:// or https://".formatted(url));
+        }
+        return url.strip().replaceFirst("/+$", "");
+    }
+}

@@ -1,0 +1,60 @@
+package com.saltmarsh.admin.format;
+
+import java.util.List;
+import java.util.regex.Pattern;
+
+/**
+ * Parses the amounts of one file as a spreadsheet formats them in any locale. {@code 1,250} and {@code 1.250} have two
+ * readings, so the file's other amounts decide which separator is the decimal one.
+ */
+final class AmountParser {
+    private static final int MAX_LENGTH = 64;
+    private static final Pattern CURRENCY = Pattern.compile("^(US\\$|USD|\\$)\\h*|\\h*(US\\$|USD|\\$)$");
+    private static final Pattern WITH_DECIMAL_POINT =
+            Pattern.compile("(\\d*|[1-9]\\d{0,2}([,'\\u2019\\h]\\d{3})+|[1-9]\\d?(,\\d\\d)+,\\d{3})(\\.\\d+)?");
+    private static final Pattern WITH_DECIMAL_COMMA =
+            Pattern.compile("(\\d+|[1-9]\\d{0,2}([.'\\u2019\\h]\\d{3})+)(,\\d+)?");
+
+    private final boolean usesDecimalPoint;
+    private final boolean usesDecimalComma;
+
+    /** Without other evidence, a comma-separated file whose amounts have no comma uses the decimal point. */
+    AmountParser(List<String> cells, boolean isCommaSeparated) {
+        List<String> numbers = cells.stream().map(AmountParser::removeCurrency).distinct().toList();
+        usesDecimalComma = numbers.stream().anyMatch(number -> fitsDecimalComma(number) && !fitsDecimalPoint(number));
+        usesDecimalPoint = numbers.stream().anyMatch(number -> fitsDecimalPoint(number) && !fitsDecimalComma(number))
+                || (isCommaSeparated && numbers.stream().noneMatch(number -> number.contains(",")));
+    }
+
+    long parseMicros(String cell, Dollars unit) {
+        String number = removeCurrency(cell);
+        if (!fitsDecimalPoint(number) && !fitsDecimalComma(number)) {
+            return unit.parseMicros(number);
+        }
+        String pointReading = number.replaceAll("[^\\d.]", "");
+        String commaReading = number.replaceAll("[^\\d,]", "").replace(',', '.');
+        if (!fitsDecimalComma(number) || pointReading.equals(commaReading)) {
+            return unit.parseMicros(pointReading);
+        }
+        if (!fitsDecimalPoint(number)) {
+            return unit.parseMicros(commaReading);
+        }
+        if (usesDecimalPoint == usesDecimalComma) {
+            throw new IllegalArgumentException("can mean %s or %s; format the column with 2 or 4 decimals"
+                    .formatted(pointReading, commaReading));
+        }
+        return unit.parseMicros(usesDecimalPoint ? pointReading : commaReading);
+    }
+
+    private static boolean fitsDecimalPoint(String number) {
+        return WITH_DECIMAL_POINT.matcher(number).matches();
+    }
+
+    private static boolean fitsDecimalComma(String number) {
+        return WITH_DECIMAL_COMMA.matcher(number).matches();
+    }
+
+    private static String removeCurrency(String cell) {
+        return cell.length() > MAX_LENGTH ? "" : CURRENCY.matcher(cell).replaceAll("");
+    }
+}

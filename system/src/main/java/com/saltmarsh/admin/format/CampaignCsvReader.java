@@ -1,0 +1,183 @@
+package com.saltmarsh.admin.format;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.saltmarsh.admin.format.CsvColumn.Parent;
+import com.saltmarsh.admin.format.CsvTable.Row;
+import com.saltmarsh.campaign.Campaign;
+import com.saltmarsh.campaign.CampaignJson;
+import com.saltmarsh.campaign.FieldError;
+import com.saltmarsh.campaign.InvalidCampaignException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads campaigns from CSV with one row per creative. A campaign's own fields may be on any of its rows. An empty cell
+ * resets its field to the default, and a column that the file lacks keeps the existing campaign's value.
+ */
+public final class CampaignCsvReader {
+    private static final JsonNodeFactory JSON = JsonNodeFactory.instance;
+    private static final Pattern INTEGER = Pattern.compile("(\\d{1,9})([.,]00?)?");
+    private static final Pattern FIELD_PATH =
+            Pattern.compile("(?:(?<targeting>targeting\\.)|creatives\\[(?<creative>\\d+)]\\.)?(?<field>\\w+)");
+
+    private record CellAddress(int rowNumber, CsvColumn column) {}
+
+    private final CampaignBatch batch = new CampaignBatch();
+    private final Set<CellAddress> invalidCells = new HashSet<>();
+    private final CsvTable table;
+    private final AmountParser amounts;
+    private final TimeParser times;
+
+    private CampaignCsvReader(String text) {
+        table = new CsvTable(text, batch);
+        amounts = new AmountParser(
+                table.getCells(CsvColumn.BUDGET_USD, CsvColumn.BID_CPM_USD, CsvColumn.MAX_BID_CPM_USD),
+                table.isCommaSeparated());
+        times = new TimeParser(table.getCells(CsvColumn.START_TIME, CsvColumn.END_TIME));
+    }
+
+    public static CampaignBatch readCampaigns(String text, Function<String, @Nullable Campaign> findExistingCampaign) {
+        var reader = new CampaignCsvReader(text.startsWith("\uFEFF") ? text.substring(1) : text);
+        reader.groupRowsById().forEach((id, rows) -> reader.readCampaign(rows, findExistingCampaign.apply(id)));
+        return reader.batch;
+    }
+
+    private Map<String, List<Row>> groupRowsById() {
+        Map<String, List<Row>> rowsById = new LinkedHashMap<>();
+        for (Row row : table.getRows()) {
+            JsonNode id = parseCell(row, CsvColumn.ID);
+            if (id.isNull()) {
+                addError(row, CsvColumn.ID, "is required on every row");
+            } else {
+                rowsById.computeIfAbsent(id.asText(), _ -> new ArrayList<>()).add(row);
+            }
+        }
+        return rowsById;
+    }
+
+    private void readCampaign(List<Row> rows, @Nullable Campaign existingCampaign) {
+        if (batch.isErrorLimitReached()) {
+            return;
+        }
+        ObjectNode campaign = existingCampaign == null ? JSON.objectNode() : CampaignJson.toTree(existingCampaign);
+        CampaignPatch.removeDefaultMaxPrice(campaign);
+        List<CsvColumn> creativeColumns = new ArrayList<>();
+        for (CsvColumn column : rows.getFirst().cells().keySet()) {
+            switch (column.parent) {
+                case CAMPAIGN -> campaign.set(column.fieldName, parseSharedCell(rows, column));
+                case TARGETING -> campaign.withObjectProperty("targeting").set(column.fieldName, parseSharedCell(rows, column));
+                case CREATIVE -> creativeColumns.add(column);
+            }
+        }
+        if (!creativeColumns.isEmpty()) {
+            JsonNode existingCreatives = campaign.path("creatives");
+            ArrayNode creatives = campaign.putArray("creatives");
+            rows.forEach(row -> creatives.add(readCreative(row, creativeColumns, existingCreatives)));
+        }
+        try {
+            batch.addCampaign(CampaignJson.fromTree(campaign));
+        } catch (InvalidCampaignException exception) {
+            exception.errors().forEach(error -> addFieldError(rows, error));
+        }
+    }
+
+    private ObjectNode readCreative(Row row, List<CsvColumn> columns, JsonNode existingCreatives) {
+        JsonNode id = parseCell(row, CsvColumn.CREATIVE_ID);
+        ObjectNode creative = JSON.objectNode();
+        for (JsonNode existingCreative : existingCreatives) {
+            if (existingCreative.path("id").equals(id)) {
+                creative.setAll((ObjectNode) existingCreative);
+            }
+        }
+        columns.forEach(column -> creative.set(column.fieldName, parseCell(row, column)));
+        return creative;
+    }
+
+    /** Returns the value on which the non-empty cells of a campaign's rows agree. */
+    private JsonNode parseSharedCell(List<Row> rows, CsvColumn column) {
+        Row sourceRow = findSourceRow(rows, column);
+        JsonNode value = parseCell(sourceRow, column);
+        for (Row row : rows) {
+            String cell = row.getCell(column);
+            if (!cell.isEmpty() && !cell.equals(sourceRow.getCell(column)) && !parseCell(row, column).equals(value)) {
+                addValueError(row, column, "differs from row %d of the same campaign".formatted(sourceRow.number()));
+            }
+        }
+        return value;
+    }
+
+    /** Returns a null node for an empty cell, and for an invalid one after adding its error. */
+    private JsonNode parseCell(Row row, CsvColumn column) {
+        String cell = row.getCell(column);
+        if (cell.isEmpty()) {
+            return JSON.nullNode();
+        }
+        try {
+            return switch (column.type) {
+                case TEXT -> JSON.textNode(CsvText.decodeText(cell));
+                case TEXT_LIST -> parseList(cell, JSON::textNode);
+                case INTEGER -> parseInteger(cell);
+                case INTEGER_LIST -> parseList(cell, CampaignCsvReader::parseInteger);
+                case DOLLARS -> JSON.numberNode(amounts.parseMicros(cell, Dollars.TOTAL));
+                case CPM -> JSON.numberNode(amounts.parseMicros(cell, Dollars.CPM));
+                case TIME -> JSON.textNode(times.parseTime(cell).toString());
+            };
+        } catch (IllegalArgumentException exception) {
+            addValueError(row, column, String.valueOf(exception.getMessage()));
+            return JSON.nullNode();
+        }
+    }
+
+    /** Translates a JSON path to the cell that it came from. */
+    private void addFieldError(List<Row> rows, FieldError error) {
+        Matcher path = FIELD_PATH.matcher(error.path());
+        if (path.lookingAt()) {
+            String creativeIndex = path.group("creative");
+            Parent parent = path.group("targeting") == null ? Parent.CAMPAIGN : Parent.TARGETING;
+            CsvColumn column = CsvColumn.findByField(creativeIndex == null ? parent : Parent.CREATIVE, path.group("field"));
+            if (column != null) {
+                Row row = creativeIndex == null ? findSourceRow(rows, column) : rows.get(Integer.parseInt(creativeIndex));
+                addError(row, column, error.message());
+                return;
+            }
+        }
+        batch.addError(rows.getFirst().number(), error.path(), error.message());
+    }
+
+    private void addValueError(Row row, CsvColumn column, String rule) {
+        addError(row, column, FieldError.of(column.getHeader(), row.getCell(column), rule).message());
+    }
+
+    private void addError(Row row, CsvColumn column, String message) {
+        if (invalidCells.add(new CellAddress(row.number(), column))) {
+            batch.addError(row.number(), column.getHeader(), message);
+        }
+    }
+
+    private static Row findSourceRow(List<Row> rows, CsvColumn column) {
+        return rows.stream().filter(row -> !row.getCell(column).isEmpty()).findFirst().orElse(rows.getFirst());
+    }
+
+    private static JsonNode parseList(String cell, Function<String, JsonNode> parseElement) {
+        return JSON.arrayNode().addAll(CsvText.decodeList(cell).stream().map(parseElement).toList());
+    }
+
+    private static JsonNode parseInteger(String text) {
+        Matcher integer = INTEGER.matcher(text);
+        if (!integer.matches()) {
+            throw new IllegalArgumentException("must be a whole number");
+        }
+        return JSON.numberNode(Integer.parseInt(integer.group(1)));
+    }
+}

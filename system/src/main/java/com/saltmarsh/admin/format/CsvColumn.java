@@ -1,0 +1,81 @@
+package com.saltmarsh.admin.format;
+
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** A column of the campaign CSV format, and the JSON field that it holds. */
+enum CsvColumn {
+    ID(Parent.CAMPAIGN, "id", Type.TEXT),
+    ADVERTISER_ID(Parent.CAMPAIGN, "advertiser_id", Type.TEXT),
+    STATUS(Parent.CAMPAIGN, "status", Type.TEXT),
+    BUDGET_USD(Parent.CAMPAIGN, "budget_micros", Type.DOLLARS),
+    BID_CPM_USD(Parent.CAMPAIGN, "bid_price_micros", Type.CPM),
+    MAX_BID_CPM_USD(Parent.CAMPAIGN, "max_bid_price_micros", Type.CPM),
+    START_TIME(Parent.CAMPAIGN, "start_time", Type.TIME),
+    END_TIME(Parent.CAMPAIGN, "end_time", Type.TIME),
+    DEAL_IDS(Parent.TARGETING, "deal_ids", Type.TEXT_LIST),
+    COUNTRIES(Parent.TARGETING, "countries", Type.TEXT_LIST),
+    DOMAINS(Parent.TARGETING, "domains", Type.TEXT_LIST),
+    DEVICE_TYPES(Parent.TARGETING, "device_types", Type.INTEGER_LIST),
+    SEGMENTS(Parent.TARGETING, "segments", Type.TEXT_LIST),
+    CREATIVE_ID(Parent.CREATIVE, "id", Type.TEXT),
+    FORMAT(Parent.CREATIVE, "format", Type.TEXT),
+    WIDTH(Parent.CREATIVE, "width", Type.INTEGER),
+    HEIGHT(Parent.CREATIVE, "height", Type.INTEGER),
+    DURATION_SECONDS(Parent.CREATIVE, "duration_seconds", Type.INTEGER),
+    MIME_TYPE(Parent.CREATIVE, "mime_type", Type.TEXT),
+    ADVERTISER_DOMAIN(Parent.CREATIVE, "advertiser_domain", Type.TEXT),
+    CATEGORIES(Parent.CREATIVE, "categories", Type.TEXT_LIST),
+    MARKUP(Parent.CREATIVE, "markup", Type.TEXT);
+
+    /** The JSON object that has the field. */
+    enum Parent {
+        CAMPAIGN,
+        TARGETING,
+        CREATIVE
+    }
+
+    enum Type {
+        TEXT,
+        TEXT_LIST,
+        INTEGER,
+        INTEGER_LIST,
+        DOLLARS,
+        CPM,
+        TIME
+    }
+
+    final Parent parent;
+    final String fieldName;
+    final Type type;
+
+    CsvColumn(Parent parent, String fieldName, Type type) {
+        this.parent = parent;
+        this.fieldName = fieldName;
+        this.type = type;
+    }
+
+    String getHeader() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+
+    /** Ignores letter case, spaces and punctuation, so that "Budget (USD)" is {@code budget_usd}. */
+    static @Nullable CsvColumn findByHeader(String header) {
+        String letters = header.replaceAll("[^\\p{L}\\p{N}]", "");
+        for (CsvColumn column : values()) {
+            if (column.name().replace("_", "").equalsIgnoreCase(letters)) {
+                return column;
+            }
+        }
+        return null;
+    }
+
+    static @Nullable CsvColumn findByField(Parent parent, String fieldName) {
+        for (CsvColumn column : values()) {
+            if (column.parent == parent && column.fieldName.equals(fieldName)) {
+                return column;
+            }
+        }
+        return null;
+    }
+}

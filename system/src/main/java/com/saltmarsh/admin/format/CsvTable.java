@@ -1,0 +1,133 @@
+package com.saltmarsh.admin.format;
+
+import com.saltmarsh.campaign.FieldError;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.CSVRecord;
+
+/** The cells of a campaign CSV file by row and column, without title rows, empty rows and comment columns. */
+final class CsvTable {
+    private static final int MAX_HEADER_ROW = 50;
+    private static final int MAX_ROWS = 2_000_000;
+
+    /** A row, numbered as in a spreadsheet. It has a cell, possibly empty, for each column of the file. */
+    record Row(int number, Map<CsvColumn, String> cells) {
+        String getCell(CsvColumn column) {
+            return cells.getOrDefault(column, "");
+        }
+    }
+
+    private final CampaignBatch batch;
+    private final Map<Integer, CsvColumn> columnsByIndex = new TreeMap<>();
+    private final List<Row> rows = new ArrayList<>();
+    private List<String> headers = List.of();
+    private boolean isCommaSeparated;
+
+    /** Reads {@code text} with the separator under which it has a header row, and adds errors to {@code batch}. */
+    CsvTable(String text, CampaignBatch batch) {
+        this.batch = batch;
+        for (String separator : List.of(",", ";", "\t", "|")) {
+            readRecords(text, separator);
+            if (!headers.isEmpty()) {
+                isCommaSeparated = separator.equals(",");
+                return;
+            }
+        }
+        batch.addError(1, "id", "the file needs a header row with id and at least one more of " + listHeaders());
+    }
+
+    List<Row> getRows() {
+        return rows;
+    }
+
+    boolean isCommaSeparated() {
+        return isCommaSeparated;
+    }
+
+    /** Returns the non-empty cells of some columns. */
+    List<String> getCells(CsvColumn... columns) {
+        return rows.stream()
+                .flatMap(row -> Arrays.stream(columns).map(row::getCell))
+                .filter(cell -> !cell.isEmpty())
+                .toList();
+    }
+
+    private void readRecords(String text, String separator) {
+        CSVFormat format = CSVFormat.EXCEL.builder().setDelimiter(separator).setTrailingData(false).setLenientEof(false)
+                .setIgnoreSurroundingSpaces(!separator.equals("\t")).get();
+        int rowNumber = 0;
+        try (CSVParser parser = CSVParser.parse(text, format)) {
+            for (CSVRecord record : parser) {
+                List<String> cells = record.stream().map(CsvText::stripSpaces).toList();
+                if (++rowNumber > MAX_ROWS) {
+                    batch.addError(rowNumber, "row", "the file must have at most %d rows".formatted(MAX_ROWS));
+                    return;
+                } else if (!headers.isEmpty()) {
+                    readRow(rowNumber, cells);
+                } else if (isHeaderRow(cells)) {
+                    readHeaders(rowNumber, cells);
+                } else if (rowNumber == MAX_HEADER_ROW) {
+                    return;
+                }
+            }
+        } catch (IOException | UncheckedIOException _) {
+            if (!headers.isEmpty()) {
+                batch.addError(rowNumber + 1, "row", "a quoted cell is not closed, or text follows its closing quote");
+            }
+        }
+    }
+
+    private void readHeaders(int rowNumber, List<String> cells) {
+        headers = cells;
+        for (int index = 0; index < cells.size(); index++) {
+            String header = cells.get(index);
+            CsvColumn column = CsvColumn.findByHeader(header);
+            if (column != null && columnsByIndex.containsValue(column)) {
+                batch.addError(rowNumber, column.getHeader(), "the column appears twice");
+            } else if (column != null) {
+                columnsByIndex.put(index, column);
+            } else if (!header.isEmpty() && !header.startsWith("#")) {
+                addCellError(rowNumber, index, header, "must start with # to be ignored, or be one of " + listHeaders());
+            }
+        }
+    }
+
+    private void readRow(int rowNumber, List<String> cells) {
+        if (cells.equals(headers)) {
+            return;
+        }
+        Map<CsvColumn, String> cellsByColumn = new EnumMap<>(CsvColumn.class);
+        columnsByIndex.forEach((index, column) -> cellsByColumn.put(column, index < cells.size() ? cells.get(index) : ""));
+        for (int index = 0; index < cells.size(); index++) {
+            if (!cells.get(index).isEmpty() && (index >= headers.size() || headers.get(index).isEmpty())) {
+                addCellError(rowNumber, index, cells.get(index), "is in a column without a header");
+            }
+        }
+        if (!cellsByColumn.values().stream().allMatch(String::isEmpty)) {
+            rows.add(new Row(rowNumber, cellsByColumn));
+        }
+    }
+
+    private void addCellError(int rowNumber, int columnIndex, String cell, String rule) {
+        FieldError error = FieldError.of("column " + (columnIndex + 1), cell, rule);
+        batch.addError(rowNumber, error.path(), error.message());
+    }
+
+    private static boolean isHeaderRow(List<String> cells) {
+        List<CsvColumn> columns = cells.stream().map(CsvColumn::findByHeader).filter(Objects::nonNull).toList();
+        return columns.size() > 1 && columns.contains(CsvColumn.ID);
+    }
+
+    private static List<String> listHeaders() {
+        return Arrays.stream(CsvColumn.values()).map(CsvColumn::getHeader).toList();
+    }
+}

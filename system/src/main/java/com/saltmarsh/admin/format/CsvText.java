@@ -1,0 +1,94 @@
+package com.saltmarsh.admin.format;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.TextNode;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/**
+ * Encodes text and lists as cells that a spreadsheet neither evaluates nor reformats, and decodes them exactly. Text
+ * that resembles a formula, number, date or boolean gets a leading apostrophe. Text whose whitespace would be lost is a
+ * JSON string, and a list whose elements contain separators is a JSON array.
+ */
+public final class CsvText {
+    private static final ObjectMapper JSON = new ObjectMapper().enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+    private static final Pattern INTERPRETED_PREFIX = Pattern.compile(
+            "'*+([-=+@\\uFF0B\\uFF0D\\uFF1D\\uFF20]"
+                    + "|(?![1-9]\\d{0,10}($|\\|))[$(.,]?\\d"
+                    + "|(true|false)$"
+                    + "|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]{0,6}[-/., ]*+\\d[-/., \\d]*+$)",
+            Pattern.CASE_INSENSITIVE);
+    private static final Pattern NEEDS_JSON = Pattern.compile("^[\"\\h\\v]|[\\h\\v]\\z|[\\p{Cc}&&[^\\n\\t]]");
+    private static final Pattern LIST_SEPARATOR = Pattern.compile("[|;,\\n]");
+    private static final Pattern ROUNDED_NUMBER = Pattern.compile("\\d([.,]\\d+)?E\\+\\d+");
+
+    private CsvText() {}
+
+    public static String encodeText(String text) {
+        if (NEEDS_JSON.matcher(text).find()) {
+            return TextNode.valueOf(text).toString();
+        }
+        return INTERPRETED_PREFIX.matcher(text).lookingAt() ? "'" + text : text;
+    }
+
+    static String encodeList(List<String> elements) {
+        boolean needsJson = elements.stream()
+                .anyMatch(element -> element.startsWith("[")
+                        || LIST_SEPARATOR.matcher(element).find()
+                        || NEEDS_JSON.matcher(element).find());
+        return needsJson ? JSON.valueToTree(elements).toString() : encodeText(String.join("|", elements));
+    }
+
+    static String decodeText(String cell) {
+        if (cell.startsWith("\"")) {
+            return parseJson(cell, "starts with a quotation mark, so it must be a JSON string").asText();
+        }
+        if (ROUNDED_NUMBER.matcher(cell).matches()) {
+            throw new IllegalArgumentException("was rounded by a spreadsheet; format the column as text and retype it");
+        }
+        boolean isEscaped = cell.startsWith("'") && INTERPRETED_PREFIX.matcher(cell).lookingAt();
+        return cell.substring(isEscaped ? 1 : 0).replace("\r\n", "\n").replace('\r', '\n');
+    }
+
+    static List<String> decodeList(String cell) {
+        if (cell.startsWith("[")) {
+            return parseJson(cell, "starts with a bracket, so it must be a JSON array")
+                    .valueStream()
+                    .map(JsonNode::asText)
+                    .toList();
+        }
+        return LIST_SEPARATOR
+                .splitAsStream(decodeText(cell))
+                .map(CsvText::stripSpaces)
+                .filter(element -> !element.isEmpty())
+                .toList();
+    }
+
+    /** Like {@link String#strip}, and includes no-break spaces. */
+    static String stripSpaces(String cell) {
+        int start = 0;
+        int end = cell.length();
+        while (start < end && isSpace(cell.charAt(start))) {
+            start++;
+        }
+        while (start < end && isSpace(cell.charAt(end - 1))) {
+            end--;
+        }
+        return cell.substring(start, end);
+    }
+
+    private static boolean isSpace(char character) {
+        return Character.isWhitespace(character) || Character.isSpaceChar(character);
+    }
+
+    private static JsonNode parseJson(String cell, String rule) {
+        try {
+            return JSON.readTree(cell);
+        } catch (JsonProcessingException exception) {
+            throw new IllegalArgumentException(rule, exception);
+        }
+    }
+}

@@ -1,0 +1,95 @@
+package com.saltmarsh.admin.format;
+
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.format.DateTimeParseException;
+import java.time.format.ResolverStyle;
+import java.time.temporal.ChronoField;
+import java.time.temporal.TemporalAccessor;
+import java.time.temporal.TemporalQueries;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Parses the times of one file as a spreadsheet formats them. A time without an offset is in UTC, and a date alone is
+ * the start of that day. {@code 1/2/2027} has two readings, so the file's other dates decide the field order.
+ */
+public final class TimeParser {
+    private static final List<DateTimeFormatter> UNAMBIGUOUS = createFormatters(
+            "uuuu-M-d", "uuuu/M/d", "uuuu.M.d", "d.M.uuuu", "d-MMM-uuuu", "d-MMM-uu", "d [MMMM][MMM] uuuu", "[MMMM][MMM] d[,] uuuu");
+    private static final List<DateTimeFormatter> MONTH_FIRST = createFormatters("M/d/uuuu", "M-d-uuuu", "M/d/uu");
+    private static final List<DateTimeFormatter> DAY_FIRST = createFormatters("d/M/uuuu", "d-M-uuuu", "d/M/uu");
+
+    private final boolean usesMonthFirst;
+    private final boolean usesDayFirst;
+
+    TimeParser(List<String> cells) {
+        List<String> texts = cells.stream().distinct().filter(text -> tryParse(text, UNAMBIGUOUS) == null).toList();
+        usesMonthFirst = texts.stream()
+                .anyMatch(text -> tryParse(text, MONTH_FIRST) != null && tryParse(text, DAY_FIRST) == null);
+        usesDayFirst = texts.stream()
+                .anyMatch(text -> tryParse(text, DAY_FIRST) != null && tryParse(text, MONTH_FIRST) == null);
+    }
+
+    /** Parses a time that has no context, or throws {@link IllegalArgumentException} with the broken rule. */
+    public static Instant parseSingleTime(String text) {
+        return new TimeParser(List.of()).parseTime(text);
+    }
+
+    Instant parseTime(String text) {
+        Instant time = tryParse(text, UNAMBIGUOUS);
+        if (time != null) {
+            return time;
+        }
+        Instant monthFirst = tryParse(text, MONTH_FIRST);
+        Instant dayFirst = tryParse(text, DAY_FIRST);
+        if (monthFirst == null) {
+            if (dayFirst == null) {
+                throw new IllegalArgumentException("must be a date or time, such as 2027-01-31 or 2027-01-31T18:00:00Z");
+            }
+            return dayFirst;
+        }
+        if (dayFirst == null || dayFirst.equals(monthFirst)) {
+            return monthFirst;
+        }
+        if (usesMonthFirst == usesDayFirst) {
+            throw new IllegalArgumentException(
+                    "can mean %s or %s; write it as year-month-day".formatted(monthFirst, dayFirst));
+        }
+        return usesMonthFirst ? monthFirst : dayFirst;
+    }
+
+    private static @Nullable Instant tryParse(String text, List<DateTimeFormatter> formatters) {
+        String normalizedText = text.replaceAll("\\h+", " ");
+        for (DateTimeFormatter formatter : formatters) {
+            try {
+                TemporalAccessor fields = formatter.parse(normalizedText);
+                return LocalDate.from(fields)
+                        .atTime(Objects.requireNonNullElse(fields.query(TemporalQueries.localTime()), LocalTime.MIN))
+                        .toInstant(Objects.requireNonNullElse(fields.query(TemporalQueries.offset()), ZoneOffset.UTC));
+            } catch (DateTimeParseException _) {
+                // The next formatter may match.
+            }
+        }
+        return null;
+    }
+
+    private static List<DateTimeFormatter> createFormatters(String... datePatterns) {
+        return Stream.of(datePatterns)
+                .map(datePattern -> new DateTimeFormatterBuilder()
+                        .parseCaseInsensitive()
+                        .appendPattern(datePattern + "[[,] h:mm[:ss][ ]a][[,][ ]['T']H:mm[:ss[")
+                        .appendFraction(ChronoField.NANO_OF_SECOND, 1, 9, true)
+                        .appendPattern("]]][ 'UTC'][[ ]XXX][[ ]X]")
+                        .toFormatter(Locale.US)
+                        .withResolverStyle(ResolverStyle.STRICT))
+                .toList();
+    }
+}

@@ -1,0 +1,165 @@
+package com.saltmarsh.cluster;
+
+import static com.saltmarsh.cluster.NodeProcesses.HOST;
+import static java.util.stream.Collectors.toSet;
+
+import com.saltmarsh.node.JvmCommand;
+import com.saltmarsh.security.Scope;
+import com.saltmarsh.security.Token;
+import com.saltmarsh.security.TokenFile;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
+
+/** The names, ports, directories and command lines of a local cluster's nodes. */
+final class ClusterLayout {
+    private static final int MAX_PORT = 65_535;
+
+    private final Path directory;
+    private final Map<NodeRole, List<String>> nodeOptions = new EnumMap<>(NodeRole.class);
+    private final Map<String, ClusterNode> nodesByName = new LinkedHashMap<>();
+
+    ClusterLayout(Path directory) {
+        this.directory = directory;
+    }
+
+    /** Reads {@code cluster.json}. Paths are derived from {@code directory}, so that a cluster can be moved. */
+    static ClusterLayout load(Path directory) throws IOException {
+        ClusterManifest manifest = ClusterManifest.read(directory);
+        var layout = new ClusterLayout(directory);
+        layout.nodeOptions.putAll(manifest.nodeOptions());
+        manifest.nodes().forEach(layout::putNode);
+        layout.rebuildCommands();
+        return layout;
+    }
+
+    /** Writes {@code cluster.json} with the current tokens and pids. */
+    void save() throws IOException {
+        nodesByName.replaceAll((_, node) ->
+                node.findProcess().map(process -> node.withPid(process.pid())).orElse(node));
+        List<Token> tokens = new TokenFile(getSecretsDirectory()).readTokens();
+        new ClusterManifest(
+                        ClusterManifest.VERSION,
+                        findSecret(tokens, Scope.ADMIN),
+                        findSecret(tokens, Scope.BID),
+                        nodeOptions,
+                        getNodes())
+                .write(directory);
+    }
+
+    Path getSecretsDirectory() {
+        return directory.resolve("secrets");
+    }
+
+    /** Returns all nodes in start order. */
+    List<ClusterNode> getNodes() {
+        return nodesByName.values().stream()
+                .sorted(Comparator.comparing(ClusterNode::role))
+                .toList();
+    }
+
+    List<ClusterNode> getNodes(NodeRole role) {
+        return nodesByName.values().stream().filter(node -> node.role() == role).toList();
+    }
+
+    List<String> getWalletAddresses(ToIntFunction<ClusterNode> getPort) {
+        return getNodes(NodeRole.WALLET).stream()
+                .map(wallet -> HOST + ":" + getPort.applyAsInt(wallet))
+                .toList();
+    }
+
+    void putNode(ClusterNode node) {
+        nodesByName.put(node.name(), node);
+    }
+
+    void removeNode(ClusterNode node) {
+        nodesByName.remove(node.name());
+    }
+
+    /** Adds nodes with the lowest unused names, on the lowest unused ports that satisfy {@code isPortUsable}. */
+    void addNodes(NodeRole role, int nodeCount, int basePort, IntPredicate isPortUsable) {
+        Set<Integer> usedPorts = nodesByName.values().stream()
+                .flatMapToInt(ClusterNode::getPorts)
+                .boxed()
+                .collect(toSet());
+        int port = basePort;
+        int nameIndex = 0;
+        for (int addedCount = 0; addedCount < nodeCount; ) {
+            if (port + role.getPortCount() - 1 > MAX_PORT) {
+                throw new IllegalArgumentException(
+                        "--base-port=%d leaves too few ports up to %d".formatted(basePort, MAX_PORT));
+            }
+            String name = role.getLabel() + "-" + nameIndex;
+            if (nodesByName.containsKey(name)) {
+                nameIndex++;
+            } else if (IntStream.range(port, port + role.getPortCount())
+                    .allMatch(candidate -> !usedPorts.contains(candidate) && isPortUsable.test(candidate))) {
+                putNode(new ClusterNode(name, role, 0, "http://" + HOST + ":" + port, "", List.of()));
+                port += role.getPortCount();
+                addedCount++;
+            } else {
+                port++;
+            }
+        }
+        rebuildCommands();
+    }
+
+    /** Adds {@code options} to the commands of a role. An option replaces an earlier one of the same name. */
+    void setNodeOptions(NodeRole role, List<String> options) {
+        Set<String> names = options.stream().map(ClusterLayout::getOptionName).collect(toSet());
+        List<String> mergedOptions = new ArrayList<>(nodeOptions.getOrDefault(role, List.of()));
+        mergedOptions.removeIf(option -> names.contains(getOptionName(option)));
+        mergedOptions.addAll(options);
+        nodeOptions.put(role, mergedOptions);
+        rebuildCommands();
+    }
+
+    private void rebuildCommands() {
+        for (NodeRole role : NodeRole.values()) {
+            List<String> jvmCommand = JvmCommand.createCommand(role.getLabel());
+            for (ClusterNode node : getNodes(role)) {
+                String dataDirectory = directory.resolve(node.name()).toString();
+                List<String> command = new ArrayList<>(jvmCommand);
+                addOption(command, "--name", node.name());
+                addOption(command, "--host-id", node.name());
+                addOption(command, "--data-dir", dataDirectory);
+                addOption(command, "--secrets-dir", getSecretsDirectory());
+                addOption(command, "--http-port", node.getHttpPort());
+                if (role == NodeRole.WALLET) {
+                    addOption(command, "--raft-port", node.getRaftPort());
+                    addOption(command, "--replicas", String.join(",", getWalletAddresses(ClusterNode::getRaftPort)));
+                } else {
+                    addOption(command, "--wallets", String.join(",", getWalletAddresses(ClusterNode::getPeerPort)));
+                }
+                command.addAll(nodeOptions.getOrDefault(role, List.of()));
+                putNode(new ClusterNode(node.name(), role, node.pid(), node.httpUrl(), dataDirectory, command));
+            }
+        }
+    }
+
+    private static void addOption(List<String> command, String name, Object value) {
+        command.add(name);
+        command.add(value.toString());
+    }
+
+    private static String getOptionName(String option) {
+        return option.split("=", 2)[0];
+    }
+
+    private static String findSecret(List<Token> tokens, Scope scope) {
+        return tokens.stream()
+                .filter(token -> token.scope() == scope)
+                .map(Token::secret)
+                .findFirst()
+                .orElse("");
+    }
+}

@@ -1,0 +1,72 @@
+package com.saltmarsh.cluster;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.SerializationFeature;
+import com.saltmarsh.security.SecretsDirectory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The content of {@code cluster.json}.
+ *
+ * @param nodeOptions further arguments of each role's command, each of the form {@code --name} or {@code --name=value}
+ */
+public record ClusterManifest(
+        int version,
+        String adminToken,
+        String bidToken,
+        Map<NodeRole, List<String>> nodeOptions,
+        List<ClusterNode> nodes) {
+    static final int VERSION = 1;
+    static final String FILE_NAME = "cluster.json";
+    private static final ObjectMapper JSON = new ObjectMapper()
+            .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+            .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
+            .enable(SerializationFeature.INDENT_OUTPUT);
+
+    public static boolean exists(Path clusterDirectory) {
+        return Files.exists(clusterDirectory.resolve(FILE_NAME));
+    }
+
+    public static ClusterManifest read(Path clusterDirectory) throws IOException {
+        Path file = clusterDirectory.resolve(FILE_NAME);
+        if (!exists(clusterDirectory)) {
+            throw new IOException("%s does not exist; create a cluster with: saltmarsh cluster up --data-dir %s"
+                    .formatted(file, clusterDirectory));
+        }
+        try {
+            ClusterManifest manifest = JSON.readValue(file.toFile(), ClusterManifest.class);
+            if (manifest.version != VERSION) {
+                throw new IOException("%s has version=%d, expected %d".formatted(file, manifest.version, VERSION));
+            }
+            return manifest;
+        } catch (JsonProcessingException exception) {
+            throw new IOException("%s is malformed: %s".formatted(file, exception.getOriginalMessage()), exception);
+        }
+    }
+
+    public List<ClusterNode> getNodes(NodeRole role) {
+        return nodes.stream().filter(node -> node.role() == role).toList();
+    }
+
+    public List<String> getHttpUrls(NodeRole role) {
+        return getNodes(role).stream().map(ClusterNode::httpUrl).toList();
+    }
+
+    /** Omits the tokens, so that they cannot reach a log. */
+    @Override
+    public String toString() {
+        return "ClusterManifest" + nodes;
+    }
+
+    void write(Path clusterDirectory) throws IOException {
+        SecretsDirectory.writePrivateFile(clusterDirectory, FILE_NAME, JSON.writeValueAsString(this) + "\n");
+    }
+}

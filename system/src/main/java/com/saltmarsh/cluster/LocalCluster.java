@@ -1,0 +1,195 @@
+package com.saltmarsh.cluster;
+
+import com.saltmarsh.raft.ClusterIdentity;
+import com.saltmarsh.security.SecretsDirectory;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * A cluster of one process per node on loopback. All its state is in its directory, so the nodes outlive this object
+ * and this process. A start that fails kills the processes that it started, and leaves {@code cluster.json} as it was.
+ */
+public final class LocalCluster {
+    /** What a node's process is doing. */
+    public enum NodeState {
+        READY,
+        NOT_READY,
+        STOPPED
+    }
+
+    /** A node with the pid of its current process, which is 0 if it is stopped. */
+    public record NodeStatus(ClusterNode node, NodeState state) {}
+
+    private final Path directory;
+    private final Consumer<String> progress;
+
+    private LocalCluster(Path directory, Consumer<String> progress) {
+        this.directory = directory;
+        this.progress = progress;
+    }
+
+    /** Creates the secrets, the wallet's identity and {@code cluster.json} of a new cluster, and starts nothing. */
+    public static LocalCluster create(
+            Path directory, int walletCount, int gatewayCount, int bidderCount, int basePort, Consumer<String> progress)
+            throws IOException {
+        if (walletCount < 1 || walletCount % 2 == 0) {
+            throw new IllegalArgumentException("--wallets=%d must be odd and positive".formatted(walletCount));
+        }
+        requireAtLeast("--gateways", gatewayCount, 1);
+        requireAtLeast("--bidders", bidderCount, gatewayCount);
+        requireAtLeast("--base-port", basePort, 1);
+        var layout = new ClusterLayout(Files.createDirectories(directory).toRealPath());
+        layout.addNodes(NodeRole.WALLET, walletCount, basePort, _ -> true);
+        layout.addNodes(NodeRole.GATEWAY, gatewayCount, basePort, _ -> true);
+        layout.addNodes(NodeRole.BIDDER, bidderCount, basePort, _ -> true);
+        for (ClusterNode node : layout.getNodes()) {
+            if (Files.exists(Path.of(node.dataDir()))) {
+                throw new IOException(
+                        "%s belongs to an earlier cluster; restore its cluster.json, or use another --data-dir"
+                                .formatted(node.dataDir()));
+            }
+            NodeLauncher.requireFreePorts(node, "choose another --base-port");
+        }
+        SecretsDirectory.initialize(layout.getSecretsDirectory());
+        ClusterIdentity.format(
+                Path.of(layout.getNodes().getFirst().dataDir()), layout.getWalletAddresses(ClusterNode::getRaftPort));
+        layout.save();
+        return open(directory, progress);
+    }
+
+    public static LocalCluster open(Path directory, Consumer<String> progress) throws IOException {
+        var _ = ClusterManifest.read(directory);
+        return new LocalCluster(directory.toRealPath(), progress);
+    }
+
+    public Path getDirectory() {
+        return directory;
+    }
+
+    public ClusterManifest readManifest() throws IOException {
+        return ClusterManifest.read(directory);
+    }
+
+    /** Starts every node that is not running, and returns when all are ready. */
+    public void start() throws IOException, InterruptedException {
+        start(Map.of());
+    }
+
+    /**
+     * Like {@link #start()}, and adds options of the form {@code --name=value} to each role's command. They are kept
+     * for later starts, and do not affect a node that is already running.
+     */
+    public synchronized void start(Map<NodeRole, List<String>> nodeOptions) throws IOException, InterruptedException {
+        try (FileChannel _ = lockDirectory()) {
+            ClusterLayout layout = ClusterLayout.load(directory);
+            nodeOptions.forEach(layout::setNodeOptions);
+            startNodes(layout, layout.getNodes());
+        }
+    }
+
+    /**
+     * Starts or drains gateways or bidders until {@code nodeCount} of them run. A scale-in removes stopped nodes first,
+     * then the newest, and keeps their data directories.
+     */
+    public synchronized void scale(NodeRole role, int nodeCount) throws IOException, InterruptedException {
+        if (role == NodeRole.WALLET) {
+            throw new IllegalArgumentException("role=wallet cannot be scaled; it needs a Raft membership change");
+        }
+        requireAtLeast("--" + role.getLabel() + "s", nodeCount, role == NodeRole.GATEWAY ? 1 : 0);
+        try (FileChannel _ = lockDirectory()) {
+            ClusterLayout layout = ClusterLayout.load(directory);
+            List<ClusterNode> wallets = layout.getNodes(NodeRole.WALLET);
+            if (wallets.stream().allMatch(wallet -> wallet.findProcess().isEmpty())) {
+                throw new IOException(
+                        "the cluster is not running; start it with: saltmarsh cluster up --data-dir " + directory);
+            }
+            removeSurplusNodes(layout, role, nodeCount);
+            int basePort = wallets.getFirst().getHttpPort();
+            layout.addNodes(role, nodeCount - layout.getNodes(role).size(), basePort, NodeProcesses::isPortFree);
+            startNodes(layout, selectStoppedNodes(layout.getNodes(role)));
+        }
+    }
+
+    /** Drains every node. Wallets stop last, because the other roles settle their leases with them. */
+    public synchronized void stop() throws IOException, InterruptedException {
+        try (FileChannel _ = lockDirectory()) {
+            ClusterLayout layout = ClusterLayout.load(directory);
+            for (NodeRole role : List.of(NodeRole.GATEWAY, NodeRole.BIDDER, NodeRole.WALLET)) {
+                stopNodes(layout.getNodes(role));
+            }
+        }
+    }
+
+    /** Sends SIGKILL to every node, and returns when all have exited. */
+    public void kill() throws IOException, InterruptedException {
+        NodeProcesses.killProcesses(ClusterLayout.load(directory).getNodes());
+    }
+
+    public List<NodeStatus> getStatus() throws IOException {
+        return ClusterLayout.load(directory).getNodes().parallelStream()
+                .map(node -> node.findProcess()
+                        .map(process -> new NodeStatus(
+                                node.withPid(process.pid()),
+                                NodeProcesses.isReady(node) ? NodeState.READY : NodeState.NOT_READY))
+                        .orElseGet(() -> new NodeStatus(node.withPid(0), NodeState.STOPPED)))
+                .toList();
+    }
+
+    private void removeSurplusNodes(ClusterLayout layout, NodeRole role, int nodeCount)
+            throws IOException, InterruptedException {
+        List<ClusterNode> nodes = new ArrayList<>(layout.getNodes(role));
+        List<ClusterNode> stoppedNodes = selectStoppedNodes(nodes);
+        nodes.removeAll(stoppedNodes);
+        nodes.addAll(stoppedNodes);
+        List<ClusterNode> surplusNodes = nodes.stream().skip(nodeCount).toList();
+        stopNodes(surplusNodes);
+        surplusNodes.forEach(layout::removeNode);
+        layout.save();
+    }
+
+    private void startNodes(ClusterLayout layout, List<ClusterNode> nodes) throws IOException, InterruptedException {
+        ClusterManifest previousManifest = readManifest();
+        var launcher = new NodeLauncher(layout, progress);
+        try {
+            launcher.startNodes(nodes);
+        } catch (IOException | InterruptedException exception) {
+            launcher.killStartedNodes();
+            previousManifest.write(directory);
+            throw exception;
+        }
+    }
+
+    private void stopNodes(List<ClusterNode> nodes) throws IOException, InterruptedException {
+        for (ClusterNode node : NodeProcesses.stopProcesses(nodes)) {
+            progress.accept(node.name() + " did not exit after SIGTERM, and was killed");
+        }
+    }
+
+    /** Waits until no other cluster command uses the directory. Closing the channel releases the lock. */
+    private FileChannel lockDirectory() throws IOException {
+        FileChannel channel = FileChannel.open(
+                directory.resolve("cluster.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        if (channel.tryLock() == null) {
+            progress.accept("Waiting for another cluster command on " + directory);
+            channel.lock();
+        }
+        return channel;
+    }
+
+    private static List<ClusterNode> selectStoppedNodes(List<ClusterNode> nodes) {
+        return nodes.stream().filter(node -> node.findProcess().isEmpty()).toList();
+    }
+
+    private static void requireAtLeast(String option, int value, int minimum) {
+        if (value < minimum) {
+            throw new IllegalArgumentException("%s=%d must be at least %d".formatted(option, value, minimum));
+        }
+    }
+}

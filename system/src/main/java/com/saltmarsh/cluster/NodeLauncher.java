@@ -1,0 +1,93 @@
+package com.saltmarsh.cluster;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.function.Consumer;
+
+/** One attempt to start a set of nodes and wait until they are ready. */
+final class NodeLauncher {
+    /** The longest wait without any node becoming ready. */
+    private static final Duration READY_TIMEOUT = Duration.ofSeconds(90);
+
+    /** More JVMs warming up than this would starve the heartbeats of the running nodes. */
+    private static final int MAX_STARTING_BIDDERS =
+            Math.max(4, Runtime.getRuntime().availableProcessors() / 2);
+
+    private final ClusterLayout layout;
+    private final Consumer<String> progress;
+    private final Map<String, Process> processesByName = new HashMap<>();
+
+    NodeLauncher(ClusterLayout layout, Consumer<String> progress) {
+        this.layout = layout;
+        this.progress = progress;
+    }
+
+    static void requireFreePorts(ClusterNode node, String advice) throws IOException {
+        for (int port : node.getPorts().toArray()) {
+            if (!NodeProcesses.isPortFree(port)) {
+                throw new IOException("port %d, which %s needs, is in use; %s".formatted(port, node.name(), advice));
+            }
+        }
+    }
+
+    /** Starts those of {@code nodes} that are not running. Bidders must be last, because they need the others. */
+    void startNodes(List<ClusterNode> nodes) throws IOException, InterruptedException {
+        Queue<ClusterNode> queuedNodes = new ArrayDeque<>(nodes);
+        List<ClusterNode> startingNodes = new ArrayList<>();
+        long deadlineNanos = System.nanoTime() + READY_TIMEOUT.toNanos();
+        while (!queuedNodes.isEmpty() || !startingNodes.isEmpty()) {
+            while (!queuedNodes.isEmpty() && countBidders(startingNodes) < MAX_STARTING_BIDDERS) {
+                startingNodes.add(queuedNodes.remove());
+            }
+            int processCount = processesByName.size();
+            for (ClusterNode node : startingNodes) {
+                ensureRunning(node);
+            }
+            if (processesByName.size() > processCount) {
+                layout.save();
+            }
+            Thread.sleep(NodeProcesses.POLL_INTERVAL);
+            if (startingNodes.removeIf(NodeProcesses::isReady)) {
+                deadlineNanos = System.nanoTime() + READY_TIMEOUT.toNanos();
+                int readyCount = nodes.size() - queuedNodes.size() - startingNodes.size();
+                progress.accept("%d of %d nodes are ready".formatted(readyCount, nodes.size()));
+            } else if (System.nanoTime() - deadlineNanos >= 0) {
+                ClusterNode node = startingNodes.getFirst();
+                throw new IOException("%s is not ready after %d s. %s"
+                        .formatted(node.name(), READY_TIMEOUT.toSeconds(), NodeProcesses.readLogTail(node)));
+            }
+        }
+        layout.save();
+    }
+
+    /** Kills the processes that this attempt started. */
+    void killStartedNodes() throws IOException, InterruptedException {
+        NodeProcesses.killProcesses(layout.getNodes().stream()
+                .filter(node -> processesByName.containsKey(node.name()))
+                .toList());
+    }
+
+    private void ensureRunning(ClusterNode node) throws IOException {
+        Process process = processesByName.get(node.name());
+        if (process != null && !process.isAlive()) {
+            throw new IOException("%s exited with status %d while starting. %s"
+                    .formatted(node.name(), process.exitValue(), NodeProcesses.readLogTail(node)));
+        }
+        if (process == null && node.findProcess().isEmpty()) {
+            requireFreePorts(node, "stop the process that listens on it");
+            process = NodeProcesses.startProcess(node);
+            processesByName.put(node.name(), process);
+            layout.putNode(node.withPid(process.pid()));
+        }
+    }
+
+    private static long countBidders(List<ClusterNode> nodes) {
+        return nodes.stream().filter(node -> node.role() == NodeRole.BIDDER).count();
+    }
+}

@@ -1,0 +1,106 @@
+package com.saltmarsh.cluster;
+
+import java.io.File;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.net.HttpURLConnection;
+import java.net.InetSocketAddress;
+import java.net.Proxy;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.commons.io.input.ReversedLinesFileReader;
+
+/** Starts, probes and stops the operating system processes of nodes on this machine. */
+final class NodeProcesses {
+    static final String HOST = "127.0.0.1";
+    static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+    private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(20);
+    private static final int PROBE_TIMEOUT_MILLIS = 1000;
+    private static final Path SETSID = Path.of("/usr/bin/setsid");
+
+    private NodeProcesses() {}
+
+    /** Starts a node that shares no file descriptor with this process and, on Linux, no session. */
+    static Process startProcess(ClusterNode node) throws IOException {
+        Files.createDirectories(node.getLogFile().getParent());
+        List<String> command = new ArrayList<>(node.command());
+        if (Files.isExecutable(SETSID)) {
+            // A child is never a process group leader, so setsid does not fork and the pid is the JVM's.
+            command.addFirst(SETSID.toString());
+        }
+        return new ProcessBuilder(command)
+                .redirectInput(new File("/dev/null"))
+                .redirectOutput(Redirect.appendTo(node.getLogFile().toFile()))
+                .redirectErrorStream(true)
+                .start();
+    }
+
+    /** Sends SIGTERM, then SIGKILL after the drain timeout. Returns the nodes that had to be killed. */
+    static List<ClusterNode> stopProcesses(List<ClusterNode> nodes) throws IOException, InterruptedException {
+        nodes.forEach(node -> node.findProcess().ifPresent(ProcessHandle::destroy));
+        List<ClusterNode> runningNodes = awaitExit(nodes);
+        killProcesses(runningNodes);
+        return runningNodes;
+    }
+
+    static void killProcesses(List<ClusterNode> nodes) throws IOException, InterruptedException {
+        nodes.forEach(node -> node.findProcess().ifPresent(ProcessHandle::destroyForcibly));
+        List<ClusterNode> runningNodes = awaitExit(nodes);
+        if (!runningNodes.isEmpty()) {
+            throw new IOException(runningNodes.getFirst().name() + " is still running after SIGKILL");
+        }
+    }
+
+    static boolean isReady(ClusterNode node) {
+        try {
+            var connection = (HttpURLConnection)
+                    URI.create(node.httpUrl() + "/readyz").toURL().openConnection(Proxy.NO_PROXY);
+            connection.setConnectTimeout(PROBE_TIMEOUT_MILLIS);
+            connection.setReadTimeout(PROBE_TIMEOUT_MILLIS);
+            try {
+                return connection.getResponseCode() == HttpURLConnection.HTTP_OK;
+            } finally {
+                connection.disconnect();
+            }
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    static boolean isPortFree(int port) {
+        try (var socket = new ServerSocket()) {
+            socket.setReuseAddress(true);
+            socket.bind(new InetSocketAddress(HOST, port));
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    static String readLogTail(ClusterNode node) throws IOException {
+        try (var reader = ReversedLinesFileReader.builder()
+                .setPath(node.getLogFile())
+                .setCharset(StandardCharsets.UTF_8)
+                .get()) {
+            return "%s ends with:%n%s"
+                    .formatted(node.getLogFile(), reader.toString(12).stripTrailing());
+        }
+    }
+
+    /** Returns the nodes that are still running after the drain timeout. */
+    private static List<ClusterNode> awaitExit(List<ClusterNode> nodes) throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + DRAIN_TIMEOUT.toNanos();
+        List<ClusterNode> runningNodes = new ArrayList<>(nodes);
+        while (!runningNodes.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
+            Thread.sleep(POLL_INTERVAL);
+            runningNodes.removeIf(node -> node.findProcess().isEmpty());
+        }
+        return runningNodes;
+    }
+}
