@@ -1,6 +1,5 @@
 package com.saltmarsh.cluster;
 
-import com.saltmarsh.raft.ClusterIdentity;
 import com.saltmarsh.security.SecretsDirectory;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -58,8 +57,7 @@ public final class LocalCluster {
             NodeLauncher.requireFreePorts(node, "choose another --base-port");
         }
         SecretsDirectory.initialize(layout.getSecretsDirectory());
-        ClusterIdentity.format(
-                Path.of(layout.getNodes().getFirst().dataDir()), layout.getWalletAddresses(ClusterNode::getRaftPort));
+        NodeProcesses.formatWallet(layout.getNodes().getFirst(), layout.getWalletAddresses(ClusterNode::getRaftPort));
         layout.save();
         return open(directory, progress);
     }

@@ -1,9 +1,11 @@
 package com.saltmarsh.cluster;
 
+import com.saltmarsh.node.JvmCommand;
 import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.net.HttpURLConnection;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.ServerSocket;
@@ -25,6 +27,18 @@ final class NodeProcesses {
     private static final Path SETSID = Path.of("/usr/bin/setsid");
 
     private NodeProcesses() {}
+
+    /** Runs {@code saltmarsh wallet format} for the first replica of a new cluster. */
+    static void formatWallet(ClusterNode wallet, List<String> raftAddresses) throws IOException {
+        List<String> command = new ArrayList<>(JvmCommand.createCommand("wallet"));
+        command.addAll(
+                List.of("format", "--data-dir", wallet.dataDir(), "--replicas", String.join(",", raftAddresses)));
+        Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+        String output = process.inputReader().readAllAsString();
+        if (process.onExit().join().exitValue() != 0) {
+            throw new IOException("saltmarsh wallet format failed: " + output.strip());
+        }
+    }
 
     /** Starts a node that shares no file descriptor with this process and, on Linux, no session. */
     static Process startProcess(ClusterNode node) throws IOException {
@@ -76,7 +90,7 @@ final class NodeProcesses {
     static boolean isPortFree(int port) {
         try (var socket = new ServerSocket()) {
             socket.setReuseAddress(true);
-            socket.bind(new InetSocketAddress(HOST, port));
+            socket.bind(new InetSocketAddress(InetAddress.ofLiteral(HOST), port));
             return true;
         } catch (IOException _) {
             return false;

@@ -20,7 +20,8 @@ final class AmountParser {
 
     /** Without other evidence, a comma-separated file whose amounts have no comma uses the decimal point. */
     AmountParser(List<String> cells, boolean isCommaSeparated) {
-        List<String> numbers = cells.stream().map(AmountParser::removeCurrency).distinct().toList();
+        List<String> numbers =
+                cells.stream().map(AmountParser::removeCurrency).distinct().toList();
         usesDecimalComma = numbers.stream().anyMatch(number -> fitsDecimalComma(number) && !fitsDecimalPoint(number));
         usesDecimalPoint = numbers.stream().anyMatch(number -> fitsDecimalPoint(number) && !fitsDecimalComma(number))
                 || (isCommaSeparated && numbers.stream().noneMatch(number -> number.contains(",")));
@@ -40,8 +41,8 @@ final class AmountParser {
             return unit.parseMicros(commaReading);
         }
         if (usesDecimalPoint == usesDecimalComma) {
-            throw new IllegalArgumentException("can mean %s or %s; format the column with 2 or 4 decimals"
-                    .formatted(pointReading, commaReading));
+            throw new IllegalArgumentException(
+                    "can mean %s or %s; format the column with 2 or 4 decimals".formatted(pointReading, commaReading));
         }
         return unit.parseMicros(usesDecimalPoint ? pointReading : commaReading);
     }

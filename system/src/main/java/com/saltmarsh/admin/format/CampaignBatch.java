@@ -18,13 +18,16 @@ public final class CampaignBatch {
      */
     public record LineError(int line, String field, String message) {}
 
-    private final List<Campaign> campaigns = new ArrayList<>();
+    /** A campaign and the line on which it starts. */
+    public record Entry(int line, Campaign campaign) {}
+
+    private final List<Entry> entries = new ArrayList<>();
     private final List<LineError> errors = new ArrayList<>();
 
     CampaignBatch() {}
 
-    public List<Campaign> getCampaigns() {
-        return campaigns;
+    public List<Entry> getEntries() {
+        return entries;
     }
 
     /** Returns the errors in line order. */
@@ -32,8 +35,8 @@ public final class CampaignBatch {
         return errors.stream().sorted(Comparator.comparingInt(LineError::line)).toList();
     }
 
-    void addCampaign(Campaign campaign) {
-        campaigns.add(campaign);
+    void addCampaign(int line, Campaign campaign) {
+        entries.add(new Entry(line, campaign));
     }
 
     void addError(int line, String field, String message) {

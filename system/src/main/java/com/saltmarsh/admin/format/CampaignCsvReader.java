@@ -76,7 +76,8 @@ public final class CampaignCsvReader {
         for (CsvColumn column : rows.getFirst().cells().keySet()) {
             switch (column.parent) {
                 case CAMPAIGN -> campaign.set(column.fieldName, parseSharedCell(rows, column));
-                case TARGETING -> campaign.withObjectProperty("targeting").set(column.fieldName, parseSharedCell(rows, column));
+                case TARGETING ->
+                    campaign.withObjectProperty("targeting").set(column.fieldName, parseSharedCell(rows, column));
                 case CREATIVE -> creativeColumns.add(column);
             }
         }
@@ -86,7 +87,7 @@ public final class CampaignCsvReader {
             rows.forEach(row -> creatives.add(readCreative(row, creativeColumns, existingCreatives)));
         }
         try {
-            batch.addCampaign(CampaignJson.fromTree(campaign));
+            batch.addCampaign(rows.getFirst().number(), CampaignJson.fromTree(campaign));
         } catch (InvalidCampaignException exception) {
             exception.errors().forEach(error -> addFieldError(rows, error));
         }
@@ -110,7 +111,9 @@ public final class CampaignCsvReader {
         JsonNode value = parseCell(sourceRow, column);
         for (Row row : rows) {
             String cell = row.getCell(column);
-            if (!cell.isEmpty() && !cell.equals(sourceRow.getCell(column)) && !parseCell(row, column).equals(value)) {
+            if (!cell.isEmpty()
+                    && !cell.equals(sourceRow.getCell(column))
+                    && !parseCell(row, column).equals(value)) {
                 addValueError(row, column, "differs from row %d of the same campaign".formatted(sourceRow.number()));
             }
         }
@@ -145,9 +148,11 @@ public final class CampaignCsvReader {
         if (path.lookingAt()) {
             String creativeIndex = path.group("creative");
             Parent parent = path.group("targeting") == null ? Parent.CAMPAIGN : Parent.TARGETING;
-            CsvColumn column = CsvColumn.findByField(creativeIndex == null ? parent : Parent.CREATIVE, path.group("field"));
+            CsvColumn column =
+                    CsvColumn.findByField(creativeIndex == null ? parent : Parent.CREATIVE, path.group("field"));
             if (column != null) {
-                Row row = creativeIndex == null ? findSourceRow(rows, column) : rows.get(Integer.parseInt(creativeIndex));
+                Row row =
+                        creativeIndex == null ? findSourceRow(rows, column) : rows.get(Integer.parseInt(creativeIndex));
                 addError(row, column, error.message());
                 return;
             }
@@ -156,7 +161,10 @@ public final class CampaignCsvReader {
     }
 
     private void addValueError(Row row, CsvColumn column, String rule) {
-        addError(row, column, FieldError.of(column.getHeader(), row.getCell(column), rule).message());
+        addError(
+                row,
+                column,
+                FieldError.of(column.getHeader(), row.getCell(column), rule).message());
     }
 
     private void addError(Row row, CsvColumn column, String message) {
@@ -166,11 +174,15 @@ public final class CampaignCsvReader {
     }
 
     private static Row findSourceRow(List<Row> rows, CsvColumn column) {
-        return rows.stream().filter(row -> !row.getCell(column).isEmpty()).findFirst().orElse(rows.getFirst());
+        return rows.stream()
+                .filter(row -> !row.getCell(column).isEmpty())
+                .findFirst()
+                .orElse(rows.getFirst());
     }
 
     private static JsonNode parseList(String cell, Function<String, JsonNode> parseElement) {
-        return JSON.arrayNode().addAll(CsvText.decodeList(cell).stream().map(parseElement).toList());
+        return JSON.arrayNode()
+                .addAll(CsvText.decodeList(cell).stream().map(parseElement).toList());
     }
 
     private static JsonNode parseInteger(String text) {

@@ -14,7 +14,8 @@ import org.apache.commons.csv.QuoteMode;
 /** Writes the format of {@link CampaignCsvReader}. Only a campaign's first row has its budget, so the column sums. */
 public final class CampaignCsvWriter {
     /** Quoting keeps a cell whole in a spreadsheet that also splits at semicolons and tabs. */
-    private static final CSVFormat FORMAT = CSVFormat.EXCEL.builder().setQuoteMode(QuoteMode.ALL_NON_NULL).get();
+    private static final CSVFormat FORMAT =
+            CSVFormat.EXCEL.builder().setQuoteMode(QuoteMode.ALL_NON_NULL).get();
 
     private final CSVPrinter printer;
 
@@ -22,7 +23,9 @@ public final class CampaignCsvWriter {
     public CampaignCsvWriter(Writer output) throws IOException {
         output.write('\uFEFF');
         printer = new CSVPrinter(output, FORMAT);
-        CSVFormat.EXCEL.printRecord(output, Arrays.stream(CsvColumn.values()).map(CsvColumn::getHeader).toArray());
+        CSVFormat.EXCEL.printRecord(
+                output,
+                Arrays.stream(CsvColumn.values()).map(CsvColumn::getHeader).toArray());
     }
 
     public void writeCampaign(Campaign campaign) throws IOException {
@@ -47,7 +50,8 @@ public final class CampaignCsvWriter {
     private static String formatCell(CsvColumn column, JsonNode value) {
         return switch (column.type) {
             case TEXT -> CsvText.encodeText(value.asText());
-            case TEXT_LIST, INTEGER_LIST -> CsvText.encodeList(value.valueStream().map(JsonNode::asText).toList());
+            case TEXT_LIST, INTEGER_LIST ->
+                CsvText.encodeList(value.valueStream().map(JsonNode::asText).toList());
             case INTEGER, TIME -> value.asText();
             case DOLLARS -> Dollars.TOTAL.formatMicros(value.asLong());
             case CPM -> Dollars.CPM.formatMicros(value.asLong());

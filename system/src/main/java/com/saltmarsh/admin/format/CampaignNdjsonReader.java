@@ -28,7 +28,7 @@ public final class CampaignNdjsonReader {
                     if (firstLine != null) {
                         batch.addError(line, "id", "value=%s repeats line %d".formatted(campaign.id(), firstLine));
                     }
-                    batch.addCampaign(campaign);
+                    batch.addCampaign(line, campaign);
                 }
             } catch (InvalidCampaignException exception) {
                 for (FieldError error : exception.errors()) {

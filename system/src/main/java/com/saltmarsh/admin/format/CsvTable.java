@@ -62,8 +62,13 @@ final class CsvTable {
     }
 
     private void readRecords(String text, String separator) {
-        CSVFormat format = CSVFormat.EXCEL.builder().setDelimiter(separator).setTrailingData(false).setLenientEof(false)
-                .setIgnoreSurroundingSpaces(!separator.equals("\t")).get();
+        CSVFormat format = CSVFormat.EXCEL
+                .builder()
+                .setDelimiter(separator)
+                .setTrailingData(false)
+                .setLenientEof(false)
+                .setIgnoreSurroundingSpaces(!separator.equals("\t"))
+                .get();
         int rowNumber = 0;
         try (CSVParser parser = CSVParser.parse(text, format)) {
             for (CSVRecord record : parser) {
@@ -96,7 +101,8 @@ final class CsvTable {
             } else if (column != null) {
                 columnsByIndex.put(index, column);
             } else if (!header.isEmpty() && !header.startsWith("#")) {
-                addCellError(rowNumber, index, header, "must start with # to be ignored, or be one of " + listHeaders());
+                addCellError(
+                        rowNumber, index, header, "must start with # to be ignored, or be one of " + listHeaders());
             }
         }
     }
@@ -106,9 +112,11 @@ final class CsvTable {
             return;
         }
         Map<CsvColumn, String> cellsByColumn = new EnumMap<>(CsvColumn.class);
-        columnsByIndex.forEach((index, column) -> cellsByColumn.put(column, index < cells.size() ? cells.get(index) : ""));
+        columnsByIndex.forEach(
+                (index, column) -> cellsByColumn.put(column, index < cells.size() ? cells.get(index) : ""));
         for (int index = 0; index < cells.size(); index++) {
-            if (!cells.get(index).isEmpty() && (index >= headers.size() || headers.get(index).isEmpty())) {
+            if (!cells.get(index).isEmpty()
+                    && (index >= headers.size() || headers.get(index).isEmpty())) {
                 addCellError(rowNumber, index, cells.get(index), "is in a column without a header");
             }
         }
@@ -123,7 +131,10 @@ final class CsvTable {
     }
 
     private static boolean isHeaderRow(List<String> cells) {
-        List<CsvColumn> columns = cells.stream().map(CsvColumn::findByHeader).filter(Objects::nonNull).toList();
+        List<CsvColumn> columns = cells.stream()
+                .map(CsvColumn::findByHeader)
+                .filter(Objects::nonNull)
+                .toList();
         return columns.size() > 1 && columns.contains(CsvColumn.ID);
     }
 

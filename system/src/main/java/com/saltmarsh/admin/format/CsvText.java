@@ -44,12 +44,14 @@ public final class CsvText {
 
     static String decodeText(String cell) {
         if (cell.startsWith("\"")) {
-            return parseJson(cell, "starts with a quotation mark, so it must be a JSON string").asText();
+            return parseJson(cell, "starts with a quotation mark, so it must be a JSON string")
+                    .asText();
         }
         if (ROUNDED_NUMBER.matcher(cell).matches()) {
             throw new IllegalArgumentException("was rounded by a spreadsheet; format the column as text and retype it");
         }
-        boolean isEscaped = cell.startsWith("'") && INTERPRETED_PREFIX.matcher(cell).lookingAt();
+        boolean isEscaped =
+                cell.startsWith("'") && INTERPRETED_PREFIX.matcher(cell).lookingAt();
         return cell.substring(isEscaped ? 1 : 0).replace("\r\n", "\n").replace('\r', '\n');
     }
 

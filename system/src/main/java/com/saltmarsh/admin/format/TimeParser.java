@@ -23,7 +23,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TimeParser {
     private static final List<DateTimeFormatter> UNAMBIGUOUS = createFormatters(
-            "uuuu-M-d", "uuuu/M/d", "uuuu.M.d", "d.M.uuuu", "d-MMM-uuuu", "d-MMM-uu", "d [MMMM][MMM] uuuu", "[MMMM][MMM] d[,] uuuu");
+            "uuuu-M-d",
+            "uuuu/M/d",
+            "uuuu.M.d",
+            "d.M.uuuu",
+            "d-MMM-uuuu",
+            "d-MMM-uu",
+            "d [MMMM][MMM] uuuu",
+            "[MMMM][MMM] d[,] uuuu");
     private static final List<DateTimeFormatter> MONTH_FIRST = createFormatters("M/d/uuuu", "M-d-uuuu", "M/d/uu");
     private static final List<DateTimeFormatter> DAY_FIRST = createFormatters("d/M/uuuu", "d-M-uuuu", "d/M/uu");
 
@@ -31,7 +38,10 @@ public final class TimeParser {
     private final boolean usesDayFirst;
 
     TimeParser(List<String> cells) {
-        List<String> texts = cells.stream().distinct().filter(text -> tryParse(text, UNAMBIGUOUS) == null).toList();
+        List<String> texts = cells.stream()
+                .distinct()
+                .filter(text -> tryParse(text, UNAMBIGUOUS) == null)
+                .toList();
         usesMonthFirst = texts.stream()
                 .anyMatch(text -> tryParse(text, MONTH_FIRST) != null && tryParse(text, DAY_FIRST) == null);
         usesDayFirst = texts.stream()
@@ -52,7 +62,8 @@ public final class TimeParser {
         Instant dayFirst = tryParse(text, DAY_FIRST);
         if (monthFirst == null) {
             if (dayFirst == null) {
-                throw new IllegalArgumentException("must be a date or time, such as 2027-01-31 or 2027-01-31T18:00:00Z");
+                throw new IllegalArgumentException(
+                        "must be a date or time, such as 2027-01-31 or 2027-01-31T18:00:00Z");
             }
             return dayFirst;
         }

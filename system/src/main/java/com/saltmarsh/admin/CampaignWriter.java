@@ -1,0 +1,151 @@
+package com.saltmarsh.admin;
+
+import com.saltmarsh.http.HttpProblem;
+import com.saltmarsh.protocol.Clock;
+import com.saltmarsh.protocol.ledger.Accounts.Field;
+import com.saltmarsh.protocol.ledger.AdminCommand;
+import com.saltmarsh.protocol.ledger.AdminCommand.CampaignChange;
+import com.saltmarsh.protocol.ledger.AuditEntry;
+import com.saltmarsh.protocol.ledger.CampaignTable;
+import com.saltmarsh.protocol.ledger.CommandResult;
+import com.saltmarsh.protocol.ledger.Ledger;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiPredicate;
+
+/** Commits campaign changes atomically, and returns only once every pause and lower budget among them binds. */
+final class CampaignWriter {
+    private static final Duration BIND_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+    private static final int STAGE_BYTES = 256 << 10;
+    private static final int MAX_STAGES_IN_FLIGHT = 4;
+    /** The changes examined in one task on the wallet's event loop. */
+    private static final int READ_BATCH_SIZE = 1000;
+
+    private final LedgerClient ledgerClient;
+    private final Clock clock;
+
+    CampaignWriter(LedgerClient ledgerClient, Clock clock) {
+        this.ledgerClient = ledgerClient;
+        this.clock = clock;
+    }
+
+    /**
+     * Commits {@code changes}, and returns an audit entry for each campaign that they modified. Call {@link
+     * #awaitBinding} before acknowledging them.
+     */
+    List<AuditEntry> commitChanges(List<CampaignChange> changes, String tokenName) {
+        long importId = ThreadLocalRandom.current().nextLong(Long.MAX_VALUE);
+        Queue<CompletableFuture<CommandResult>> stages = new ArrayDeque<>();
+        int stagedCount = 0;
+        int byteCount = 0;
+        for (int index = 0; index < changes.size(); index++) {
+            if (byteCount >= STAGE_BYTES) {
+                if (stages.size() == MAX_STAGES_IN_FLIGHT) {
+                    LedgerClient.awaitProposal(stages.remove());
+                }
+                stages.add(ledgerClient.startProposal(
+                        new AdminCommand.StageCampaigns(importId, changes.subList(stagedCount, index))));
+                stagedCount = index;
+                byteCount = 0;
+            }
+            var definition = changes.get(index).definition();
+            byteCount += definition.matchingBytes().length + definition.markupBytes().length;
+        }
+        stages.forEach(LedgerClient::awaitProposal);
+        var command = new AdminCommand.PutCampaigns(
+                importId, stagedCount, changes.subList(stagedCount, changes.size()), tokenName, clock.getEpochMillis());
+        return ((CommandResult.CampaignsPut) ledgerClient.proposeCommand(command)).changes();
+    }
+
+    /**
+     * Waits until no cell can break {@code requestedChanges}. They include those that modified nothing, because such a
+     * change may repeat one that is still pending.
+     */
+    void awaitBinding(List<CampaignChange> requestedChanges, List<AuditEntry> entries) throws InterruptedException {
+        long deadlineNanos = clock.getNanos() + BIND_TIMEOUT.toNanos();
+        List<CampaignChange> pendingChanges = filterChanges(requestedChanges, CampaignWriter::isPending);
+        while (!pendingChanges.isEmpty() && clock.getNanos() - deadlineNanos < 0) {
+            Thread.sleep(POLL_INTERVAL);
+            pendingChanges = filterChanges(pendingChanges, CampaignWriter::isPending);
+        }
+        List<String> refusedIds = listIds(filterChanges(requestedChanges, CampaignWriter::isBudgetRefused));
+        if (!refusedIds.isEmpty()) {
+            revertChanges(entries, new HashSet<>(refusedIds));
+        }
+        if (!pendingChanges.isEmpty()) {
+            throw createProblem(
+                    503,
+                    listIds(pendingChanges),
+                    "a cell did not confirm the change within %d s; it stays pending, and every reachable cell enforces it"
+                            .formatted(BIND_TIMEOUT.toSeconds()));
+        }
+        if (!refusedIds.isEmpty()) {
+            throw createProblem(
+                    409,
+                    refusedIds,
+                    "spend or a concurrent change passed budget_micros before it could bind, so the change is not in effect"
+                            + (requestedChanges.size() > refusedIds.size() ? "; all other changes are" : ""));
+        }
+    }
+
+    /** Restores the previous values of those campaigns that have not been changed again. */
+    private void revertChanges(List<AuditEntry> entries, Set<String> campaignIds) {
+        CampaignTable campaigns = ledgerClient.copyLedger().getCampaigns();
+        List<CampaignChange> reversals = new ArrayList<>();
+        for (AuditEntry entry : entries) {
+            if (campaignIds.contains(entry.definition().id())
+                    && campaigns.getAccounts().get(entry.campaignIndex(), Field.VERSION) == entry.version()) {
+                AuditEntry previous = campaigns.getAuditLog().get(Math.toIntExact(entry.previousVersion() - 1));
+                reversals.add(new CampaignChange(previous.definition(), previous.budgetMicros(), entry.version()));
+            }
+        }
+        reversals.removeIf(reversal -> campaigns.checkChange(reversal) != null);
+        if (!reversals.isEmpty()) {
+            commitChanges(reversals, entries.getFirst().tokenName());
+        }
+    }
+
+    private List<CampaignChange> filterChanges(List<CampaignChange> changes, BiPredicate<Ledger, CampaignChange> test) {
+        List<CampaignChange> matches = new ArrayList<>();
+        for (int start = 0; start < changes.size(); start += READ_BATCH_SIZE) {
+            List<CampaignChange> batch = changes.subList(start, Math.min(changes.size(), start + READ_BATCH_SIZE));
+            matches.addAll(ledgerClient.readLocalLedger(ledger ->
+                    batch.stream().filter(change -> test.test(ledger, change)).toList()));
+        }
+        return matches;
+    }
+
+    private static boolean isPending(Ledger ledger, CampaignChange change) {
+        CampaignTable campaigns = ledger.getCampaigns();
+        int index = campaigns.findIndex(change.definition().id());
+        return campaigns.getAccounts().getPendingDecreaseMicros(index) > 0
+                || (change.definition().isPaused() && !ledger.isChangeBound(index));
+    }
+
+    private static boolean isBudgetRefused(Ledger ledger, CampaignChange change) {
+        CampaignTable campaigns = ledger.getCampaigns();
+        int index = campaigns.findIndex(change.definition().id());
+        return campaigns.getAccounts().get(index, Field.REQUESTED_BUDGET) > change.budgetMicros();
+    }
+
+    private static List<String> listIds(List<CampaignChange> changes) {
+        return changes.stream().map(change -> change.definition().id()).toList();
+    }
+
+    private static HttpProblem createProblem(int status, List<String> campaignIds, String detail) {
+        String others = campaignIds.size() == 1 ? "" : " and %d more".formatted(campaignIds.size() - 1);
+        return new HttpProblem(
+                status,
+                "campaign %s%s: %s".formatted(campaignIds.getFirst(), others, detail),
+                Map.of("campaign_ids", campaignIds));
+    }
+}

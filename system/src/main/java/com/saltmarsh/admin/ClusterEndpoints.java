@@ -1,0 +1,106 @@
+package com.saltmarsh.admin;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.saltmarsh.http.HttpExchange;
+import com.saltmarsh.protocol.Timeouts;
+import com.saltmarsh.protocol.ledger.AdminCommand;
+import com.saltmarsh.protocol.ledger.CellLease;
+import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.model.NodeInfo;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The cluster's nodes and cell leases, and the operator's decisions about them. */
+final class ClusterEndpoints {
+    private static final Logger LOG = LoggerFactory.getLogger(ClusterEndpoints.class);
+
+    private final WalletAccess wallet;
+    private final LedgerClient ledgerClient;
+    private final Timeouts timeouts;
+
+    ClusterEndpoints(WalletAccess wallet, Timeouts timeouts) {
+        this.wallet = wallet;
+        this.ledgerClient = new LedgerClient(wallet);
+        this.timeouts = timeouts;
+    }
+
+    void getCluster(HttpExchange exchange) {
+        Ledger ledger = ledgerClient.copyLedger();
+        ObjectNode body = JsonNodeFactory.instance
+                .objectNode()
+                .put("leader", wallet.findLeaderName().orElse(null))
+                .put("lease_ttl_ms", timeouts.leaseTtl().toMillis())
+                .put("campaign_count", ledger.getCampaigns().size())
+                .put("catalog_version", ledger.getCampaigns().getCatalog().getVersion());
+        ArrayNode nodes = body.putArray("nodes");
+        ArrayNode leases = body.putArray("leases");
+        Map<String, NodeInfo> nodesByName = new LinkedHashMap<>();
+        ledger.getNodes().forEach(node -> nodesByName.put(node.name(), node));
+        for (CellLease lease : ledger.getLeaseTable().getLeases()) {
+            describeLease(lease, ledger.getCampaigns().size(), leases.addObject());
+            lease.getStreams()
+                    .forEach(stream -> nodesByName.put(stream.getBidder().name(), stream.getBidder()));
+        }
+        nodesByName
+                .values()
+                .forEach(node -> nodes.addObject()
+                        .put("name", node.name())
+                        .put("role", formatEnum(node.role()))
+                        .put("host_id", node.hostId())
+                        .put("zone", node.zone())
+                        .put("http_url", node.httpUrl()));
+        Exchanges.sendJson(exchange, 200, body);
+    }
+
+    void writeOffLease(HttpExchange exchange) {
+        applyCommand(exchange, new AdminCommand.WriteOffLease(parseLeaseId(exchange)));
+    }
+
+    void confirmLog(HttpExchange exchange) {
+        applyCommand(exchange, new AdminCommand.ConfirmLog(parseLeaseId(exchange)));
+    }
+
+    void removeNode(HttpExchange exchange) {
+        applyCommand(exchange, new AdminCommand.RemoveNode(exchange.getPathParameter("name")));
+    }
+
+    private void applyCommand(HttpExchange exchange, AdminCommand command) {
+        Exchanges.requireKnownParameters(exchange);
+        ledgerClient.proposeCommand(command);
+        LOG.warn("Applied operator command={} token_name={}", command, exchange.getTokenName());
+        getCluster(exchange);
+    }
+
+    private static void describeLease(CellLease lease, int campaignCount, ObjectNode description) {
+        long heldMicros = 0;
+        for (int index = 0; index < campaignCount; index++) {
+            heldMicros += Math.min(lease.getHeldMicros(index), Long.MAX_VALUE - heldMicros);
+        }
+        ArrayNode bidders = description
+                .put("id", lease.getId())
+                .put("gateway", lease.getTerms().gateway().name())
+                .put("state", formatEnum(lease.getState()))
+                .put("receipt_durability", formatEnum(lease.getTerms().durability()))
+                .put("held_micros", heldMicros)
+                .put("catalog_version", lease.getProgress().catalogVersion())
+                .put(
+                        "as_of",
+                        Instant.ofEpochMilli(lease.getProgress().asOfMillis()).toString())
+                .putArray("bidders");
+        lease.getStreams().forEach(stream -> bidders.add(stream.getBidder().name()));
+    }
+
+    private static long parseLeaseId(HttpExchange exchange) {
+        return Exchanges.parseInteger("id", exchange.getPathParameter("id"), 1, Long.MAX_VALUE);
+    }
+
+    private static String formatEnum(Enum<?> constant) {
+        return constant.name().toLowerCase(Locale.ROOT);
+    }
+}

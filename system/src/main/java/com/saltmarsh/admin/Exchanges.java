@@ -1,0 +1,67 @@
+package com.saltmarsh.admin;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.saltmarsh.http.HttpExchange;
+import com.saltmarsh.http.HttpProblem;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Locale;
+
+/** The conventions that all admin endpoints share for query parameters and JSON responses. */
+final class Exchanges {
+    static final String NDJSON = "application/x-ndjson";
+    private static final int DEFAULT_PAGE_SIZE = 100;
+    private static final int MAX_PAGE_SIZE = 1000;
+
+    private Exchanges() {}
+
+    static void sendJson(HttpExchange exchange, int status, JsonNode body) {
+        exchange.sendResponse(status, "application/json", (body + "\n").getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** Refuses other parameters, because a misspelled {@code dry_run} would otherwise apply a change. */
+    static void requireKnownParameters(HttpExchange exchange, String... knownNames) {
+        for (String name : exchange.getQueryParameters().keySet()) {
+            if (!List.of(knownNames).contains(name)) {
+                throw new HttpProblem(400, "query parameter %s must be one of %s".formatted(name, List.of(knownNames)));
+            }
+        }
+    }
+
+    /** Returns a parameter in lower case, or {@code defaultValue} if it is absent. */
+    static String getChoice(HttpExchange exchange, String name, String defaultValue, String... choices) {
+        String value = exchange.getQueryParameter(name);
+        if (value == null) {
+            return defaultValue;
+        }
+        if (!List.of(choices).contains(value.toLowerCase(Locale.ROOT))) {
+            throw new HttpProblem(400, "%s=%s must be one of %s".formatted(name, value, List.of(choices)));
+        }
+        return value.toLowerCase(Locale.ROOT);
+    }
+
+    static boolean getBoolean(HttpExchange exchange, String name) {
+        return getChoice(exchange, name, "false", "true", "false").equals("true");
+    }
+
+    static int getPageSize(HttpExchange exchange) {
+        String value = exchange.getQueryParameter("page_size");
+        return value == null ? DEFAULT_PAGE_SIZE : (int) parseInteger("page_size", value, 1, MAX_PAGE_SIZE);
+    }
+
+    /** Returns the position at which the page starts, or {@code firstPosition} for the first page. */
+    static int getPageToken(HttpExchange exchange, int firstPosition, int maxPosition) {
+        String value = exchange.getQueryParameter("page_token");
+        return value == null || value.isEmpty()
+                ? firstPosition
+                : (int) parseInteger("page_token", value, 0, maxPosition);
+    }
+
+    static long parseInteger(String name, String text, long min, long max) {
+        long value = text.matches("\\d{1,18}") ? Long.parseLong(text) : -1;
+        if (value < min || value > max) {
+            throw new HttpProblem(400, "%s=%s must be an integer from %d to %d".formatted(name, text, min, max));
+        }
+        return value;
+    }
+}

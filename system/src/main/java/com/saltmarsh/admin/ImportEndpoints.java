@@ -1,0 +1,180 @@
+package com.saltmarsh.admin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.saltmarsh.admin.format.CampaignBatch;
+import com.saltmarsh.admin.format.CampaignBatch.LineError;
+import com.saltmarsh.admin.format.CampaignCsvReader;
+import com.saltmarsh.admin.format.CampaignCsvWriter;
+import com.saltmarsh.admin.format.CampaignNdjsonReader;
+import com.saltmarsh.admin.format.CampaignPatch;
+import com.saltmarsh.campaign.Campaign;
+import com.saltmarsh.campaign.CampaignJson;
+import com.saltmarsh.http.HttpExchange;
+import com.saltmarsh.http.HttpProblem;
+import com.saltmarsh.protocol.ledger.Accounts.Field;
+import com.saltmarsh.protocol.ledger.AdminCommand.CampaignChange;
+import com.saltmarsh.protocol.ledger.AuditEntry;
+import com.saltmarsh.protocol.ledger.CampaignTable;
+import com.saltmarsh.protocol.ledger.CommandResult.Refused;
+import io.netty.handler.codec.http.HttpUtil;
+import java.io.BufferedWriter;
+import java.io.IOException;
+import java.io.OutputStreamWriter;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The import and export of many campaigns, as NDJSON or CSV. */
+final class ImportEndpoints {
+    private static final List<String> NDJSON_TYPES =
+            List.of(Exchanges.NDJSON, "application/ndjson", "application/jsonl", "application/json");
+
+    private final LedgerClient ledgerClient;
+    private final CampaignWriter writer;
+
+    ImportEndpoints(LedgerClient ledgerClient, CampaignWriter writer) {
+        this.ledgerClient = ledgerClient;
+        this.writer = writer;
+    }
+
+    void importCampaigns(HttpExchange exchange) throws InterruptedException {
+        Exchanges.requireKnownParameters(exchange, "dry_run");
+        boolean isDryRun = Exchanges.getBoolean(exchange, "dry_run");
+        CampaignTable campaigns = ledgerClient.copyLedger().getCampaigns();
+        List<CampaignChange> requestedChanges = readChanges(exchange, campaigns);
+        List<CampaignChange> modifications = requestedChanges.stream()
+                .filter(change -> isModification(change, campaigns))
+                .toList();
+        ObjectNode body = JsonNodeFactory.instance.objectNode().put("dry_run", isDryRun);
+        long createdCount = modifications.stream()
+                .filter(change -> campaigns.findIndex(change.definition().id()) < 0)
+                .count();
+        body.put("created", createdCount)
+                .put("updated", modifications.size() - createdCount)
+                .put("unchanged", requestedChanges.size() - modifications.size());
+        if (isDryRun) {
+            ArrayNode differences = body.putArray("differences");
+            modifications.forEach(change -> describeChange(change, campaigns, differences.addObject()));
+        } else {
+            List<AuditEntry> entries = writer.commitChanges(modifications, exchange.getTokenName());
+            writer.awaitBinding(requestedChanges, entries);
+        }
+        Exchanges.sendJson(exchange, 200, body);
+    }
+
+    void exportCampaigns(HttpExchange exchange) throws IOException {
+        Exchanges.requireKnownParameters(exchange, "format", "advertiser_id", "status");
+        boolean isCsv = Exchanges.getChoice(exchange, "format", "ndjson", "ndjson", "csv")
+                .equals("csv");
+        Predicate<Campaign> filter = CampaignEndpoints.parseFilter(exchange);
+        CampaignTable campaigns = ledgerClient.copyLedger().getCampaigns();
+        String contentType = isCsv ? "text/csv; charset=utf-8" : Exchanges.NDJSON;
+        try (var output =
+                new BufferedWriter(new OutputStreamWriter(exchange.openResponseStream(200, contentType), UTF_8))) {
+            CampaignCsvWriter csvWriter = isCsv ? new CampaignCsvWriter(output) : null;
+            for (int index = 0; index < campaigns.size(); index++) {
+                Campaign campaign = campaigns.getCampaign(index);
+                if (!filter.test(campaign)) {
+                    continue;
+                }
+                if (csvWriter != null) {
+                    csvWriter.writeCampaign(campaign);
+                } else {
+                    output.append(CampaignJson.format(campaign)).append('\n');
+                }
+            }
+        }
+    }
+
+    /** Synchronized, because parsing takes several times the memory of the body. */
+    private synchronized List<CampaignChange> readChanges(HttpExchange exchange, CampaignTable campaigns) {
+        String contentType = Objects.requireNonNullElse(exchange.getHeader("Content-Type"), Exchanges.NDJSON);
+        String mediaType = contentType.split(";", 2)[0].strip().toLowerCase(Locale.ROOT);
+        boolean isCsv = mediaType.equals("text/csv");
+        if (!isCsv && !NDJSON_TYPES.contains(mediaType)) {
+            throw new HttpProblem(415, "Content-Type=%s must be %s or text/csv".formatted(mediaType, Exchanges.NDJSON));
+        }
+        CampaignBatch batch = isCsv
+                ? CampaignCsvReader.readCampaigns(
+                        decodeText(exchange.getBody(), contentType), id -> findCampaign(campaigns, id))
+                : CampaignNdjsonReader.readCampaigns(exchange.getBody());
+        refuseErrors(400, batch.getErrors());
+        List<CampaignChange> changes = new ArrayList<>();
+        List<LineError> conflicts = new ArrayList<>();
+        for (CampaignBatch.Entry entry : batch.getEntries()) {
+            // A CSV row inherits the fields that it lacks, so it is valid only for the version that it was read with.
+            long expectedVersion =
+                    isCsv ? getVersion(campaigns, entry.campaign().id()) : CampaignChange.ANY_VERSION;
+            CampaignChange change = CampaignChange.of(entry.campaign(), expectedVersion);
+            changes.add(change);
+            Refused refusal = campaigns.checkChange(change);
+            if (refusal != null) {
+                conflicts.add(new LineError(entry.line(), isCsv ? "budget_usd" : "budget_micros", refusal.detail()));
+            }
+        }
+        refuseErrors(409, conflicts);
+        return changes;
+    }
+
+    private static String decodeText(byte[] body, String contentType) {
+        Charset charset = HttpUtil.getCharset(contentType, UTF_8);
+        ByteBuffer bytes = ByteBuffer.wrap(body);
+        try {
+            return charset.newDecoder().decode(bytes).toString();
+        } catch (CharacterCodingException _) {
+            throw new HttpProblem(
+                    400,
+                    "the byte at offset=%d is not %s; save the file as CSV UTF-8, or give its charset"
+                            .formatted(bytes.position(), charset));
+        }
+    }
+
+    private static void refuseErrors(int status, List<LineError> errors) {
+        if (!errors.isEmpty()) {
+            LineError first = errors.getFirst();
+            throw new HttpProblem(
+                    status,
+                    "nothing was imported; error 1 of %d is on line %d, %s: %s"
+                            .formatted(errors.size(), first.line(), first.field(), first.message()),
+                    Map.of("errors", errors));
+        }
+    }
+
+    private static boolean isModification(CampaignChange change, CampaignTable campaigns) {
+        int index = campaigns.findIndex(change.definition().id());
+        return index < 0
+                || change.budgetMicros() != campaigns.getAccounts().get(index, Field.REQUESTED_BUDGET)
+                || !change.definition().hasSameContent(campaigns.getDefinition(index));
+    }
+
+    private static void describeChange(CampaignChange change, CampaignTable campaigns, ObjectNode description) {
+        Campaign oldCampaign = findCampaign(campaigns, change.definition().id());
+        description
+                .put("campaign_id", change.definition().id())
+                .put("action", oldCampaign == null ? "create" : "update");
+        description.set(
+                "changes",
+                CampaignPatch.listChanges(oldCampaign, change.definition().toCampaign(change.budgetMicros())));
+    }
+
+    private static @Nullable Campaign findCampaign(CampaignTable campaigns, String id) {
+        int index = campaigns.findIndex(id);
+        return index < 0 ? null : campaigns.getCampaign(index);
+    }
+
+    private static long getVersion(CampaignTable campaigns, String id) {
+        int index = campaigns.findIndex(id);
+        return index < 0 ? 0 : campaigns.getAccounts().get(index, Field.VERSION);
+    }
+}

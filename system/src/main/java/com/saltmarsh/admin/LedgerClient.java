@@ -1,0 +1,86 @@
+package com.saltmarsh.admin;
+
+import com.saltmarsh.http.HttpProblem;
+import com.saltmarsh.protocol.ledger.AdminCommand;
+import com.saltmarsh.protocol.ledger.CommandResult;
+import com.saltmarsh.protocol.ledger.Ledger;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+
+/** Blocking access to the ledger for HTTP handlers. A refusal or a missing quorum is an {@link HttpProblem}. */
+public final class LedgerClient {
+    private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+    private final WalletAccess wallet;
+
+    public LedgerClient(WalletAccess wallet) {
+        this.wallet = wallet;
+    }
+
+    /** Reads linearizably. {@code reader} runs on the wallet's event loop, so it must be brief and must not throw. */
+    public <T> T readLedger(Function<Ledger, T> reader) {
+        awaitReadBarrier(TIMEOUT);
+        return readLocalLedger(reader);
+    }
+
+    /** Returns a linearizable private copy, which the calling thread may read for any length of time. */
+    public Ledger copyLedger() {
+        return new Ledger(readLedger(Ledger::captureSnapshot));
+    }
+
+    /** Returns the result of a command that took effect. */
+    public CommandResult proposeCommand(AdminCommand command) {
+        return awaitProposal(startProposal(command));
+    }
+
+    void awaitReadBarrier(Duration timeout) {
+        var _ = awaitQuorum(wallet.requestReadBarrier(timeout), "this replica cannot confirm that its data is current");
+    }
+
+    <T> T readLocalLedger(Function<Ledger, T> reader) {
+        return wallet.readLedger(reader).join();
+    }
+
+    CompletableFuture<CommandResult> startProposal(AdminCommand command) {
+        return wallet.proposeCommand(command, TIMEOUT);
+    }
+
+    static CommandResult awaitProposal(CompletableFuture<CommandResult> proposal) {
+        CommandResult result = awaitQuorum(proposal, "the change may or may not take effect, so repeat it");
+        if (result instanceof CommandResult.Refused(var reason, var detail)) {
+            int status = switch (reason) {
+                case NOT_FOUND -> 404;
+                case VERSION_MISMATCH -> 412;
+                case IMPORT_INCOMPLETE -> 503;
+                default -> 409;
+            };
+            throw new HttpProblem(status, detail);
+        }
+        return result;
+    }
+
+    /** Returns the index of a campaign after a read barrier. An index never changes. */
+    int requireCampaignIndex(String campaignId) {
+        awaitReadBarrier(TIMEOUT);
+        return requireLocalCampaignIndex(campaignId);
+    }
+
+    int requireLocalCampaignIndex(String campaignId) {
+        int index = readLocalLedger(ledger -> ledger.getCampaigns().findIndex(campaignId));
+        if (index < 0) {
+            throw new HttpProblem(404, "no campaign has id=" + campaignId);
+        }
+        return index;
+    }
+
+    private static <T> T awaitQuorum(CompletableFuture<T> future, String consequence) {
+        try {
+            return future.join();
+        } catch (CompletionException exception) {
+            Throwable cause = exception.getCause() == null ? exception : exception.getCause();
+            throw new HttpProblem(503, cause.getMessage() + "; " + consequence);
+        }
+    }
+}
