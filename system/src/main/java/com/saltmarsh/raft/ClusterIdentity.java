@@ -1,0 +1,60 @@
+package com.saltmarsh.raft;
+
+import com.saltmarsh.wire.WireReader;
+import com.saltmarsh.wire.WireWriter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What {@code saltmarsh wallet format} creates once, on one replica. Every other replica copies it from its peers.
+ *
+ * @param initialMembers the Raft addresses of the members until the log holds a configuration
+ */
+public record ClusterIdentity(long clusterId, List<String> initialMembers) {
+    private static final String FILE_NAME = "cluster-id";
+    private static final int FORMAT_VERSION = 1;
+
+    /** Creates a new cluster in a data directory that belongs to none. */
+    public static ClusterIdentity format(Path dataDirectory, List<String> replicas) throws IOException {
+        if (Files.exists(dataDirectory.resolve(FILE_NAME))
+                || Files.exists(dataDirectory.resolve(JRaftNode.DIRECTORY_NAME))) {
+            throw new IOException("dataDirectory=%s already belongs to a cluster".formatted(dataDirectory));
+        }
+        var identity = new ClusterIdentity(
+                new SecureRandom().nextLong(1, Long.MAX_VALUE), RaftAddresses.normalizeAll(replicas));
+        Files.createDirectories(dataDirectory);
+        identity.store(dataDirectory);
+        return identity;
+    }
+
+    static @Nullable ClusterIdentity load(Path dataDirectory) throws IOException {
+        Path file = dataDirectory.resolve(FILE_NAME);
+        if (Files.exists(file)) {
+            return read(new WireReader(ChecksummedFile.read(file, FORMAT_VERSION)));
+        }
+        if (Files.exists(dataDirectory.resolve(JRaftNode.DIRECTORY_NAME))) {
+            throw new IOException("dataDirectory=%s has a Raft log but no %s file, so the log's cluster is unknown"
+                    .formatted(dataDirectory, FILE_NAME));
+        }
+        return null;
+    }
+
+    void store(Path dataDirectory) throws IOException {
+        var writer = new WireWriter();
+        write(writer);
+        ChecksummedFile.write(dataDirectory.resolve(FILE_NAME), FORMAT_VERSION, writer.toByteArray());
+    }
+
+    void write(WireWriter writer) {
+        writer.writeFixedLong(clusterId);
+        RaftAddresses.writeAll(initialMembers, writer);
+    }
+
+    static ClusterIdentity read(WireReader reader) {
+        return new ClusterIdentity(reader.readFixedLong(), reader.readList(WireReader::readString));
+    }
+}

@@ -1,0 +1,226 @@
+package com.saltmarsh.raft;
+
+import com.alipay.sofa.jraft.NodeManager;
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.closure.ReadIndexClosure;
+import com.alipay.sofa.jraft.conf.Configuration;
+import com.alipay.sofa.jraft.conf.ConfigurationEntry;
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.entity.Task;
+import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.option.NodeOptions;
+import com.alipay.sofa.jraft.option.RaftOptions;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.storage.LogManager;
+import com.alipay.sofa.jraft.util.Utils;
+import java.io.IOException;
+import java.lang.reflect.Field;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.Lock;
+
+/** Configures a JRaft node, and confines the use of its internals to one class. */
+final class JRaftNode {
+    static final String DIRECTORY_NAME = "raft";
+    private static final String GROUP_ID = "wallet";
+    // The vote filter needs the term, configuration and last log id, for which JRaft 1.4.1 has no public accessor.
+    private static final Field READ_LOCK = findField("readLock");
+    private static final Field CURRENT_TERM = findField("currTerm");
+    private static final Field CONFIGURATION = findField("conf");
+    private static final Field LOG_MANAGER = findField("logManager");
+
+    static {
+        // JRaft sizes its global pools for hundreds of groups per process. This process has one group.
+        System.getProperties().putIfAbsent("jraft.available_processors", "1");
+        System.getProperties().putIfAbsent("jraft.append.entries.threads.send", "4");
+    }
+
+    record State(long term, LogId lastLogId, boolean isLeader, List<String> members) {
+        static final State EMPTY = new State(0, new LogId(0, 0), false, List.of());
+    }
+
+    private final NodeImpl node;
+
+    /** Opens the log and restores the last snapshot, which blocks until the state machine has accepted it. */
+    JRaftNode(RaftConfig config, ClusterIdentity identity, NodeOptions options) throws IOException {
+        Path directory = Files.createDirectories(config.dataDirectory().resolve(DIRECTORY_NAME));
+        options.setLogUri(Files.createDirectories(directory.resolve("log")).toString());
+        options.setRaftMetaUri(
+                Files.createDirectories(directory.resolve("meta")).toString());
+        options.setSnapshotUri(
+                Files.createDirectories(directory.resolve("snapshot")).toString());
+        Utils.fsync(directory.toFile());
+        Utils.fsync(config.dataDirectory().toFile());
+        options.setInitialConf(RaftAddresses.toConfiguration(identity.initialMembers()));
+        applySettings(config, options);
+        PeerId peerId = RaftAddresses.toPeerId(config.address());
+        NodeManager.getInstance().addAddress(peerId.getEndpoint());
+        node = new NodeImpl(GROUP_ID, peerId);
+        if (!node.init(options)) {
+            throw new IOException("cannot open the Raft storage in directory=%s; the preceding log lines name the cause"
+                    .formatted(directory));
+        }
+    }
+
+    /** The measurements behind these values are in {@code journal/raft-library.md}. */
+    private static void applySettings(RaftConfig config, NodeOptions options) {
+        options.setElectionTimeoutMs(config.electionTimeoutMillis());
+        options.setSnapshotIntervalSecs(config.snapshotIntervalSeconds());
+        options.setRpcDefaultTimeout(2_000);
+        options.setRpcProcessorThreadPoolSize(6);
+        options.setTimerPoolSize(2);
+        // Each unshared timer is a hashed wheel whose thread wakes every millisecond.
+        options.setSharedElectionTimer(true);
+        options.setSharedVoteTimer(true);
+        options.setSharedStepDownTimer(true);
+        options.setSharedSnapshotTimer(true);
+        RaftOptions raftOptions = options.getRaftOptions();
+        // By default the term and vote are not synced, so a power loss would allow a second vote in one term.
+        raftOptions.setSyncMeta(true);
+        raftOptions.setMaxElectionDelayMs(config.electionTimeoutMillis() * 3 / 5);
+        raftOptions.setElectionHeartbeatFactor(5);
+        raftOptions.setMaxAppendBufferSize(4 << 20);
+        raftOptions.setMaxByteCountPerRpc(1 << 20);
+        raftOptions.setMaxLogsInMemoryBytes(256L << 20);
+        raftOptions.setOpenStatistics(false);
+    }
+
+    NodeImpl implementation() {
+        return node;
+    }
+
+    State readState() {
+        try {
+            Lock readLock = (Lock) READ_LOCK.get(node);
+            readLock.lock();
+            try {
+                // Unsynced entries count, because a leader replicates an entry before its own disk has it.
+                var lastLogId = ((LogManager) LOG_MANAGER.get(node)).getLastLogId(false);
+                return new State(
+                        CURRENT_TERM.getLong(node),
+                        new LogId(lastLogId.getTerm(), lastLogId.getIndex()),
+                        node.isLeader(false),
+                        RaftAddresses.fromPeerIds(((ConfigurationEntry) CONFIGURATION.get(node)).listPeers()));
+            } finally {
+                readLock.unlock();
+            }
+        } catch (IllegalAccessException exception) {
+            throw new LinkageError("cannot read the fields of NodeImpl", exception);
+        }
+    }
+
+    /** Does not block. */
+    void submitTask(Task task) {
+        try {
+            node.apply(task);
+        } catch (IllegalStateException shuttingDown) {
+            // JRaft has also failed the task's closure.
+        }
+    }
+
+    /** Completes once all earlier commits have been passed to the state machine. Does not block or time out. */
+    CompletableFuture<Void> requestReadIndex() {
+        var result = new CompletableFuture<Void>();
+        var closure = new ReadIndexClosure(-1) {
+            @Override
+            public void run(Status status, long index, byte[] context) {
+                completeFuture(result, status);
+            }
+        };
+        try {
+            node.readIndex(new byte[0], closure);
+        } catch (IllegalStateException shuttingDown) {
+            result.completeExceptionally(shuttingDown);
+        }
+        return result;
+    }
+
+    /** Ends {@code term}, unless it is over, with a vote request for the next term that cannot be granted. */
+    void stepDown(long term) {
+        String peerId = node.getServerId().toString();
+        node.handleRequestVoteRequest(RequestVoteRequest.newBuilder()
+                .setGroupId(GROUP_ID)
+                .setServerId(peerId)
+                .setPeerId(peerId)
+                .setTerm(term + 1)
+                .setLastLogTerm(0)
+                .setLastLogIndex(0)
+                .setPreVote(false)
+                .build());
+    }
+
+    /** Changes the members by joint consensus, after the added ones have caught up. */
+    CompletableFuture<Void> changeMembers(List<String> added, List<String> removed, List<String> aliveReplicas) {
+        Configuration configuration = node.getCurrentConf();
+        for (String address : removed) {
+            if (!configuration.removePeer(RaftAddresses.toPeerId(address))) {
+                throw new RaftRequestException(
+                        RaftError.EINVAL, "replica=%s is not in members=%s".formatted(address, node.getCurrentConf()));
+            }
+        }
+        added.stream()
+                .map(RaftAddresses::toPeerId)
+                .filter(peerId -> !configuration.contains(peerId))
+                .forEach(configuration::addPeer);
+        // JRaft verifies that added members are alive, but not that a majority of all new members is.
+        long aliveCount = RaftAddresses.fromPeerIds(configuration.getPeers()).stream()
+                .filter(aliveReplicas::contains)
+                .count();
+        if (aliveCount * 2 <= configuration.size()) {
+            throw new RaftRequestException(
+                    RaftError.EINVAL,
+                    "members=[%s] would have no majority: aliveCount=%d".formatted(configuration, aliveCount));
+        }
+        var result = new CompletableFuture<Void>();
+        node.changePeers(configuration, status -> completeFuture(result, status));
+        return result;
+    }
+
+    /** Starts a transfer to {@code target}, or if that is empty, to a live follower. */
+    void transferLeadership(String target) {
+        List<PeerId> alivePeers = node.listAlivePeers();
+        PeerId peerId;
+        if (!target.isEmpty()) {
+            peerId = RaftAddresses.toPeerId(target);
+        } else if (alivePeers.size() > 1
+                && alivePeers.size() == node.listPeers().size()) {
+            peerId = PeerId.ANY_PEER;
+        } else {
+            // ANY_PEER selects the longest log, which in an idle group can belong to a dead follower.
+            peerId = alivePeers.stream()
+                    .filter(peer -> !peer.equals(node.getServerId()))
+                    .findAny()
+                    .orElseThrow(() -> new RaftRequestException(RaftError.EINVAL, "no follower is alive"));
+        }
+        Status status = node.transferLeadershipTo(peerId);
+        if (!status.isOk()) {
+            throw new RaftRequestException(status);
+        }
+    }
+
+    void shutDown() throws InterruptedException {
+        node.shutdown();
+        node.join();
+    }
+
+    static void completeFuture(CompletableFuture<Void> future, Status status) {
+        if (status.isOk()) {
+            future.complete(null);
+        } else {
+            future.completeExceptionally(new RaftRequestException(status));
+        }
+    }
+
+    private static Field findField(String name) {
+        try {
+            Field field = NodeImpl.class.getDeclaredField(name);
+            field.setAccessible(true);
+            return field;
+        } catch (NoSuchFieldException exception) {
+            throw new LinkageError("NodeImpl has no field=%s; JRaft 1.4.1 is required".formatted(name), exception);
+        }
+    }
+}

@@ -1,0 +1,118 @@
+package com.saltmarsh.raft;
+
+import com.alipay.sofa.jraft.ReplicatorGroup;
+import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.option.NodeOptions;
+import com.alipay.sofa.jraft.option.RpcOptions;
+import com.alipay.sofa.jraft.rpc.InvokeCallback;
+import com.alipay.sofa.jraft.rpc.InvokeContext;
+import com.alipay.sofa.jraft.rpc.RpcClient;
+import com.alipay.sofa.jraft.rpc.RpcRequests;
+import com.alipay.sofa.jraft.util.Endpoint;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
+import com.google.protobuf.Parser;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+
+/** Sends JRaft's outbound requests through the vote filter and the transport. */
+final class JRaftRpcClient implements RpcClient {
+    /** JRaft constructs the client itself, so the client's dependencies arrive with the node's options. */
+    static final class Options extends NodeOptions {
+        private final RaftTransport transport;
+        private final VoteFilter voteFilter;
+        private final long clusterId;
+
+        Options(RaftTransport transport, VoteFilter voteFilter, long clusterId) {
+            this.transport = transport;
+            this.voteFilter = voteFilter;
+            this.clusterId = clusterId;
+        }
+    }
+
+    private record Method(RequestType type, Parser<? extends Message> responseParser) {}
+
+    private volatile @Nullable Options nodeOptions;
+
+    @Override
+    public boolean init(RpcOptions options) {
+        nodeOptions = (Options) options;
+        return true;
+    }
+
+    @Override
+    public void invokeAsync(
+            Endpoint endpoint, Object request, InvokeContext context, InvokeCallback callback, long timeoutMillis) {
+        Options options = Objects.requireNonNull(nodeOptions);
+        Message message = (Message) request;
+        Method method = findMethod(message);
+        CompletableFuture<byte[]> response = JRaftRequestHandler.passesFilter(options.voteFilter, message)
+                ? options.transport.sendRequest(
+                        endpoint.toString(), method.type(), options.clusterId, message.toByteArray(), timeoutMillis)
+                : CompletableFuture.failedFuture(
+                        new RaftRequestException(RaftError.EPERM, "the local vote filter refused the request"));
+        var _ = response.<Message>thenApply(body -> parseMessage(method.responseParser(), body))
+                .exceptionally(JRaftRpcClient::createErrorResponse)
+                .thenAcceptAsync(result -> callback.complete(result, null), callback.executor());
+    }
+
+    static <M extends Message> M parseMessage(Parser<M> parser, byte[] body) {
+        try {
+            return parser.parseFrom(body);
+        } catch (InvalidProtocolBufferException exception) {
+            throw new CompletionException(exception);
+        }
+    }
+
+    private static Method findMethod(Message request) {
+        return switch (request) {
+            case RpcRequests.AppendEntriesRequest _ ->
+                new Method(RequestType.APPEND_ENTRIES, RpcRequests.AppendEntriesResponse.parser());
+            case RpcRequests.RequestVoteRequest _ ->
+                new Method(RequestType.REQUEST_VOTE, RpcRequests.RequestVoteResponse.parser());
+            case RpcRequests.InstallSnapshotRequest _ ->
+                new Method(RequestType.INSTALL_SNAPSHOT, RpcRequests.InstallSnapshotResponse.parser());
+            case RpcRequests.GetFileRequest _ -> new Method(RequestType.GET_FILE, RpcRequests.GetFileResponse.parser());
+            case RpcRequests.TimeoutNowRequest _ ->
+                new Method(RequestType.TIMEOUT_NOW, RpcRequests.TimeoutNowResponse.parser());
+            case RpcRequests.ReadIndexRequest _ ->
+                new Method(RequestType.READ_INDEX, RpcRequests.ReadIndexResponse.parser());
+            default -> throw new IllegalArgumentException("unsupported request " + request.getClass());
+        };
+    }
+
+    private static Message createErrorResponse(Throwable failure) {
+        RaftRequestException exception = RaftRequestException.from(failure);
+        return RpcRequests.ErrorResponse.newBuilder()
+                .setErrorCode(exception.error().getNumber())
+                .setErrorMsg(exception.getMessage())
+                .build();
+    }
+
+    /** Always true: the transport connects on demand, and on false JRaft sends a blocking ping under its lock. */
+    @Override
+    public boolean checkConnection(Endpoint endpoint) {
+        return true;
+    }
+
+    @Override
+    public boolean checkConnection(Endpoint endpoint, boolean createIfAbsent) {
+        return true;
+    }
+
+    @Override
+    public Object invokeSync(Endpoint endpoint, Object request, InvokeContext context, long timeoutMillis) {
+        throw new UnsupportedOperationException("a node sends no synchronous request while checkConnection is true");
+    }
+
+    @Override
+    public void closeConnection(Endpoint endpoint) {}
+
+    @Override
+    public void registerConnectEventListener(ReplicatorGroup replicatorGroup) {}
+
+    @Override
+    public void shutdown() {}
+}

@@ -1,0 +1,125 @@
+package com.saltmarsh.raft;
+
+import com.alipay.sofa.jraft.error.RaftError;
+import com.saltmarsh.wire.WireWriter;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+
+/** Probes and administers a Raft group through its Raft ports. Every method blocks. */
+public final class RaftClient {
+    private static final long CHANGE_TIMEOUT_MILLIS = 300_000;
+
+    private final RaftTransport transport;
+    private final long timeoutMillis;
+
+    public RaftClient(RaftTransport transport, long timeoutMillis) {
+        this.transport = transport;
+        this.timeoutMillis = timeoutMillis;
+    }
+
+    /** Returns the status of each replica that answers, among the given ones and the members that they list. */
+    public List<ReplicaStatus> probeReplicas(Collection<String> addresses) {
+        Set<String> probed = new HashSet<>(RaftAddresses.normalizeAll(addresses));
+        List<ReplicaStatus> statuses = new ArrayList<>(requestStatuses(probed));
+        List<String> remaining;
+        do {
+            remaining = statuses.stream()
+                    .max(Comparator.comparing(ReplicaStatus::lastLogId)
+                            .thenComparingInt(status -> status.members().size()))
+                    .stream()
+                    .flatMap(status -> status.members().stream())
+                    .filter(member -> !probed.contains(member))
+                    .toList();
+            statuses.addAll(requestStatuses(remaining));
+        } while (probed.addAll(remaining));
+        statuses.sort(Comparator.comparing(ReplicaStatus::address));
+        return List.copyOf(statuses);
+    }
+
+    /** Adds and removes members in one step. Returns when the added replicas have caught up and the change is committed. */
+    public void changeMembers(Collection<String> replicas, List<String> added, List<String> removed)
+            throws InterruptedException {
+        for (String address : RaftAddresses.normalizeAll(added)) {
+            awaitOpenFilter(address);
+        }
+        var writer = new WireWriter();
+        RaftAddresses.writeAll(RaftAddresses.normalizeAll(added), writer);
+        RaftAddresses.writeAll(RaftAddresses.normalizeAll(removed), writer);
+        sendCommand(findLeader(replicas), RequestType.CHANGE_MEMBERS, writer.toByteArray(), CHANGE_TIMEOUT_MILLIS);
+    }
+
+    /** Starts a leadership transfer to {@code target}, or if that is empty, to any live follower. */
+    public void transferLeadership(Collection<String> replicas, String target) {
+        byte[] body = (target.isEmpty() ? "" : RaftAddresses.normalize(target)).getBytes(StandardCharsets.UTF_8);
+        sendCommand(findLeader(replicas), RequestType.TRANSFER_LEADERSHIP, body, timeoutMillis);
+    }
+
+    /** Lets a replica participate without the peers that it waits for. See {@link VoteFilter#override}. */
+    public void overrideVoteFilter(String address) {
+        ReplicaStatus status = joinResponse(requestStatus(RaftAddresses.normalize(address)));
+        sendCommand(status, RequestType.OVERRIDE_VOTE_FILTER, new byte[0], 2 * timeoutMillis);
+    }
+
+    public ReplicaStatus findLeader(Collection<String> replicas) {
+        return probeReplicas(replicas).stream()
+                .filter(ReplicaStatus::isLeader)
+                .max(Comparator.comparingLong(ReplicaStatus::term))
+                .orElseThrow(RaftRequestException::createNotLeader);
+    }
+
+    /** A new replica accepts entries only after it has probed its peers. */
+    private void awaitOpenFilter(String address) throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
+        while (true) {
+            List<String> awaitedPeers = joinResponse(requestStatus(address)).awaitedPeers();
+            if (awaitedPeers.isEmpty()) {
+                return;
+            }
+            if (System.nanoTime() - deadlineNanos > 0) {
+                throw new RaftRequestException(
+                        RaftError.ETIMEDOUT, "replica=%s still waits for peers=%s".formatted(address, awaitedPeers));
+            }
+            Thread.sleep(50);
+        }
+    }
+
+    private List<ReplicaStatus> requestStatuses(Collection<String> addresses) {
+        List<CompletableFuture<Optional<ReplicaStatus>>> replies = addresses.stream()
+                .map(address -> requestStatus(address).handle((status, _) -> Optional.ofNullable(status)))
+                .toList();
+        return replies.stream().flatMap(reply -> reply.join().stream()).toList();
+    }
+
+    private CompletableFuture<ReplicaStatus> requestStatus(String address) {
+        return transport
+                .sendRequest(address, RequestType.GET_STATUS, 0, new byte[0], timeoutMillis)
+                .thenApply(ReplicaStatus::decode);
+    }
+
+    private void sendCommand(ReplicaStatus receiver, RequestType type, byte[] body, long commandTimeoutMillis) {
+        ClusterIdentity identity = receiver.identity();
+        if (identity == null) {
+            throw new RaftRequestException(
+                    RaftError.EINVAL, "replica=%s belongs to no cluster yet".formatted(receiver.address()));
+        }
+        var _ = joinResponse(
+                transport.sendRequest(receiver.address(), type, identity.clusterId(), body, commandTimeoutMillis));
+    }
+
+    private static <T> T joinResponse(CompletableFuture<T> response) {
+        try {
+            return response.join();
+        } catch (CompletionException exception) {
+            throw RaftRequestException.from(exception);
+        }
+    }
+}

@@ -1,0 +1,41 @@
+package com.saltmarsh.raft;
+
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.error.RaftError;
+import java.util.concurrent.CompletionException;
+
+/** A request to the Raft group was refused, or ended without an answer and may still take effect. */
+public final class RaftRequestException extends RuntimeException {
+    private final RaftError error;
+
+    RaftRequestException(RaftError error, String message) {
+        super(message, null, false, false);
+        this.error = error;
+    }
+
+    RaftRequestException(Status status) {
+        this(status.getRaftError(), String.valueOf(status.getErrorMsg()));
+    }
+
+    static RaftRequestException from(Throwable failure) {
+        if (failure instanceof CompletionException && failure.getCause() != null) {
+            return from(failure.getCause());
+        }
+        return failure instanceof RaftRequestException exception
+                ? exception
+                : new RaftRequestException(RaftError.EINTERNAL, failure.toString());
+    }
+
+    /** The receiver is not the leader and did nothing, so the request can be repeated. */
+    static RaftRequestException createNotLeader() {
+        return new RaftRequestException(RaftError.EAGAIN, "the wallet has no reachable leader");
+    }
+
+    boolean isRetryable() {
+        return error == RaftError.EAGAIN || error == RaftError.EHOSTDOWN;
+    }
+
+    RaftError error() {
+        return error;
+    }
+}

@@ -1,0 +1,187 @@
+package com.saltmarsh.raft;
+
+import com.alipay.sofa.jraft.error.RaftError;
+import com.saltmarsh.security.ClusterTls;
+import com.saltmarsh.transport.Address;
+import com.saltmarsh.transport.Connection;
+import com.saltmarsh.transport.ConnectionListener;
+import com.saltmarsh.transport.EventLoops;
+import com.saltmarsh.transport.Service;
+import com.saltmarsh.transport.Transport;
+import com.saltmarsh.wire.WireReader;
+import com.saltmarsh.wire.WireWriter;
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Requests and responses between Raft ports, over mutual TLS. It has its own event loop, so that heartbeats do not
+ * wait for the application.
+ *
+ * <p>A request frame is id, type, cluster id and body. A response frame is id, error code, and body or error message.
+ */
+public final class RaftTransport implements AutoCloseable {
+    private static final Service SERVICE = new Service("raft", 1);
+    private static final RequestType[] REQUEST_TYPES = RequestType.values();
+    private static final int MAX_HEADER_BYTES = 48;
+    /** A silent connection is replaced, because TCP's retransmission backoff would outlast the partition. */
+    private static final long MAX_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    /** Runs on the event loop, in the order of each connection's requests. */
+    interface RequestHandler {
+        CompletableFuture<byte[]> handleRequest(RequestType type, long clusterId, byte[] body);
+    }
+
+    private record PendingRequest(WireWriter frame, CompletableFuture<byte[]> response, Future<?> timeoutTask) {}
+
+    private final EventLoop loop = EventLoops.createLoop("raft-io");
+    private final Transport transport;
+    private final Map<String, PeerConnection> connections = new HashMap<>();
+
+    public RaftTransport(ClusterTls tls) {
+        transport = new Transport(loop, tls);
+    }
+
+    void listen(Address address, RequestHandler handler) throws IOException {
+        ConnectionListener listener = (connection, bytes, offset, length) ->
+                serveRequest(connection, new WireReader(bytes, offset, length), handler);
+        transport.listen(address, Map.of(SERVICE, () -> listener));
+    }
+
+    /** Sends a request, in order with this thread's earlier requests to {@code address}. */
+    CompletableFuture<byte[]> sendRequest(
+            String address, RequestType type, long clusterId, byte[] body, long timeoutMillis) {
+        var response = new CompletableFuture<byte[]>();
+        loop.execute(() -> connections
+                .computeIfAbsent(address, PeerConnection::new)
+                .sendRequest(type, clusterId, body, timeoutMillis, response));
+        return response;
+    }
+
+    /** Closes the port and every connection. */
+    @Override
+    public void close() {
+        var _ = loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+
+    private static void serveRequest(Connection connection, WireReader request, RequestHandler handler) {
+        long requestId = request.readLong();
+        RequestType type = request.readEnum(REQUEST_TYPES);
+        long clusterId = request.readFixedLong();
+        var _ = CompletableFuture.completedFuture(request.readBytes())
+                .thenCompose(body -> handler.handleRequest(type, clusterId, body))
+                .whenComplete((body, failure) -> {
+                    var response = new WireWriter();
+                    response.writeLong(requestId);
+                    if (failure == null) {
+                        response.writeInt(0);
+                        response.writeBytes(body);
+                    } else {
+                        RaftRequestException exception = RaftRequestException.from(failure);
+                        response.writeInt(exception.error().getNumber());
+                        response.writeString(String.valueOf(exception.getMessage()));
+                    }
+                    connection.send(response);
+                });
+    }
+
+    private final class PeerConnection implements ConnectionListener {
+        private final String address;
+        private final Connection connection;
+        private final Map<Long, PendingRequest> pendingRequests = new LinkedHashMap<>();
+        private long nextRequestId;
+        private boolean isOpen;
+        private boolean isSilent;
+        private long silenceStartNanos;
+
+        PeerConnection(String address) {
+            this.address = address;
+            this.connection = transport.connect(Address.parse(address), SERVICE, this);
+        }
+
+        void sendRequest(
+                RequestType type, long clusterId, byte[] body, long timeoutMillis, CompletableFuture<byte[]> response) {
+            long requestId = nextRequestId++;
+            var frame = new WireWriter(MAX_HEADER_BYTES + body.length);
+            frame.writeLong(requestId);
+            frame.writeEnum(type);
+            frame.writeFixedLong(clusterId);
+            frame.writeBytes(body);
+            Future<?> timeoutTask =
+                    loop.schedule(() -> expireRequest(requestId, timeoutMillis), timeoutMillis, TimeUnit.MILLISECONDS);
+            pendingRequests.put(requestId, new PendingRequest(frame, response, timeoutTask));
+            if (!isSilent) {
+                isSilent = true;
+                silenceStartNanos = System.nanoTime();
+            }
+            if (isOpen) {
+                connection.send(frame);
+            }
+        }
+
+        /** Requests wait until here, so that those of a connection that never opens are known to have had no effect. */
+        @Override
+        public void onOpen(Connection opened) {
+            isOpen = true;
+            pendingRequests.values().forEach(request -> opened.send(request.frame()));
+        }
+
+        @Override
+        public void onFrame(Connection source, byte[] bytes, int offset, int length) {
+            isSilent = false;
+            var response = new WireReader(bytes, offset, length);
+            long requestId = response.readLong();
+            int errorCode = response.readInt();
+            byte[] body = response.readBytes();
+            PendingRequest request = pendingRequests.remove(requestId);
+            if (request == null) {
+                return;
+            }
+            request.timeoutTask().cancel(false);
+            if (errorCode == 0) {
+                request.response().complete(body);
+            } else {
+                request.response()
+                        .completeExceptionally(new RaftRequestException(
+                                RaftError.forNumber(errorCode), new String(body, StandardCharsets.UTF_8)));
+            }
+        }
+
+        @Override
+        public void onClose(Connection closed) {
+            connections.remove(address, this);
+            var failure = isOpen
+                    ? new RaftRequestException(RaftError.ECANCELED, "lost the connection to replica=" + address)
+                    : new RaftRequestException(RaftError.EHOSTDOWN, "cannot connect to replica=" + address);
+            List.copyOf(pendingRequests.keySet()).forEach(requestId -> failRequest(requestId, failure));
+        }
+
+        private void expireRequest(long requestId, long timeoutMillis) {
+            failRequest(
+                    requestId,
+                    new RaftRequestException(
+                            RaftError.ETIMEDOUT,
+                            "replica=%s did not answer within timeoutMillis=%d".formatted(address, timeoutMillis)));
+            // Before the connection opens, the transport's connect and handshake timeouts apply.
+            if (isOpen && isSilent && System.nanoTime() - silenceStartNanos > MAX_SILENCE_NANOS) {
+                connections.remove(address, this);
+                connection.close();
+            }
+        }
+
+        private void failRequest(long requestId, RaftRequestException failure) {
+            PendingRequest request = pendingRequests.remove(requestId);
+            if (request != null) {
+                request.timeoutTask().cancel(false);
+                request.response().completeExceptionally(failure);
+            }
+        }
+    }
+}

@@ -1,0 +1,255 @@
+package com.saltmarsh.raft;
+
+import com.alipay.sofa.jraft.error.RaftError;
+import com.saltmarsh.wire.WireReader;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * This process's membership in the group, and the server behind its Raft port.
+ *
+ * <p>Without an identity, it only answers probes, until it can copy the identity from its peers. With one, it runs a
+ * JRaft node, which the vote filter isolates until the peers have answered.
+ */
+final class Replica {
+    private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+    private static final long PROBE_TIMEOUT_MILLIS = 1_000;
+    private static final long STARTUP_PROBE_INTERVAL_MILLIS = 50;
+    private static final long PROBE_INTERVAL_MILLIS = 1_000;
+    private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private record Member(ClusterIdentity identity, JRaftNode node, JRaftRequestHandler requestHandler) {}
+
+    private final RaftConfig config;
+    private final RaftTransport transport;
+    private final RaftClient client;
+    private final StateMachineAdapter<?, ?> stateMachine;
+    private final Executor blockingExecutor;
+    private final VoteFilter voteFilter;
+    private final Map<String, ReplicaStatus> lastStatusByAddress = new ConcurrentHashMap<>();
+    private volatile List<ReplicaStatus> reachableReplicas = List.of();
+    private volatile @Nullable Member member;
+
+    Replica(
+            RaftConfig config,
+            RaftTransport transport,
+            StateMachineAdapter<?, ?> stateMachine,
+            Executor blockingExecutor) {
+        this.config = config;
+        this.transport = transport;
+        this.client = new RaftClient(transport, PROBE_TIMEOUT_MILLIS);
+        this.stateMachine = stateMachine;
+        this.blockingExecutor = blockingExecutor;
+        this.voteFilter = new VoteFilter(config.listPeers());
+    }
+
+    /** Must return before the Raft port opens, or a probe would find a replica with a log to be empty. */
+    void openStorage() throws IOException {
+        ClusterIdentity identity = ClusterIdentity.load(config.dataDirectory());
+        if (identity != null) {
+            startNode(identity);
+        } else if (config.listPeers().isEmpty()) {
+            throw new IOException(("dataDirectory=%s has no cluster id, and there is no peer to copy it from. "
+                            + "To create a new cluster, run 'saltmarsh wallet format'")
+                    .formatted(config.dataDirectory()));
+        }
+        lastStatusByAddress.put(config.address(), readStatus());
+    }
+
+    /** Probes the peers until the thread is interrupted. */
+    void runProbeLoop() throws IOException, InterruptedException {
+        long lastWarningNanos = System.nanoTime();
+        while (true) {
+            List<ReplicaStatus> replies = probePeers();
+            if (member == null) {
+                copyIdentity(replies);
+            }
+            if (member != null) {
+                voteFilter.recordStatuses(readStatus(), replies);
+            }
+            ReplicaStatus local = readStatus();
+            publishStatuses(local, replies);
+            if (System.nanoTime() - lastWarningNanos > WARNING_INTERVAL_NANOS) {
+                lastWarningNanos = System.nanoTime();
+                logWarnings(local, replies);
+            }
+            Thread.sleep(voteFilter.isOpen() ? PROBE_INTERVAL_MILLIS : STARTUP_PROBE_INTERVAL_MILLIS);
+        }
+    }
+
+    @Nullable
+    JRaftNode findNode() {
+        Member current = member;
+        return current == null ? null : current.node();
+    }
+
+    /** Waits for {@link #startNode}, during which the only member of a group already elects itself. */
+    synchronized JRaftNode awaitNode() {
+        return Objects.requireNonNull(member).node();
+    }
+
+    @Nullable
+    ReplicaStatus findLastStatus(String address) {
+        return lastStatusByAddress.get(address);
+    }
+
+    List<ReplicaStatus> reachableReplicas() {
+        return reachableReplicas;
+    }
+
+    CompletableFuture<byte[]> handleRequest(RequestType type, long clusterId, byte[] body) {
+        if (type == RequestType.GET_STATUS) {
+            return CompletableFuture.supplyAsync(() -> readStatus().encode(), blockingExecutor);
+        }
+        Member current = member;
+        if (current == null || current.identity().clusterId() != clusterId) {
+            throw new RaftRequestException(
+                    RaftError.EPERM,
+                    "replica=%s does not belong to clusterId=%d".formatted(config.address(), clusterId));
+        }
+        return switch (type) {
+            case CHANGE_MEMBERS, TRANSFER_LEADERSHIP, OVERRIDE_VOTE_FILTER ->
+                CompletableFuture.runAsync(() -> executeCommand(current.node(), type, body), blockingExecutor)
+                        .thenApply(_ -> new byte[0]);
+            default -> current.requestHandler().handleRequest(type, body);
+        };
+    }
+
+    /** Returns 0 until the replica has an identity. */
+    long getClusterId() {
+        Member current = member;
+        return current == null ? 0 : current.identity().clusterId();
+    }
+
+    private void executeCommand(JRaftNode node, RequestType type, byte[] body) {
+        if (type == RequestType.CHANGE_MEMBERS) {
+            var reader = new WireReader(body);
+            // JRaft's own list of live peers includes dead ones for one timeout after an election.
+            List<String> aliveReplicas = Stream.concat(Stream.of(readStatus()), probePeers().stream())
+                    .filter(status -> status.awaitedPeers().isEmpty())
+                    .map(ReplicaStatus::address)
+                    .toList();
+            node.changeMembers(
+                            reader.readList(WireReader::readString),
+                            reader.readList(WireReader::readString),
+                            aliveReplicas)
+                    .join();
+        } else if (type == RequestType.TRANSFER_LEADERSHIP) {
+            node.transferLeadership(new String(body, StandardCharsets.UTF_8));
+        } else {
+            LOG.warn("An operator overrode the vote filter, which had awaitedPeers={}", voteFilter.awaitedPeers());
+            voteFilter.override(readStatus(), probePeers());
+        }
+    }
+
+    private List<ReplicaStatus> probePeers() {
+        Set<String> addresses = new HashSet<>(config.replicas());
+        addresses.addAll(readStatus().members());
+        return client.probeReplicas(addresses).stream()
+                .filter(status -> !status.address().equals(config.address()))
+                .toList();
+    }
+
+    /** Copies the identity if the peers know only one, and a majority of that cluster's members is present. */
+    private void copyIdentity(List<ReplicaStatus> replies) throws IOException {
+        if (replies.stream()
+                        .map(ReplicaStatus::identity)
+                        .filter(Objects::nonNull)
+                        .distinct()
+                        .count()
+                != 1) {
+            return;
+        }
+        Set<String> presentReplicas = replies.stream()
+                .map(ReplicaStatus::address)
+                .filter(config.replicas()::contains)
+                .collect(Collectors.toCollection(HashSet::new));
+        presentReplicas.add(config.address());
+        for (ReplicaStatus reply : replies) {
+            ClusterIdentity identity = reply.identity();
+            long presentCount =
+                    reply.members().stream().filter(presentReplicas::contains).count();
+            if (identity != null && presentCount * 2 > reply.members().size()) {
+                LOG.info("Copying clusterId={} from replica={}", identity.clusterId(), reply.address());
+                identity.store(config.dataDirectory());
+                startNode(identity);
+                return;
+            }
+        }
+    }
+
+    private synchronized void startNode(ClusterIdentity identity) throws IOException {
+        var options = new JRaftRpcClient.Options(transport, voteFilter, identity.clusterId());
+        options.setFsm(stateMachine);
+        var node = new JRaftNode(config, identity, options);
+        // The only member of a group elects itself without any request, so the vote filter could not stop it.
+        if (node.readState().members().equals(List.of(config.address()))
+                && !config.listPeers().isEmpty()) {
+            throw new IOException(("this replica is the only member in its log, but replicas=%s lists others. If the "
+                            + "data directory is an old copy, empty it; otherwise list only this replica")
+                    .formatted(config.replicas()));
+        }
+        member = new Member(
+                identity, node, new JRaftRequestHandler(node.implementation(), voteFilter, blockingExecutor));
+    }
+
+    private ReplicaStatus readStatus() {
+        Member current = member;
+        JRaftNode.State state =
+                current == null ? JRaftNode.State.EMPTY : current.node().readState();
+        return new ReplicaStatus(
+                config.address(),
+                config.name(),
+                config.serviceAddress(),
+                current == null ? null : current.identity(),
+                state.term(),
+                state.lastLogId(),
+                state.isLeader(),
+                state.members(),
+                voteFilter.awaitedPeers());
+    }
+
+    private void publishStatuses(ReplicaStatus local, List<ReplicaStatus> replies) {
+        reachableReplicas = Stream.concat(Stream.of(local), replies.stream())
+                .filter(status -> status.identity() == null || status.identity().equals(local.identity()))
+                .toList();
+        reachableReplicas.forEach(status -> lastStatusByAddress.put(status.address(), status));
+    }
+
+    private void logWarnings(ReplicaStatus local, List<ReplicaStatus> replies) {
+        if (local.identity() == null) {
+            LOG.warn(
+                    "Waiting to copy the cluster id from peers={}. If this is a new cluster, stop one replica and run "
+                            + "'saltmarsh wallet format' on it",
+                    config.listPeers());
+        } else if (!voteFilter.isOpen()) {
+            LOG.warn(
+                    "Waiting for peers={}, because this replica's disk may be old. If they are lost for good, run "
+                            + "'saltmarsh wallet override-vote-filter'",
+                    local.awaitedPeers());
+        }
+        for (ReplicaStatus reply : replies) {
+            if (reply.identity() != null && !reply.identity().equals(local.identity())) {
+                LOG.warn(
+                        "Ignoring replica={}: it has {}, expected {}",
+                        reply.address(),
+                        reply.identity(),
+                        local.identity());
+            }
+        }
+    }
+}

@@ -1,0 +1,17 @@
+package com.saltmarsh.raft;
+
+/** The requests that the Raft port serves. The ordinal is the wire value. */
+enum RequestType {
+    /** Answered with a {@link ReplicaStatus}, even by a replica of another cluster or of none. */
+    GET_STATUS,
+    APPEND_ENTRIES,
+    REQUEST_VOTE,
+    INSTALL_SNAPSHOT,
+    GET_FILE,
+    TIMEOUT_NOW,
+    READ_INDEX,
+    PROPOSE,
+    CHANGE_MEMBERS,
+    TRANSFER_LEADERSHIP,
+    OVERRIDE_VOTE_FILTER
+}

@@ -1,0 +1,177 @@
+package com.saltmarsh.raft;
+
+import com.alipay.sofa.jraft.Closure;
+import com.alipay.sofa.jraft.Iterator;
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.conf.Configuration;
+import com.alipay.sofa.jraft.entity.LeaderChangeContext;
+import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.error.RaftException;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Receives JRaft's callbacks on its state machine thread, and passes them in order to the application's executor. */
+final class StateMachineAdapter<E, S> implements com.alipay.sofa.jraft.StateMachine {
+    private static final Logger LOG = LoggerFactory.getLogger(StateMachineAdapter.class);
+    private static final int SNAPSHOT_VERSION = 1;
+    private static final String STATE_FILE = "state";
+    private static final String SEQUENCE_FILE = "sequence";
+    /** Backpressure: JRaft's thread waits while this many callbacks are queued on the executor. */
+    private static final int MAX_QUEUED_CALLBACKS = 64;
+
+    /** Called on JRaft's state machine thread, before the application's callback is queued. */
+    interface Listener {
+        /** Returns false if this replica must not lead in {@code term}. */
+        boolean handleLeaderStart(long term);
+
+        void handleLeaderStop();
+
+        void handleLeaderChange(@Nullable String leaderAddress);
+
+        /** Called on any thread. */
+        void handleFailure(Throwable failure);
+    }
+
+    private final StateMachine<E, S> stateMachine;
+    private final Executor executor;
+    private final Executor blockingExecutor;
+    private final Listener listener;
+    private final Semaphore callbackPermits = new Semaphore(MAX_QUEUED_CALLBACKS);
+    private EntrySequence sequence = new EntrySequence();
+    private boolean isLeading;
+    /** Confined to the executor. */
+    private boolean hasFailed;
+
+    StateMachineAdapter(
+            StateMachine<E, S> stateMachine, Executor executor, Executor blockingExecutor, Listener listener) {
+        this.stateMachine = stateMachine;
+        this.executor = executor;
+        this.blockingExecutor = blockingExecutor;
+        this.listener = listener;
+    }
+
+    @Override
+    public void onApply(Iterator iterator) {
+        for (; iterator.hasNext(); iterator.next()) {
+            long index = iterator.getIndex();
+            long term = iterator.getTerm();
+            byte[] data = sequence.acceptEntry(term, iterator.getData());
+            if (data != null) {
+                E entry = stateMachine.decodeEntry(data);
+                queueCallback(() -> stateMachine.applyEntry(index, term, entry));
+            }
+            if (iterator.done() != null) {
+                iterator.done()
+                        .run(data != null ? Status.OK() : new Status(RaftError.EAGAIN, "an earlier entry was refused"));
+            }
+        }
+    }
+
+    @Override
+    public void onSnapshotSave(SnapshotWriter writer, Closure done) {
+        byte[] encodedSequence = sequence.encode();
+        queueCallback(() -> {
+            Supplier<byte[]> view = stateMachine.captureSnapshot();
+            blockingExecutor.execute(() -> {
+                try {
+                    writeFile(writer, SEQUENCE_FILE, encodedSequence);
+                    writeFile(writer, STATE_FILE, view.get());
+                    done.run(Status.OK());
+                } catch (IOException | RuntimeException exception) {
+                    listener.handleFailure(exception);
+                    done.run(new Status(RaftError.EIO, "%s", exception));
+                }
+            });
+        });
+    }
+
+    private static void writeFile(SnapshotWriter writer, String fileName, byte[] content) throws IOException {
+        ChecksummedFile.write(Path.of(writer.getPath(), fileName), SNAPSHOT_VERSION, content);
+        writer.addFile(fileName);
+    }
+
+    @Override
+    public boolean onSnapshotLoad(SnapshotReader reader) {
+        try {
+            sequence = EntrySequence.decode(
+                    ChecksummedFile.read(Path.of(reader.getPath(), SEQUENCE_FILE), SNAPSHOT_VERSION));
+
+            S snapshot = stateMachine.decodeSnapshot(
+                    ChecksummedFile.read(Path.of(reader.getPath(), STATE_FILE), SNAPSHOT_VERSION));
+            queueCallback(() -> stateMachine.restoreSnapshot(snapshot));
+            return true;
+        } catch (IOException | RuntimeException exception) {
+            listener.handleFailure(exception);
+            return false;
+        }
+    }
+
+    @Override
+    public void onLeaderStart(long term) {
+        if (listener.handleLeaderStart(term)) {
+            LOG.info("This replica is the leader of term={}", term);
+            isLeading = true;
+            queueCallback(() -> stateMachine.startLeading(term));
+        }
+    }
+
+    @Override
+    public void onLeaderStop(Status status) {
+        // JRaft also reports the end of a term whose first entry never committed.
+        if (isLeading) {
+            LOG.info("This replica is no longer the leader: {}", status.getErrorMsg());
+            isLeading = false;
+            listener.handleLeaderStop();
+            queueCallback(stateMachine::stopLeading);
+        }
+    }
+
+    @Override
+    public void onStartFollowing(LeaderChangeContext context) {
+        LOG.info("Following leader={} in term={}", context.getLeaderId(), context.getTerm());
+        listener.handleLeaderChange(context.getLeaderId().getEndpoint().toString());
+    }
+
+    @Override
+    public void onStopFollowing(LeaderChangeContext context) {
+        listener.handleLeaderChange(null);
+    }
+
+    @Override
+    public void onConfigurationCommitted(Configuration configuration) {
+        LOG.info("The group has members={}", configuration);
+    }
+
+    @Override
+    public void onError(RaftException exception) {
+        listener.handleFailure(
+                new IOException("%s: %s".formatted(exception.getType(), exception.getStatus()), exception));
+    }
+
+    @Override
+    public void onShutdown() {}
+
+    private void queueCallback(Runnable callback) {
+        callbackPermits.acquireUninterruptibly();
+        executor.execute(() -> {
+            try {
+                if (!hasFailed) {
+                    callback.run();
+                }
+            } catch (RuntimeException | Error failure) {
+                hasFailed = true;
+                listener.handleFailure(failure);
+            } finally {
+                callbackPermits.release();
+            }
+        });
+    }
+}

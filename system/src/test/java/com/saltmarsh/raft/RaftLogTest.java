@@ -1,0 +1,198 @@
+package com.saltmarsh.raft;
+
+import static com.saltmarsh.raft.TestGroup.TIMEOUT;
+import static com.saltmarsh.raft.TestGroup.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.saltmarsh.raft.TestGroup.Member;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.apache.commons.io.FileUtils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RaftLogTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void appliesAppendsInOrderAndDropsThoseOfAnotherTerm() throws Exception {
+        try (var group = new TestGroup(directory, 1)) {
+            Member leader = group.awaitLeader();
+            // More entries than JRaft's queues hold.
+            List<String> expected =
+                    IntStream.range(0, 20_000).mapToObj(Integer::toString).toList();
+            leader.log.appendEntry(leader.leaderTerm - 1, "stale".getBytes(UTF_8));
+            expected.forEach(entry -> leader.log.appendEntry(leader.leaderTerm, entry.getBytes(UTF_8)));
+            waitUntil(() -> leader.log.getUncommittedBytes() == 0);
+            assertThat(leader.readEntries()).isEqualTo(expected);
+        }
+    }
+
+    @Test
+    void proposesAndReadsOnEveryReplicaAcrossALeadershipTransfer() throws Exception {
+        try (var group = new TestGroup(directory, 3)) {
+            for (Member writer : group.members) {
+                writer.commitEntry(writer.name);
+                group.members.forEach(reader -> assertThat(reader.readEntries()).endsWith(writer.name));
+            }
+            Member oldLeader = group.awaitLeader();
+            oldLeader.log.transferLeadership(TIMEOUT);
+            oldLeader.commitEntry("after");
+            Member newLeader = group.awaitLeader();
+            assertThat(newLeader).isNotSameAs(oldLeader);
+            assertThat(oldLeader.log.findLeader().map(ReplicaStatus::serviceAddress))
+                    .contains("service-of-" + newLeader.name);
+            assertThat(newLeader.readEntries()).containsExactly("wallet-0", "wallet-1", "wallet-2", "after");
+        }
+    }
+
+    @Test
+    void recoversFromAFullRestartWithOneEmptyDiskThroughASnapshot() throws Exception {
+        try (var group = new TestGroup(directory, 3)) {
+            Member first = group.members.getFirst();
+            // The log is truncated at the snapshot before the last.
+            for (int count = 1; count <= 3; count++) {
+                int expectedCount = count;
+                first.commitEntry("entry-" + count);
+                waitUntil(() -> {
+                    first.commitEntry("padding");
+                    return group.members.stream().allMatch(member -> member.snapshotCount >= expectedCount);
+                });
+            }
+            List<String> expected = first.readEntries();
+            group.members.forEach(Member::stop);
+            first.wipeDisk();
+            for (Member member : group.members) {
+                member.start();
+            }
+            group.members.forEach(member -> assertThat(member.readEntries()).isEqualTo(expected));
+            assertThat(first.hasRestoredSnapshot).isTrue();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void electsNoLeaderWhileTheOnlyCopyOfACommitIsUnreachable(boolean isDiskEmpty) throws Exception {
+        try (var group = new TestGroup(directory, 3)) {
+            Member intact = group.members.get(0);
+            Member regressed = group.members.get(1);
+            Member behind = group.members.get(2);
+            intact.commitEntry("first");
+            group.members.forEach(Member::readEntries);
+            regressed.stop();
+            Path oldDisk = regressed.copyDisk();
+            regressed.start();
+            regressed.readEntries();
+            behind.stop();
+            intact.commitEntry("second");
+            regressed.stop();
+            intact.stop();
+
+            if (isDiskEmpty) {
+                regressed.wipeDisk();
+            } else {
+                regressed.restoreDisk(oldDisk);
+            }
+            regressed.start();
+            behind.start();
+            // As if this replica had been cut off, and never restarted.
+            group.client.overrideVoteFilter(behind.address);
+            assertNoQuorum(behind);
+
+            intact.start();
+            group.members.forEach(member -> assertThat(member.readEntries()).containsExactly("first", "second"));
+        }
+    }
+
+    @Test
+    void replacesALostReplicaAfterAnOverride() throws Exception {
+        try (var group = new TestGroup(directory, 3)) {
+            Member lost = group.members.get(0);
+            Member restarted = group.members.get(1);
+            lost.commitEntry("first");
+            group.members.forEach(Member::readEntries);
+            lost.stop();
+            restarted.stop();
+            restarted.start();
+            assertNoQuorum(restarted);
+
+            group.client.overrideVoteFilter(restarted.address);
+            restarted.commitEntry("second");
+            assertThatThrownBy(() ->
+                            group.client.changeMembers(group.listAddresses(), List.of(), List.of(restarted.address)))
+                    .hasMessageContaining("would have no majority");
+
+            Member replacement = group.addMember();
+            replacement.start();
+            group.client.changeMembers(group.listAddresses(), List.of(replacement.address), List.of(lost.address));
+            restarted.stop();
+            replacement.commitEntry("third");
+            assertThat(replacement.readEntries()).containsExactly("first", "second", "third");
+
+            // The removed replica is still in its list of peers, but it no longer waits for it.
+            restarted.start();
+            assertThat(restarted.readEntries()).endsWith("third");
+        }
+    }
+
+    @Test
+    void refusesAReplicaOfAnotherCluster() throws Exception {
+        try (var group = new TestGroup(directory, 3)) {
+            Member foreign = group.members.get(2);
+            group.members.forEach(Member::readEntries);
+            foreign.stop();
+            assertThatThrownBy(() -> ClusterIdentity.format(foreign.dataDirectory, group.listAddresses()))
+                    .hasMessageContaining("already belongs to a cluster");
+            foreign.wipeDisk();
+            ClusterIdentity.format(foreign.dataDirectory, group.listAddresses());
+            foreign.start();
+            group.members.getFirst().commitEntry("first");
+            assertNoQuorum(foreign);
+            assertThat(foreign.entries).isEmpty();
+        }
+    }
+
+    @Test
+    void refusesToStartFromACorruptSnapshot() throws Exception {
+        try (var group = new TestGroup(directory, 1)) {
+            Member member = group.awaitLeader();
+            var snapshots = member.dataDirectory.resolve("raft/snapshot").toFile();
+            waitUntil(() -> Arrays.stream(snapshots.list()).anyMatch(name -> name.startsWith("snapshot_")));
+            member.stop();
+            for (var snapshot : snapshots.listFiles()) {
+                Files.writeString(snapshot.toPath().resolve("state"), "corrupt content");
+            }
+            assertThatThrownBy(member::start).isInstanceOf(IOException.class);
+            assertThat(member.failure.getNow(null)).hasMessageContaining("checksum does not match");
+        }
+    }
+
+    @Test
+    void reportsADiskFailure() throws Exception {
+        try (var group = new TestGroup(directory, 3)) {
+            group.members.forEach(Member::readEntries);
+            Member leader = group.awaitLeader();
+            FileUtils.deleteDirectory(leader.dataDirectory.resolve("raft/meta").toFile());
+            group.client.transferLeadership(group.listAddresses(), "");
+            assertThat(leader.failure.get(30, TimeUnit.SECONDS))
+                    .hasMessageContainingAll(leader.dataDirectory.toString(), "usableBytes=", "Fail to save raft meta");
+        }
+    }
+
+    private static void assertNoQuorum(Member member) {
+        assertThatThrownBy(() ->
+                        member.log.requestReadBarrier(Duration.ofSeconds(2)).join())
+                .hasMessageContaining("no quorum");
+    }
+}

@@ -1,0 +1,185 @@
+package com.saltmarsh.raft;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.saltmarsh.security.ClusterTls;
+import com.saltmarsh.security.SecretsDirectory;
+import com.saltmarsh.transport.Address;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.apache.commons.io.FileUtils;
+
+/** Replicas with real sockets and disks in one JVM. Their state is the list of applied entries. */
+final class TestGroup implements AutoCloseable {
+    static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+    final List<Member> members = new ArrayList<>();
+    final RaftClient client;
+    private final Path directory;
+    private final ClusterTls tls;
+    private final RaftTransport clientTransport;
+
+    TestGroup(Path directory, int replicaCount) throws IOException {
+        this.directory = directory;
+        SecretsDirectory.initialize(directory.resolve("secrets"));
+        tls = ClusterTls.load(directory.resolve("secrets"));
+        clientTransport = new RaftTransport(tls);
+        client = new RaftClient(clientTransport, TIMEOUT.toMillis());
+        while (members.size() < replicaCount) {
+            addMember();
+        }
+        ClusterIdentity.format(members.getFirst().dataDirectory, listAddresses());
+        for (Member member : members) {
+            member.start();
+        }
+    }
+
+    Member addMember() throws IOException {
+        members.add(new Member("wallet-" + members.size()));
+        return members.getLast();
+    }
+
+    List<String> listAddresses() {
+        return members.stream().map(member -> member.address).toList();
+    }
+
+    Member awaitLeader() throws InterruptedException {
+        var leaders = new ArrayList<Member>();
+        waitUntil(() -> leaders.addAll(
+                members.stream().filter(member -> member.leaderTerm != 0).toList()));
+        return leaders.getFirst();
+    }
+
+    static void waitUntil(BooleanSupplier condition) throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+        while (!condition.getAsBoolean()) {
+            assertThat(System.nanoTime() - deadlineNanos)
+                    .as("time past the deadline")
+                    .isNegative();
+            Thread.sleep(10);
+        }
+    }
+
+    @Override
+    public void close() {
+        members.forEach(Member::stop);
+        clientTransport.close();
+    }
+
+    final class Member implements StateMachine<String, List<String>> {
+        final String name;
+        final String address;
+        final Path dataDirectory;
+        final List<String> entries = new CopyOnWriteArrayList<>();
+        final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+        volatile long leaderTerm;
+        volatile int snapshotCount;
+        volatile boolean hasRestoredSnapshot;
+        RaftLog log;
+        private final ServerSocket portReservation = new ServerSocket(0);
+        private RaftTransport transport;
+        private ExecutorService executor;
+
+        Member(String name) throws IOException {
+            this.name = name;
+            address = "127.0.0.1:" + portReservation.getLocalPort();
+            dataDirectory = Files.createDirectories(directory.resolve(name));
+        }
+
+        void start() throws IOException {
+            entries.clear();
+            transport = new RaftTransport(tls);
+            executor = Executors.newSingleThreadExecutor();
+            var config = new RaftConfig(name, address, "service-of-" + name, listAddresses(), dataDirectory, 500, 1);
+            log = new RaftLog(config, transport, this, executor, failure::complete);
+            portReservation.close();
+            log.start(Address.parse(address));
+        }
+
+        void stop() {
+            if (log != null) {
+                log.close();
+                transport.close();
+                executor.close();
+                log = null;
+                leaderTerm = 0;
+            }
+        }
+
+        Path copyDisk() throws IOException {
+            Path copy = directory.resolve(name + "-copy");
+            FileUtils.copyDirectory(dataDirectory.toFile(), copy.toFile());
+            return copy;
+        }
+
+        void wipeDisk() throws IOException {
+            FileUtils.cleanDirectory(dataDirectory.toFile());
+        }
+
+        void restoreDisk(Path copy) throws IOException {
+            wipeDisk();
+            FileUtils.copyDirectory(copy.toFile(), dataDirectory.toFile());
+        }
+
+        void commitEntry(String entry) {
+            readEntries();
+            log.proposeEntry(entry.getBytes(UTF_8), TIMEOUT).join();
+        }
+
+        List<String> readEntries() {
+            log.requestReadBarrier(TIMEOUT).join();
+            return List.copyOf(entries);
+        }
+
+        @Override
+        public String decodeEntry(byte[] entry) {
+            return new String(entry, UTF_8);
+        }
+
+        @Override
+        public List<String> decodeSnapshot(byte[] snapshot) {
+            return new String(snapshot, UTF_8).lines().toList();
+        }
+
+        @Override
+        public void applyEntry(long index, long term, String entry) {
+            entries.add(entry);
+        }
+
+        @Override
+        public void startLeading(long term) {
+            leaderTerm = term;
+        }
+
+        @Override
+        public void stopLeading() {
+            leaderTerm = 0;
+        }
+
+        @Override
+        public synchronized Supplier<byte[]> captureSnapshot() {
+            snapshotCount++;
+            List<String> view = List.copyOf(entries);
+            return () -> String.join("\n", view).getBytes(UTF_8);
+        }
+
+        @Override
+        public void restoreSnapshot(List<String> snapshot) {
+            hasRestoredSnapshot = true;
+            entries.clear();
+            entries.addAll(snapshot);
+        }
+    }
+}
