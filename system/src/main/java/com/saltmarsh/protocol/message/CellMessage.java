@@ -12,7 +12,7 @@ import java.util.List;
 /** Messages between a gateway and the wallet. */
 public sealed interface CellMessage extends Message {
     /** A gateway's first message to each leader. It resumes {@code leaseId}, or asks for a new lease if that is 0. */
-    record CellHello(LeaseTerms terms, long leaseId) implements CellMessage {}
+    record CellHello(long term, LeaseTerms terms, long leaseId) implements CellMessage {}
 
     /** The lease is committed. Its first report starts its validity. */
     record LeaseOpened(long leaseId) implements CellMessage {}

@@ -1,0 +1,43 @@
+package com.saltmarsh.protocol;
+
+/** The sizes of slices at both lease levels. All amounts are in micros; a price is the campaign's maximum price. */
+public final class SlicePolicy {
+    /** The smallest slice that a cell asks for, in prices. */
+    public static final int CELL_STANDING_PRICES = 128;
+    /** The smallest slice that a bidder is offered, in prices. */
+    public static final int BIDDER_STANDING_PRICES = 2;
+    /** Recent demand is halved at this interval, so it averages three seconds of traffic. */
+    public static final long DEMAND_HALF_LIFE_NANOS = 2_000_000_000;
+
+    /** Turns recent demand into about ten seconds of traffic. */
+    private static final int DEMAND_MULTIPLIER = 3;
+
+    private SlicePolicy() {}
+
+    /** Returns the most unspent money that may be below the wallet. While 5% is left, the wallet can fund a bid. */
+    public static long computeCap(long budget, long remaining, long price) {
+        long cap = Math.min(budget / 20 - price - 1, remaining / 2);
+        return cap < price ? 0 : cap;
+    }
+
+    /** Returns the most that one cell may hold. Under a thin cap, some cells hold one price and the rest nothing. */
+    public static long computeCellLimit(long cap, int cellCount, long price) {
+        return Math.min(cap, Math.max(computeShare(cap, cellCount, price), price));
+    }
+
+    /** Returns one holder's equal share of {@code total}, or 0 if that is too thin to bid with. */
+    public static long computeShare(long total, int holderCount, long price) {
+        long share = total / Math.max(1, holderCount);
+        return share < price ? 0 : share;
+    }
+
+    /** Returns the slice that a holder would have if there were no limit. */
+    public static long computeTarget(int standingPrices, long recentDemand, long price) {
+        return Math.max(standingPrices * price, Math.min(recentDemand, Long.MAX_VALUE / 16) * DEMAND_MULTIPLIER);
+    }
+
+    /** A slice is refilled at half of its target, or when it cannot pay the price. */
+    public static boolean needsRefill(long balance, long target, long price) {
+        return balance <= target / 2 || balance < price;
+    }
+}

@@ -1,0 +1,49 @@
+package com.saltmarsh.protocol;
+
+import com.saltmarsh.protocol.message.Message;
+import com.saltmarsh.protocol.message.Message.LeaderAnnouncement;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's connection to the wallet leader. A node is connected to every replica and follows the highest announced term,
+ * so a failover needs no timeout, redirect or handshake.
+ */
+public final class WalletLink {
+    private @Nullable Connection leader;
+    private long term;
+
+    /** Follows the announcing leader, unless a later term is known or it is followed already. */
+    public boolean tryFollow(Connection connection, LeaderAnnouncement announcement) {
+        if (announcement.term() < term || (announcement.term() == term && isLeader(connection))) {
+            return false;
+        }
+        leader = connection;
+        term = announcement.term();
+        return true;
+    }
+
+    public void onClosed(Connection connection) {
+        if (isLeader(connection)) {
+            leader = null;
+        }
+    }
+
+    public boolean isLeader(Connection connection) {
+        return connection.equals(leader);
+    }
+
+    public boolean isConnected() {
+        return leader != null;
+    }
+
+    public long getTerm() {
+        return term;
+    }
+
+    /** Drops the message if there is no leader. */
+    public void send(Message message) {
+        if (leader != null) {
+            leader.send(message);
+        }
+    }
+}

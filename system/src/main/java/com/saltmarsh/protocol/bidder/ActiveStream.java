@@ -1,0 +1,132 @@
+package com.saltmarsh.protocol.bidder;
+
+import com.saltmarsh.protocol.CatalogFollower;
+import com.saltmarsh.protocol.Clock;
+import com.saltmarsh.protocol.Connection;
+import com.saltmarsh.protocol.Ticker;
+import com.saltmarsh.protocol.Timeouts;
+import com.saltmarsh.protocol.message.BidderMessage.StreamAssignment;
+import com.saltmarsh.protocol.message.Message;
+import com.saltmarsh.protocol.message.Message.CatalogDelta;
+import com.saltmarsh.protocol.message.StreamMessage.AuctionReply;
+import com.saltmarsh.protocol.message.StreamMessage.AuctionRequest;
+import com.saltmarsh.protocol.message.StreamMessage.NoOffer;
+import com.saltmarsh.protocol.message.StreamMessage.Offers;
+import com.saltmarsh.protocol.message.StreamMessage.StreamHeartbeat;
+import com.saltmarsh.protocol.message.StreamMessage.StreamHello;
+import com.saltmarsh.protocol.message.StreamMessage.StreamReady;
+import com.saltmarsh.protocol.message.StreamMessage.StreamUpdate;
+import com.saltmarsh.protocol.model.NoBidReason;
+import java.time.Duration;
+
+/** The bidder's end of the stream on which it takes requests. */
+final class ActiveStream {
+    private static final Duration HEARTBEAT_INTERVAL = Duration.ofNanos(Timeouts.HEARTBEAT_NANOS);
+    /** After a fence, outcomes that arrive within this time keep their offers from being presumed. */
+    private static final Duration OUTCOME_TIMEOUT = Duration.ofMillis(100);
+
+    final StreamAssignment assignment;
+    final Connection connection;
+    final RetainedOffers retainedOffers = new RetainedOffers();
+
+    private final LocalWallet wallet;
+    private final CatalogFollower catalog;
+    private final Ticker ticker;
+    private long lastContactNanos;
+    private long lastHeartbeatNanos;
+    private long fenceNanos;
+    private long acknowledgedSequence;
+    private boolean answered;
+    private boolean ready;
+    private boolean leaving;
+    private boolean fenced;
+
+    ActiveStream(
+            StreamAssignment assignment,
+            Connection connection,
+            Matcher matcher,
+            CatalogFollower catalog,
+            Ticker ticker) {
+        this.assignment = assignment;
+        this.connection = connection;
+        this.wallet = new LocalWallet(matcher, retainedOffers);
+        this.catalog = catalog;
+        this.ticker = ticker;
+        this.lastContactNanos = ticker.getRunningNanos();
+        connection.send(new StreamHello(assignment.leaseId(), assignment.streamId()));
+        catalog.requestChanges(connection);
+    }
+
+    void onMessage(Message message, Clock clock) {
+        lastContactNanos = ticker.getRunningNanos();
+        answered = true;
+        switch (message) {
+            case AuctionRequest request -> {
+                AuctionReply reply = fenced
+                        ? new NoOffer(NoBidReason.UNAVAILABLE)
+                        : wallet.runAuction(request, clock.getEpochMillis());
+                if (reply instanceof Offers offers) {
+                    acknowledgedSequence = offers.decidedSequence();
+                }
+                connection.send(reply);
+            }
+            case StreamUpdate update -> wallet.applyUpdate(update);
+            case CatalogDelta delta -> catalog.onDelta(connection, delta);
+            case StreamReady _ -> ready = true;
+            default -> connection.close();
+        }
+    }
+
+    /** The gateway reports an offer only when a second node has its outcome, so new outcomes are acknowledged early. */
+    void sendHeartbeatIfDue() {
+        if (retainedOffers.getDecidedSequence() > acknowledgedSequence
+                || ticker.hasElapsed(lastHeartbeatNanos, HEARTBEAT_INTERVAL)) {
+            sendHeartbeat();
+        }
+    }
+
+    void startLeaving() {
+        leaving = true;
+        sendHeartbeat();
+    }
+
+    void fence() {
+        if (!fenced) {
+            fenced = true;
+            fenceNanos = ticker.getRunningNanos();
+        }
+    }
+
+    void close() {
+        connection.close();
+        wallet.clearExhaustion();
+    }
+
+    boolean isReady() {
+        return ready && !fenced;
+    }
+
+    boolean isFenced() {
+        return fenced;
+    }
+
+    boolean hasAnswered() {
+        return answered;
+    }
+
+    boolean isRecoveryDue() {
+        return fenced
+                && (retainedOffers.getDecidedSequence() == retainedOffers.getNextSequence()
+                        || ticker.hasElapsed(fenceNanos, OUTCOME_TIMEOUT));
+    }
+
+    boolean isSilent(Duration duration) {
+        return ticker.hasElapsed(lastContactNanos, duration);
+    }
+
+    private void sendHeartbeat() {
+        acknowledgedSequence = retainedOffers.getDecidedSequence();
+        lastHeartbeatNanos = ticker.getRunningNanos();
+        connection.send(new StreamHeartbeat(acknowledgedSequence, leaving));
+    }
+}

@@ -1,0 +1,210 @@
+package com.saltmarsh.protocol.bidder;
+
+import com.saltmarsh.protocol.CatalogFollower;
+import com.saltmarsh.protocol.Clock;
+import com.saltmarsh.protocol.Connection;
+import com.saltmarsh.protocol.EventListener;
+import com.saltmarsh.protocol.EventListener.Event;
+import com.saltmarsh.protocol.ProtocolNode;
+import com.saltmarsh.protocol.Ticker;
+import com.saltmarsh.protocol.Timeouts;
+import com.saltmarsh.protocol.WalletLink;
+import com.saltmarsh.protocol.message.BidderMessage.BidderPhase;
+import com.saltmarsh.protocol.message.BidderMessage.BidderStatus;
+import com.saltmarsh.protocol.message.BidderMessage.LeaveRequest;
+import com.saltmarsh.protocol.message.BidderMessage.RecoveryRequest;
+import com.saltmarsh.protocol.message.BidderMessage.StreamAssignment;
+import com.saltmarsh.protocol.message.BidderMessage.StreamRelease;
+import com.saltmarsh.protocol.message.Message;
+import com.saltmarsh.protocol.message.Message.LeaderAnnouncement;
+import com.saltmarsh.protocol.message.StreamMessage.StreamReady;
+import com.saltmarsh.protocol.model.NodeInfo;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One bidder incarnation: at most one active stream, and the ended streams that the wallet has not released yet. */
+public final class Bidder implements ProtocolNode {
+    private static final Duration UNREACHABLE_TIMEOUT = Duration.ofSeconds(5);
+
+    private final NodeInfo node;
+    private final Timeouts timeouts;
+    private final Clock clock;
+    private final Matcher matcher;
+    private final Function<String, Connection> gatewayDialer;
+    private final EventListener listener;
+    private final Ticker ticker;
+    private final CatalogFollower catalog;
+    private final WalletLink wallet = new WalletLink();
+    private final Map<Long, RetainedOffers> endedStreams = new TreeMap<>();
+    private @Nullable ActiveStream stream;
+    /** The highest stream that was assigned or reported. Ids only increase, so this also fences delayed assignments. */
+    private long highestStreamId;
+
+    private long unreachableLeaseId;
+    private long unreachableNanos;
+    private long lastStatusNanos;
+    private boolean draining;
+
+    public Bidder(
+            NodeInfo node,
+            Timeouts timeouts,
+            Clock clock,
+            Matcher matcher,
+            Function<String, Connection> gatewayDialer,
+            EventListener listener) {
+        this.node = node;
+        this.timeouts = timeouts;
+        this.clock = clock;
+        this.matcher = matcher;
+        this.gatewayDialer = gatewayDialer;
+        this.listener = listener;
+        this.ticker = new Ticker(clock);
+        this.catalog = new CatalogFollower(matcher::putCampaign);
+    }
+
+    @Override
+    public void onMessage(Connection connection, Message message) {
+        if (stream != null && connection.equals(stream.connection)) {
+            stream.onMessage(message, clock);
+            if (message instanceof StreamReady) {
+                sendStatus();
+            }
+        } else if (message instanceof LeaderAnnouncement announcement) {
+            if (wallet.tryFollow(connection, announcement)) {
+                sendStatus();
+            }
+        } else if (wallet.isLeader(connection)) {
+            onLeaderMessage(message);
+        }
+    }
+
+    private void onLeaderMessage(Message message) {
+        switch (message) {
+            case StreamAssignment assignment -> onAssignment(assignment);
+            case LeaveRequest(long streamId)
+            when stream != null && streamId == getActiveStreamId() -> stream.startLeaving();
+            case RecoveryRequest(long streamId)
+            when stream != null && streamId == getActiveStreamId() -> stream.fence();
+            case RecoveryRequest(long streamId) -> sendRecoveryReport(streamId);
+            case StreamRelease(long streamId) -> {
+                if (stream != null && streamId == getActiveStreamId()) {
+                    endStream(stream, "the wallet closed it");
+                }
+                endedStreams.remove(streamId);
+            }
+            default -> {}
+        }
+    }
+
+    private void onAssignment(StreamAssignment assignment) {
+        if (assignment.streamId() > highestStreamId) {
+            highestStreamId = assignment.streamId();
+            if (stream == null && !draining) {
+                stream = new ActiveStream(
+                        assignment, gatewayDialer.apply(assignment.gatewayAddress()), matcher, catalog, ticker);
+            } else {
+                endedStreams.put(assignment.streamId(), new RetainedOffers());
+            }
+        }
+        sendStatus();
+    }
+
+    @Override
+    public void onClosed(Connection connection) {
+        wallet.onClosed(connection);
+        if (stream != null && connection.equals(stream.connection)) {
+            endStream(stream, "the connection closed");
+        }
+    }
+
+    @Override
+    public long poll() {
+        if (!ticker.tryTick()) {
+            return ticker.getNanosUntilTick();
+        }
+        if (stream != null && stream.isRecoveryDue()) {
+            endStream(stream, "its lease is fenced");
+        } else if (stream != null && stream.isSilent(timeouts.streamTimeout())) {
+            endStream(stream, "the gateway is silent");
+        } else if (stream != null) {
+            stream.sendHeartbeatIfDue();
+        }
+        // In the steady state a status only has to arrive within the wallet's isolation timeout.
+        long intervalNanos = endedStreams.isEmpty() ? timeouts.streamTimeout().toNanos() / 2 : Timeouts.HEARTBEAT_NANOS;
+        if (ticker.hasElapsed(lastStatusNanos, Duration.ofNanos(intervalNanos))) {
+            sendStatus();
+        }
+        return ticker.getNanosUntilTick();
+    }
+
+    /** Leaves the cell after the requests in flight, and accepts no new stream. */
+    public void startDrain() {
+        draining = true;
+        sendStatus();
+        if (stream != null) {
+            stream.startLeaving();
+        }
+    }
+
+    /** Returns whether the process can exit without losing the only copy of an offer. */
+    public boolean isDrained() {
+        return draining && stream == null && endedStreams.isEmpty();
+    }
+
+    public boolean isReady() {
+        return !draining && stream != null && stream.isReady();
+    }
+
+    public int getCatalogVersion() {
+        return catalog.getVersion();
+    }
+
+    public int getRetainedOfferCount() {
+        return (stream == null ? 0 : stream.retainedOffers.size())
+                + endedStreams.values().stream().mapToInt(RetainedOffers::size).sum();
+    }
+
+    private long getActiveStreamId() {
+        return stream == null ? 0 : stream.assignment.streamId();
+    }
+
+    private void endStream(ActiveStream ended, String cause) {
+        long streamId = ended.assignment.streamId();
+        stream = null;
+        ended.close();
+        endedStreams.put(streamId, ended.retainedOffers);
+        listener.onEvent(Event.STREAM_ENDED, "streamId=%d: %s".formatted(streamId, cause));
+        if (!ended.hasAnswered() || ended.isSilent(timeouts.streamTimeout())) {
+            unreachableLeaseId = ended.assignment.leaseId();
+            unreachableNanos = ticker.getRunningNanos();
+        }
+        if (ended.isFenced()) {
+            sendRecoveryReport(streamId);
+        }
+        sendStatus();
+    }
+
+    private void sendRecoveryReport(long streamId) {
+        // A stream that is reported as empty must never start, even if its assignment arrives later.
+        highestStreamId = Math.max(highestStreamId, streamId);
+        wallet.send(endedStreams
+                .computeIfAbsent(streamId, _ -> new RetainedOffers())
+                .createRecoveryReport(streamId, node.incarnation()));
+    }
+
+    private void sendStatus() {
+        lastStatusNanos = ticker.getRunningNanos();
+        BidderPhase phase = draining ? BidderPhase.DRAINING : isReady() ? BidderPhase.READY : BidderPhase.STARTING;
+        wallet.send(new BidderStatus(
+                node,
+                phase,
+                getActiveStreamId(),
+                highestStreamId,
+                List.copyOf(endedStreams.keySet()),
+                ticker.hasElapsed(unreachableNanos, UNREACHABLE_TIMEOUT) ? 0 : unreachableLeaseId));
+    }
+}

@@ -1,0 +1,69 @@
+package com.saltmarsh.protocol.bidder;
+
+import com.saltmarsh.auction.CampaignIndex;
+import com.saltmarsh.auction.MatchCursor;
+import com.saltmarsh.campaign.CampaignCodec;
+import com.saltmarsh.openrtb.BidRequest;
+import com.saltmarsh.openrtb.BidRequestParser;
+import com.saltmarsh.openrtb.InvalidRequestException;
+import com.saltmarsh.protocol.model.Candidate;
+import com.saltmarsh.protocol.model.CatalogEntry;
+import com.saltmarsh.protocol.model.LongColumn;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/** Matches with the OpenRTB parser and the campaign index. */
+public final class IndexMatcher implements Matcher {
+    private final BidRequestParser parser = new BidRequestParser();
+    private final CampaignIndex index;
+    private final LongColumn revisions = new LongColumn();
+    private final BitSet exhaustedCampaigns = new BitSet();
+    private @Nullable MatchCursor cursor;
+
+    public IndexMatcher(long tieSeed) {
+        index = new CampaignIndex(tieSeed);
+    }
+
+    @Override
+    public void putCampaign(CatalogEntry entry) {
+        index.put(entry.campaignIndex(), CampaignCodec.decode(entry.definition().matchingBytes()));
+        index.setExhausted(entry.campaignIndex(), exhaustedCampaigns.get(entry.campaignIndex()));
+        revisions.set(entry.campaignIndex(), entry.revision());
+    }
+
+    @Override
+    public void setExhausted(int campaignIndex, boolean exhausted) {
+        exhaustedCampaigns.set(campaignIndex, exhausted);
+        if (revisions.get(campaignIndex) != 0) {
+            index.setExhausted(campaignIndex, exhausted);
+        }
+    }
+
+    @Override
+    public BidRequest parseRequest(byte[] body) throws InvalidRequestException {
+        return parser.parse(body, 0, body.length);
+    }
+
+    @Override
+    public void startMatch(BidRequest request, int impressionIndex, long epochMillis) {
+        cursor = index.match(request, impressionIndex, epochMillis);
+    }
+
+    @Override
+    public @Nullable Candidate nextCandidate() {
+        if (cursor == null || !cursor.next()) {
+            return null;
+        }
+        return new Candidate(
+                cursor.campaignIndex(),
+                (int) revisions.get(cursor.campaignIndex()),
+                cursor.creativeIndex(),
+                cursor.priceMicros(),
+                cursor.dealId());
+    }
+
+    @Override
+    public boolean hasExhaustedMatch() {
+        return cursor != null && cursor.hasExhaustedMatch();
+    }
+}

@@ -1,0 +1,98 @@
+package com.saltmarsh.protocol.bidder;
+
+import com.saltmarsh.openrtb.BidRequest;
+import com.saltmarsh.openrtb.InvalidRequestException;
+import com.saltmarsh.protocol.message.StreamMessage.AuctionReply;
+import com.saltmarsh.protocol.message.StreamMessage.AuctionRequest;
+import com.saltmarsh.protocol.message.StreamMessage.NoOffer;
+import com.saltmarsh.protocol.message.StreamMessage.Offers;
+import com.saltmarsh.protocol.message.StreamMessage.Rejection;
+import com.saltmarsh.protocol.message.StreamMessage.StreamUpdate;
+import com.saltmarsh.protocol.model.Candidate;
+import com.saltmarsh.protocol.model.LongColumn;
+import com.saltmarsh.protocol.model.NoBidReason;
+import com.saltmarsh.protocol.model.Offer;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/** A bidder's slices for one stream, and the auctions that spend them with no round trip. */
+final class LocalWallet {
+    private final Matcher matcher;
+    private final RetainedOffers retainedOffers;
+    /** A balance is negative while a recall has overtaken offers that the gateway has not seen yet. */
+    private final LongColumn slices = new LongColumn();
+
+    private final BitSet exhaustedCampaigns = new BitSet();
+
+    LocalWallet(Matcher matcher, RetainedOffers retainedOffers) {
+        this.matcher = matcher;
+        this.retainedOffers = retainedOffers;
+    }
+
+    void applyUpdate(StreamUpdate update) {
+        retainedOffers.applyUpdate(update);
+        update.sliceChanges().forEach(slices::add);
+        update.exhaustionChanges().forEach((campaignIndex, flag) -> {
+            exhaustedCampaigns.set(campaignIndex, flag != 0);
+            matcher.setExhausted(campaignIndex, flag != 0);
+        });
+    }
+
+    /** The matcher outlives the stream, and the next gateway sends its own list of exhausted campaigns. */
+    void clearExhaustion() {
+        exhaustedCampaigns.stream().forEach(campaignIndex -> matcher.setExhausted(campaignIndex, false));
+    }
+
+    AuctionReply runAuction(AuctionRequest auction, long epochMillis) {
+        BidRequest request;
+        try {
+            request = matcher.parseRequest(auction.body());
+        } catch (InvalidRequestException exception) {
+            return new Rejection(String.valueOf(exception.getMessage()));
+        }
+        if (request.test()) {
+            return new NoOffer(NoBidReason.TEST);
+        }
+        List<Offer> offers = new ArrayList<>(request.impressions().size());
+        boolean exhaustedMatch = false;
+        for (int index = 0; index < request.impressions().size(); index++) {
+            matcher.startMatch(request, index, epochMillis);
+            Candidate winner = matcher.nextCandidate();
+            if (winner == null) {
+                exhaustedMatch = exhaustedMatch || matcher.hasExhaustedMatch();
+                continue;
+            }
+            boolean funded = tryDebit(winner);
+            var offer = new Offer(
+                    retainedOffers.getNextSequence(),
+                    request.impressions().get(index).id(),
+                    funded,
+                    funded ? List.of(winner) : listCandidates(winner, auction.candidateLimit()));
+            retainedOffers.addOffer(request.id(), offer, epochMillis);
+            offers.add(offer);
+        }
+        if (offers.isEmpty()) {
+            return new NoOffer(exhaustedMatch ? NoBidReason.BUDGET : NoBidReason.NO_MATCH);
+        }
+        return new Offers(request.id(), request.tmaxMillis(), offers, retainedOffers.getDecidedSequence());
+    }
+
+    private boolean tryDebit(Candidate candidate) {
+        if (slices.get(candidate.campaignIndex()) < candidate.priceMicros()) {
+            return false;
+        }
+        slices.add(candidate.campaignIndex(), -candidate.priceMicros());
+        return true;
+    }
+
+    private List<Candidate> listCandidates(Candidate winner, int candidateLimit) {
+        List<Candidate> candidates = new ArrayList<>(candidateLimit);
+        Candidate candidate = winner;
+        while (candidate != null) {
+            candidates.add(candidate);
+            candidate = candidates.size() < candidateLimit ? matcher.nextCandidate() : null;
+        }
+        return candidates;
+    }
+}

@@ -1,0 +1,27 @@
+package com.saltmarsh.protocol.bidder;
+
+import com.saltmarsh.openrtb.BidRequest;
+import com.saltmarsh.openrtb.InvalidRequestException;
+import com.saltmarsh.protocol.model.Candidate;
+import com.saltmarsh.protocol.model.CatalogEntry;
+import org.jspecify.annotations.Nullable;
+
+/** Parses requests and ranks campaigns for one bidder. */
+public interface Matcher {
+    void putCampaign(CatalogEntry entry);
+
+    /** Excludes or includes a campaign, which may not have been put yet. */
+    void setExhausted(int campaignIndex, boolean exhausted);
+
+    BidRequest parseRequest(byte[] body) throws InvalidRequestException;
+
+    /** Starts the iteration of {@link #nextCandidate} for one impression. */
+    void startMatch(BidRequest request, int impressionIndex, long epochMillis);
+
+    /** Returns the next eligible campaign that is not exhausted, in descending price. */
+    @Nullable
+    Candidate nextCandidate();
+
+    /** Returns whether an exhausted campaign is eligible for an impression that has no candidate. */
+    boolean hasExhaustedMatch();
+}

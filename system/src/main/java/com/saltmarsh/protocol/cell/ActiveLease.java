@@ -1,0 +1,108 @@
+package com.saltmarsh.protocol.cell;
+
+import com.saltmarsh.protocol.Clock;
+import com.saltmarsh.protocol.EventListener;
+import com.saltmarsh.protocol.Ticker;
+import com.saltmarsh.protocol.WalletLink;
+import com.saltmarsh.protocol.message.CellMessage.CellPhase;
+import com.saltmarsh.protocol.message.CellMessage.ReportReply;
+import com.saltmarsh.protocol.model.Catalog;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Everything that a gateway has under one cell lease. A new lease starts with no money and no streams. */
+final class ActiveLease {
+    final long id;
+    final CellWallet wallet;
+    final LeaseLog log;
+    final SpendReporter reporter;
+    final StreamRouter router;
+    final RequestPipeline pipeline;
+    final StreamTable streamTable;
+
+    private final CellConfig config;
+    private final Clock clock;
+    private final Ticker ticker;
+    private final Catalog catalog;
+    private CellPhase phase = CellPhase.SERVING;
+    /** The wallet's catalog version when the lease began. No bidder gets requests with an older catalog. */
+    private int requiredCatalogVersion = Integer.MAX_VALUE;
+
+    ActiveLease(
+            long id,
+            CellConfig config,
+            Clock clock,
+            WalletLink link,
+            Catalog catalog,
+            ReceiptLog receiptLog,
+            EventListener listener) {
+        this.id = id;
+        this.config = config;
+        this.clock = clock;
+        this.catalog = catalog;
+        List<BidderStream> streams = new ArrayList<>();
+        ticker = new Ticker(clock);
+        wallet = new CellWallet(ticker);
+        log = new LeaseLog(id, receiptLog, ticker);
+        reporter = new SpendReporter(id, config, clock, link, wallet, log, streams);
+        router = new StreamRouter(streams, config.deadline().toNanos());
+        var funder = new OfferFunder(
+                id, wallet, reporter, link, ticker, config.deadline().toNanos());
+        pipeline = new RequestPipeline(id, config, clock, link, router, funder, reporter, log);
+        streamTable = new StreamTable(streams, wallet, pipeline, log, ticker, listener);
+        for (int campaignIndex = 0; campaignIndex < catalog.size(); campaignIndex++) {
+            if (catalog.getEntry(campaignIndex).revision() != 0) {
+                wallet.putCampaign(catalog.getEntry(campaignIndex));
+            }
+        }
+    }
+
+    boolean isServing() {
+        return phase == CellPhase.SERVING;
+    }
+
+    boolean isReady() {
+        return isServing()
+                && reporter.isLeaseValid(clock.getNanos())
+                && !log.isStalled()
+                && router.countRoutableStreams() > 0;
+    }
+
+    /** Lets the requests in flight finish, then ends every stream and gives the lease back. */
+    void startDrain() {
+        phase = CellPhase.DRAINING;
+    }
+
+    /** Stops at once. Later reports can still close the streams whose bidders have not reported. */
+    void abortLease(String cause) {
+        startDrain();
+        pipeline.abortRequests();
+        streamTable.endAllStreams(cause, clock.getNanos());
+    }
+
+    void applyReply(ReportReply reply) {
+        requiredCatalogVersion = Math.min(requiredCatalogVersion, reply.catalogVersion());
+        wallet.applyRefills(reply);
+        if (isServing()) {
+            streamTable.updateStreams(reply);
+        }
+    }
+
+    long poll() {
+        long nowNanos = clock.getNanos();
+        boolean ticked = ticker.tryTick();
+        long delayNanos = pipeline.runTimers(nowNanos);
+        if (ticked) {
+            streamTable.endInactiveStreams(config.timeouts().streamTimeout(), nowNanos);
+            wallet.sweepAccounts();
+        }
+        if (!isServing() && pipeline.getInFlightCount() == 0) {
+            streamTable.endAllStreams("the gateway is draining", nowNanos);
+        }
+        log.requestSync(ticked);
+        delayNanos = Math.min(
+                delayNanos, streamTable.sendUpdates(catalog, catalog.getVersion() >= requiredCatalogVersion, nowNanos));
+        delayNanos = Math.min(delayNanos, reporter.sendReportIfDue(phase, catalog.getVersion(), nowNanos));
+        return Math.min(delayNanos, ticker.getNanosUntilTick());
+    }
+}

@@ -1,0 +1,13 @@
+package com.saltmarsh.protocol.cell;
+
+import com.saltmarsh.protocol.model.Amounts;
+import com.saltmarsh.protocol.model.LongColumn;
+
+/** The gateway's record of one bidder's slices, and the changes that the bidder has not been sent yet. */
+final class BidderSlices {
+    final LongColumn balances = new LongColumn();
+    Amounts sliceChanges = new Amounts();
+    Amounts exhaustionChanges = new Amounts();
+    /** Campaigns below this index have been offered a standing slice. */
+    int standingIndex;
+}

@@ -1,0 +1,243 @@
+package com.saltmarsh.protocol.cell;
+
+import com.saltmarsh.protocol.CatalogFollower;
+import com.saltmarsh.protocol.Clock;
+import com.saltmarsh.protocol.Connection;
+import com.saltmarsh.protocol.EventListener;
+import com.saltmarsh.protocol.EventListener.Event;
+import com.saltmarsh.protocol.ProtocolNode;
+import com.saltmarsh.protocol.Timeouts;
+import com.saltmarsh.protocol.WalletLink;
+import com.saltmarsh.protocol.message.CellMessage.BackupAssignment;
+import com.saltmarsh.protocol.message.CellMessage.BudgetNotice;
+import com.saltmarsh.protocol.message.CellMessage.CellHello;
+import com.saltmarsh.protocol.message.CellMessage.GrantReply;
+import com.saltmarsh.protocol.message.CellMessage.LeaseOpened;
+import com.saltmarsh.protocol.message.CellMessage.LogReport;
+import com.saltmarsh.protocol.message.CellMessage.PendingAccepted;
+import com.saltmarsh.protocol.message.CellMessage.ReportReply;
+import com.saltmarsh.protocol.message.CellMessage.SampleReply;
+import com.saltmarsh.protocol.message.CellMessage.SampleRequest;
+import com.saltmarsh.protocol.message.Message;
+import com.saltmarsh.protocol.message.Message.CatalogDelta;
+import com.saltmarsh.protocol.message.Message.LeaderAnnouncement;
+import com.saltmarsh.protocol.message.StreamMessage.StreamHello;
+import com.saltmarsh.protocol.model.Catalog;
+import com.saltmarsh.protocol.model.CatalogEntry;
+import com.saltmarsh.protocol.model.LeaseState;
+import com.saltmarsh.protocol.model.NoBidReason;
+import org.jspecify.annotations.Nullable;
+
+/** The protocol logic of a gateway: it follows the wallet leader and holds one cell lease after another. */
+public final class Cell implements ProtocolNode {
+    private final CellConfig config;
+    private final Clock clock;
+    private final ReceiptLog receiptLog;
+    private final EventListener listener;
+    private final WalletLink link = new WalletLink();
+    private final Catalog catalog = new Catalog();
+    private final CatalogFollower catalogFollower = new CatalogFollower(this::putCampaign);
+    private final RequestSampler sampler;
+    private @Nullable ActiveLease lease;
+    private long highestCommitIndex;
+    private boolean draining;
+    /** The disk failed or the wallet lost commits. The gateway takes no further lease until it is restarted. */
+    private boolean stopped;
+
+    public Cell(CellConfig config, Clock clock, ReceiptLog receiptLog, EventListener listener) {
+        this.config = config;
+        this.clock = clock;
+        this.receiptLog = receiptLog;
+        this.listener = listener;
+        this.sampler = new RequestSampler(clock.getNanos());
+    }
+
+    /** Starts an auction. The cell keeps {@code body}, and answers {@code caller} before the deadline. */
+    public void onRequest(byte[] body, long arrivalNanos, Caller caller) {
+        sampler.offerRequest(body, arrivalNanos);
+        if (lease != null && lease.isServing()) {
+            lease.pipeline.onRequest(body, arrivalNanos, caller);
+        } else {
+            caller.sendNoBid(NoBidReason.UNAVAILABLE);
+        }
+    }
+
+    @Override
+    public void onMessage(Connection connection, Message message) {
+        if (message instanceof LeaderAnnouncement announcement) {
+            onAnnouncement(connection, announcement);
+        } else if (message instanceof SampleRequest request) {
+            connection.send(new SampleReply(request.sampleId(), sampler.listBodies(clock.getNanos())));
+        } else if (link.isLeader(connection)) {
+            onLeaderMessage(connection, message);
+        } else if (message instanceof StreamHello hello) {
+            ActiveLease current = findLease(hello.leaseId());
+            if (current == null
+                    || !current.isServing()
+                    || !current.streamTable.tryAttach(connection, hello.streamId(), clock.getNanos())) {
+                connection.close();
+            }
+        } else if (lease != null) {
+            lease.streamTable.onMessage(connection, message);
+        }
+    }
+
+    private void onAnnouncement(Connection connection, LeaderAnnouncement announcement) {
+        if (stopped || !link.tryFollow(connection, announcement)) {
+            return;
+        }
+        if (announcement.commitIndex() < highestCommitIndex) {
+            listener.onEvent(
+                    Event.WALLET_REGRESSED,
+                    "the leader of term=%d has commitIndex=%d, but this gateway has seen commitIndex=%d"
+                            .formatted(announcement.term(), announcement.commitIndex(), highestCommitIndex));
+            stopBidding("the wallet lost commits");
+            return;
+        }
+        sendHello();
+        catalogFollower.requestChanges(connection);
+    }
+
+    private void sendHello() {
+        if (lease != null) {
+            link.send(new CellHello(link.getTerm(), config.terms(), lease.id));
+            lease.reporter.resendReport();
+        } else if (!draining) {
+            link.send(new CellHello(link.getTerm(), config.terms(), 0));
+        }
+    }
+
+    private void onLeaderMessage(Connection connection, Message message) {
+        switch (message) {
+            case CatalogDelta delta -> catalogFollower.onDelta(connection, delta);
+            case BackupAssignment assignment -> receiptLog.assignBackups(assignment.stores());
+            case LeaseOpened opened
+            when lease == null && !stopped && !draining -> {
+                lease = new ActiveLease(opened.leaseId(), config, clock, link, catalog, receiptLog, listener);
+                listener.onEvent(Event.LEASE_OPENED, "leaseId=" + opened.leaseId());
+            }
+            default -> {
+                if (lease != null) {
+                    onLeaseMessage(lease, message);
+                }
+            }
+        }
+    }
+
+    private void onLeaseMessage(ActiveLease current, Message message) {
+        switch (message) {
+            case GrantReply reply when reply.leaseId() == current.id -> current.pipeline.onGrantReply(reply);
+            case PendingAccepted accepted
+            when accepted.leaseId() == current.id -> current.pipeline.onPendingAccepted(accepted);
+            case ReportReply reply when reply.leaseId() == current.id -> onReportReply(current, reply);
+            case BudgetNotice notice -> current.wallet.applyNotice(notice);
+            default -> {}
+        }
+    }
+
+    private void onReportReply(ActiveLease current, ReportReply reply) {
+        if (!current.reporter.tryAcceptReply(reply)) {
+            return;
+        }
+        highestCommitIndex = Math.max(highestCommitIndex, reply.commitIndex());
+        if (reply.state() == LeaseState.OPEN) {
+            current.applyReply(reply);
+        } else if (reply.state() == LeaseState.CLOSED) {
+            dropLease(current, "the wallet closed the lease");
+            sendHello();
+        } else if (current.isServing()) {
+            listener.onEvent(Event.LEASE_FENCED, "leaseId=" + current.id);
+            current.abortLease("the lease is fenced");
+        }
+    }
+
+    @Override
+    public void onClosed(Connection connection) {
+        link.onClosed(connection);
+        if (lease != null) {
+            lease.streamTable.onClosed(connection, clock.getNanos());
+        }
+    }
+
+    @Override
+    public long poll() {
+        return lease == null ? Timeouts.TICK_NANOS : lease.poll();
+    }
+
+    public void onLogSynced(long leaseId, long position) {
+        ActiveLease current = findLease(leaseId);
+        if (current != null) {
+            current.log.onSynced(position);
+            current.pipeline.onLogSynced();
+        }
+    }
+
+    public void onLogBackedUp(long leaseId, long position) {
+        ActiveLease current = findLease(leaseId);
+        if (current != null) {
+            current.log.onBackedUp(position);
+        }
+    }
+
+    public void onLogRead(LogReport report) {
+        link.send(report);
+    }
+
+    /** Stops bidding and reporting. The wallet then fences the lease, and the bidders close its streams. */
+    public void onLogFailed() {
+        stopBidding("the receipt log failed");
+    }
+
+    public void startDrain() {
+        draining = true;
+        if (lease != null) {
+            lease.startDrain();
+        }
+    }
+
+    public boolean isDrained() {
+        return draining && lease == null;
+    }
+
+    public boolean isReady() {
+        return lease != null && lease.isReady();
+    }
+
+    public CellStatus getStatus() {
+        if (lease == null) {
+            return new CellStatus(0, 0, 0, catalog.getVersion(), 0, 0);
+        }
+        return new CellStatus(
+                lease.id,
+                lease.router.countRoutableStreams(),
+                lease.pipeline.getInFlightCount(),
+                catalog.getVersion(),
+                lease.reporter.getReportAgeNanos(),
+                Math.max(0, lease.log.getSyncedPosition() - lease.log.getBackedUpPosition()));
+    }
+
+    private void putCampaign(CatalogEntry entry) {
+        catalog.putEntry(entry);
+        if (lease != null) {
+            lease.wallet.putCampaign(entry);
+        }
+    }
+
+    private @Nullable ActiveLease findLease(long leaseId) {
+        return lease != null && lease.id == leaseId ? lease : null;
+    }
+
+    private void stopBidding(String cause) {
+        stopped = true;
+        if (lease != null) {
+            dropLease(lease, cause);
+        }
+    }
+
+    private void dropLease(ActiveLease current, String cause) {
+        current.abortLease(cause);
+        receiptLog.closeLog();
+        lease = null;
+        listener.onEvent(Event.LEASE_CLOSED, "leaseId=%d: %s".formatted(current.id, cause));
+    }
+}

@@ -1,0 +1,43 @@
+package com.saltmarsh.protocol.cell;
+
+import com.saltmarsh.protocol.model.CatalogEntry;
+
+/** One campaign's money in a cell. */
+final class CellAccount {
+    final int campaignIndex;
+    CatalogEntry entry;
+    // Copies of two values of the entry, which the bid path would otherwise reach through two more cache misses.
+    int revision;
+    long maxPriceMicros;
+
+    /** The cell's unspent money, its bidders' slices included. */
+    long heldMicros;
+    /** The part of {@link #heldMicros} that is in bidders' slices. */
+    long subleasedMicros;
+    /** The most that the wallet last allowed the cell to hold. */
+    long limitMicros;
+
+    boolean exhausted;
+    boolean refillQueued;
+    private long recentDemandMicros;
+    private long demandPeriod;
+
+    CellAccount(CatalogEntry entry) {
+        this.campaignIndex = entry.campaignIndex();
+        this.entry = entry;
+    }
+
+    /** Returns the sum of offered prices, halved for each period since the offer. */
+    long getRecentDemandMicros(long period) {
+        return recentDemandMicros >> Math.min(period - demandPeriod, Long.SIZE - 1);
+    }
+
+    void addDemand(long period, long priceMicros) {
+        recentDemandMicros = Math.min(getRecentDemandMicros(period), Long.MAX_VALUE / 2) + priceMicros;
+        demandPeriod = period;
+    }
+
+    boolean acceptsMoney() {
+        return !exhausted && !entry.definition().isPaused();
+    }
+}

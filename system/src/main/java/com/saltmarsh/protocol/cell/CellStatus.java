@@ -1,0 +1,16 @@
+package com.saltmarsh.protocol.cell;
+
+/**
+ * A gateway's state, for metrics.
+ *
+ * @param leaseId 0 if the gateway has no lease
+ * @param reportAgeNanos the time since the last answered report was first sent
+ * @param backupLagRecords the synced log records that the backup does not have yet
+ */
+public record CellStatus(
+        long leaseId,
+        int readyBidderCount,
+        int inFlightRequestCount,
+        int catalogVersion,
+        long reportAgeNanos,
+        long backupLagRecords) {}

@@ -1,0 +1,259 @@
+package com.saltmarsh.protocol.cell;
+
+import com.saltmarsh.protocol.SlicePolicy;
+import com.saltmarsh.protocol.Ticker;
+import com.saltmarsh.protocol.message.CellMessage.BudgetNotice;
+import com.saltmarsh.protocol.message.CellMessage.ReportReply;
+import com.saltmarsh.protocol.model.Amounts;
+import com.saltmarsh.protocol.model.Candidate;
+import com.saltmarsh.protocol.model.CatalogEntry;
+import com.saltmarsh.protocol.model.InvariantViolation;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The money of one cell lease. Every offer passes through the gateway before it is sent, so the cell can take back a
+ * bidder's slice at once: an offer that the bidder funded in the meantime is simply treated as unfunded.
+ */
+final class CellWallet {
+    /** These bound the work between two requests. */
+    private static final int MAX_REFILLS_PER_REPORT = 2048;
+
+    private static final int STANDING_SLICES_PER_TICK = 8192;
+    private static final int IDLE_CHECKS_PER_TICK = 128;
+    /** A slice this many times its target is returned down to the target. */
+    private static final int EXCESS_FACTOR = 4;
+
+    private final Ticker ticker;
+    private final List<@Nullable CellAccount> accounts = new ArrayList<>();
+    private final List<BidderSlices> bidders = new ArrayList<>();
+    private final ArrayDeque<CellAccount> refillQueue = new ArrayDeque<>();
+    /** Includes campaigns that the catalog does not have yet. */
+    private final BitSet exhaustedCampaigns = new BitSet();
+
+    private Amounts returns = new Amounts();
+    private boolean reportUrgent;
+    private int idleCheckIndex;
+
+    CellWallet(Ticker ticker) {
+        this.ticker = ticker;
+    }
+
+    @Nullable
+    CellAccount findAccount(int campaignIndex) {
+        return campaignIndex < accounts.size() ? accounts.get(campaignIndex) : null;
+    }
+
+    void putCampaign(CatalogEntry entry) {
+        while (accounts.size() <= entry.campaignIndex()) {
+            accounts.add(null);
+        }
+        CellAccount account =
+                Objects.requireNonNullElseGet(findAccount(entry.campaignIndex()), () -> new CellAccount(entry));
+        accounts.set(entry.campaignIndex(), account);
+        account.entry = entry;
+        account.revision = entry.revision();
+        account.maxPriceMicros = entry.definition().maxPriceMicros();
+        updateEligibility(account);
+    }
+
+    void addBidder(BidderSlices bidder) {
+        bidders.add(bidder);
+        exhaustedCampaigns.stream().forEach(campaignIndex -> bidder.exhaustionChanges.add(campaignIndex, 1));
+    }
+
+    void removeBidder(BidderSlices bidder) {
+        bidders.remove(bidder);
+        bidder.balances.forEachNonZero((campaignIndex, micros) -> getAccount(campaignIndex).subleasedMicros -= micros);
+    }
+
+    /** Moves what the bidder debited for an offer back to the cell. It fails if a recall took that money first. */
+    boolean tryCollectDebit(BidderSlices bidder, Candidate candidate) {
+        if (bidder.balances.get(candidate.campaignIndex()) < candidate.priceMicros()) {
+            bidder.sliceChanges.add(candidate.campaignIndex(), candidate.priceMicros());
+            return false;
+        }
+        bidder.balances.add(candidate.campaignIndex(), -candidate.priceMicros());
+        getAccount(candidate.campaignIndex()).subleasedMicros -= candidate.priceMicros();
+        return true;
+    }
+
+    /** Takes money out of the cell, and out of its bidders' slices if necessary. */
+    void debitAccount(CellAccount account, long micros) {
+        if (micros > account.heldMicros) {
+            throw new InvariantViolation("campaignIndex=%d: debit micros=%d exceeds heldMicros=%d"
+                    .formatted(account.campaignIndex, micros, account.heldMicros));
+        }
+        account.heldMicros -= micros;
+        for (int index = 0; account.subleasedMicros > account.heldMicros; index++) {
+            BidderSlices bidder = bidders.get(index);
+            changeSlice(bidder, account, -bidder.balances.get(account.campaignIndex));
+        }
+    }
+
+    void creditAccount(CellAccount account, long micros) {
+        account.heldMicros = Math.addExact(account.heldMicros, micros);
+        if (!account.acceptsMoney()) {
+            recallMoney(account, 0);
+        }
+    }
+
+    /** Counts an offer as demand, and starts the refills that it makes necessary at both levels. */
+    void recordDemand(BidderSlices bidder, CellAccount account, long priceMicros) {
+        account.addDemand(getDemandPeriod(), priceMicros);
+        refillBidder(bidder, account);
+        long targetMicros = Math.min(computeCellTarget(account), account.limitMicros);
+        if (SlicePolicy.needsRefill(account.heldMicros, targetMicros, account.maxPriceMicros)) {
+            queueRefill(account);
+            // Waiting for the next regular report is harmless unless the slice may run out before it.
+            reportUrgent |= targetMicros >= 2 * account.maxPriceMicros
+                    && account.heldMicros < account.getRecentDemandMicros(getDemandPeriod()) / 2;
+        }
+    }
+
+    boolean isReportUrgent() {
+        return reportUrgent;
+    }
+
+    Amounts takeReturns() {
+        Amounts taken = returns;
+        returns = new Amounts();
+        return taken;
+    }
+
+    Amounts takeRefillRequests() {
+        var requests = new Amounts();
+        while (!refillQueue.isEmpty() && requests.size() < MAX_REFILLS_PER_REPORT) {
+            CellAccount account = refillQueue.remove();
+            account.refillQueued = false;
+            long shortfallMicros = computeCellTarget(account) - account.heldMicros;
+            if (shortfallMicros > 0 && account.acceptsMoney()) {
+                requests.add(account.campaignIndex, shortfallMicros);
+            }
+        }
+        reportUrgent = !refillQueue.isEmpty();
+        return requests;
+    }
+
+    void applyRefills(ReportReply reply) {
+        reply.limits().forEach((campaignIndex, micros) -> getAccount(campaignIndex).limitMicros = micros);
+        reply.refills().forEach((campaignIndex, micros) -> {
+            CellAccount account = getAccount(campaignIndex);
+            creditAccount(account, micros);
+            bidders.forEach(bidder -> refillBidder(bidder, account));
+        });
+    }
+
+    void applyNotice(BudgetNotice notice) {
+        if (notice.complete()) {
+            var unlisted = (BitSet) exhaustedCampaigns.clone();
+            notice.exhaustionChanges().forEach((campaignIndex, _) -> unlisted.clear(campaignIndex));
+            unlisted.stream().forEach(campaignIndex -> setExhausted(campaignIndex, false));
+        }
+        notice.exhaustionChanges().forEach((campaignIndex, flag) -> setExhausted(campaignIndex, flag != 0));
+        notice.recalls().forEach((campaignIndex, keptMicros) -> recallMoney(getAccount(campaignIndex), keptMicros));
+    }
+
+    /** Gives new bidders their standing slices, and returns what campaigns hold beyond their present demand. */
+    void sweepAccounts() {
+        int remainingCount = STANDING_SLICES_PER_TICK;
+        for (BidderSlices bidder : bidders) {
+            for (; bidder.standingIndex < accounts.size() && remainingCount > 0; remainingCount--) {
+                CellAccount account = accounts.get(bidder.standingIndex++);
+                if (account != null) {
+                    refillBidder(bidder, account);
+                }
+            }
+        }
+        for (int count = Math.min(IDLE_CHECKS_PER_TICK, accounts.size()); count > 0; count--) {
+            idleCheckIndex = (idleCheckIndex + 1) % accounts.size();
+            CellAccount account = accounts.get(idleCheckIndex);
+            if (account != null && account.heldMicros / EXCESS_FACTOR > computeCellTarget(account)) {
+                returnExcess(account, computeCellTarget(account));
+            }
+        }
+    }
+
+    private void setExhausted(int campaignIndex, boolean exhausted) {
+        if (exhaustedCampaigns.get(campaignIndex) == exhausted) {
+            return;
+        }
+        exhaustedCampaigns.set(campaignIndex, exhausted);
+        bidders.forEach(bidder -> bidder.exhaustionChanges.add(campaignIndex, exhausted ? 1 : 0));
+        CellAccount account = findAccount(campaignIndex);
+        if (account != null) {
+            updateEligibility(account);
+        }
+    }
+
+    private void updateEligibility(CellAccount account) {
+        account.exhausted = exhaustedCampaigns.get(account.campaignIndex);
+        if (account.acceptsMoney()) {
+            queueRefill(account);
+        } else {
+            recallMoney(account, 0);
+        }
+    }
+
+    private void recallMoney(CellAccount account, long keptMicros) {
+        account.limitMicros = keptMicros;
+        if (account.heldMicros > keptMicros) {
+            returnExcess(account, keptMicros);
+            reportUrgent = true;
+        }
+    }
+
+    private void returnExcess(CellAccount account, long keptMicros) {
+        returns.add(account.campaignIndex, account.heldMicros - keptMicros);
+        debitAccount(account, account.heldMicros - keptMicros);
+    }
+
+    private void queueRefill(CellAccount account) {
+        if (!account.refillQueued) {
+            account.refillQueued = true;
+            refillQueue.add(account);
+        }
+    }
+
+    private void refillBidder(BidderSlices bidder, CellAccount account) {
+        long priceMicros = account.maxPriceMicros;
+        long demandMicros = account.getRecentDemandMicros(getDemandPeriod()) / bidders.size();
+        long targetMicros = Math.min(
+                SlicePolicy.computeTarget(SlicePolicy.BIDDER_STANDING_PRICES, demandMicros, priceMicros),
+                SlicePolicy.computeShare(account.heldMicros, bidders.size(), priceMicros));
+        long balanceMicros = bidder.balances.get(account.campaignIndex);
+        long refillMicros = Math.min(targetMicros - balanceMicros, account.heldMicros - account.subleasedMicros);
+        if (refillMicros > 0
+                && balanceMicros + refillMicros >= priceMicros
+                && SlicePolicy.needsRefill(balanceMicros, targetMicros, priceMicros)) {
+            changeSlice(bidder, account, refillMicros);
+        }
+    }
+
+    private static void changeSlice(BidderSlices bidder, CellAccount account, long deltaMicros) {
+        if (deltaMicros != 0) {
+            account.subleasedMicros += deltaMicros;
+            bidder.balances.add(account.campaignIndex, deltaMicros);
+            bidder.sliceChanges.add(account.campaignIndex, deltaMicros);
+        }
+    }
+
+    private long computeCellTarget(CellAccount account) {
+        return SlicePolicy.computeTarget(
+                SlicePolicy.CELL_STANDING_PRICES,
+                account.getRecentDemandMicros(getDemandPeriod()),
+                account.maxPriceMicros);
+    }
+
+    private long getDemandPeriod() {
+        return ticker.getRunningNanos() / SlicePolicy.DEMAND_HALF_LIFE_NANOS;
+    }
+
+    private CellAccount getAccount(int campaignIndex) {
+        return Objects.requireNonNull(accounts.get(campaignIndex));
+    }
+}

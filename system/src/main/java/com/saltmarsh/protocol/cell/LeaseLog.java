@@ -1,0 +1,68 @@
+package com.saltmarsh.protocol.cell;
+
+import com.saltmarsh.protocol.Ticker;
+import com.saltmarsh.protocol.model.Receipt;
+import java.time.Duration;
+
+/** The receipt log of one lease, and how far it is appended, synced and backed up. */
+final class LeaseLog {
+    private static final Duration STALL_TIMEOUT = Duration.ofMillis(250);
+
+    private final ReceiptLog log;
+    private final Ticker ticker;
+    private long appendedPosition = 1;
+    private long receiptPosition = 1;
+    private long requestedPosition;
+    private long syncedPosition;
+    private long backedUpPosition;
+    private long lastProgressNanos;
+
+    LeaseLog(long leaseId, ReceiptLog log, Ticker ticker) {
+        this.log = log;
+        this.ticker = ticker;
+        log.openLog(leaseId);
+    }
+
+    long appendReceipt(Receipt receipt) {
+        appendedPosition = log.appendReceipt(receipt);
+        receiptPosition = appendedPosition;
+        return appendedPosition;
+    }
+
+    long appendOutcome(Receipt receipt, boolean sent) {
+        appendedPosition = log.appendOutcome(receipt.streamId(), receipt.sequence(), sent);
+        return appendedPosition;
+    }
+
+    /** No response waits for an outcome, so outcomes share the sync of a later receipt, or of the next tick. */
+    void requestSync(boolean includeOutcomes) {
+        if ((includeOutcomes ? appendedPosition : receiptPosition) > requestedPosition) {
+            if (syncedPosition >= requestedPosition) {
+                lastProgressNanos = ticker.getRunningNanos();
+            }
+            requestedPosition = appendedPosition;
+            log.requestSync();
+        }
+    }
+
+    void onSynced(long position) {
+        syncedPosition = Math.max(syncedPosition, position);
+        lastProgressNanos = ticker.getRunningNanos();
+    }
+
+    void onBackedUp(long position) {
+        backedUpPosition = Math.max(backedUpPosition, position);
+    }
+
+    long getSyncedPosition() {
+        return syncedPosition;
+    }
+
+    long getBackedUpPosition() {
+        return backedUpPosition;
+    }
+
+    boolean isStalled() {
+        return syncedPosition < requestedPosition && ticker.hasElapsed(lastProgressNanos, STALL_TIMEOUT);
+    }
+}

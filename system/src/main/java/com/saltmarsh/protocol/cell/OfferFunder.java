@@ -1,0 +1,182 @@
+package com.saltmarsh.protocol.cell;
+
+import com.saltmarsh.protocol.Ticker;
+import com.saltmarsh.protocol.WalletLink;
+import com.saltmarsh.protocol.message.CellMessage.GrantBatch;
+import com.saltmarsh.protocol.message.CellMessage.GrantReply;
+import com.saltmarsh.protocol.message.CellMessage.GrantRequest;
+import com.saltmarsh.protocol.model.Amounts;
+import com.saltmarsh.protocol.model.Candidate;
+import com.saltmarsh.protocol.model.FundingSource;
+import com.saltmarsh.protocol.model.Grant;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Funds an offer's best candidate from the bidder's slice, the cell's slice or an on-demand grant. */
+final class OfferFunder {
+    private static final int CANDIDATE_LIMIT = 3;
+    private static final int CANDIDATE_LIMIT_AFTER_REFUSAL = 16;
+    private static final long REFUSAL_WINDOW_NANOS = 200_000_000;
+
+    private record AwaitedGrant(PendingRequest request, PendingOffer pending, GrantRequest message) {}
+
+    private final CellWallet wallet;
+    private final SpendReporter reporter;
+    private final Ticker ticker;
+    private final WalletBatcher<AwaitedGrant> batcher;
+    private long refusalWindowEndNanos;
+
+    OfferFunder(
+            long leaseId,
+            CellWallet wallet,
+            SpendReporter reporter,
+            WalletLink link,
+            Ticker ticker,
+            long deadlineNanos) {
+        this.wallet = wallet;
+        this.reporter = reporter;
+        this.ticker = ticker;
+        this.batcher = new WalletBatcher<>(
+                link,
+                deadlineNanos,
+                (batchId, items) -> new GrantBatch(
+                        leaseId,
+                        batchId,
+                        deadlineNanos,
+                        items.stream().map(AwaitedGrant::message).toList()));
+    }
+
+    int getCandidateLimit() {
+        return ticker.getRunningNanos() < refusalWindowEndNanos ? CANDIDATE_LIMIT_AFTER_REFUSAL : CANDIDATE_LIMIT;
+    }
+
+    /** Funds the offer, voids it, or makes its request wait for a grant. */
+    void fundOffer(PendingRequest request, PendingOffer pending) {
+        boolean fromBidder = collectDebit(pending);
+        List<Candidate> candidates = pending.offer.candidates();
+        int localIndex = findLocalCandidate(candidates);
+        var prices = new Amounts();
+        // Waiting for a wallet that does not answer would lose a runner-up's bid as well.
+        if (localIndex > 0 && (localIndex == candidates.size() || reporter.isWalletResponsive())) {
+            for (Candidate candidate : candidates.subList(0, localIndex)) {
+                CellAccount account = findCurrentAccount(candidate);
+                if (account != null && !account.exhausted) {
+                    prices.add(candidate.campaignIndex(), candidate.priceMicros());
+                }
+            }
+        }
+        if (prices.isEmpty()) {
+            fundLocally(pending, localIndex, fromBidder ? FundingSource.BIDDER : FundingSource.CELL);
+        } else {
+            request.awaitedGrantCount++;
+            batcher.addItem(new AwaitedGrant(
+                    request, pending, new GrantRequest(pending.stream.id, pending.offer.sequence(), prices)));
+        }
+        CellAccount winner = findCurrentAccount(candidates.getFirst());
+        if (winner != null) {
+            wallet.recordDemand(
+                    pending.stream.slices, winner, candidates.getFirst().priceMicros());
+        }
+    }
+
+    /** Voids an offer that arrives when its request no longer needs it. */
+    void discardOffer(PendingOffer pending) {
+        collectDebit(pending);
+        voidOffer(pending);
+    }
+
+    void voidOffer(PendingOffer pending) {
+        PendingOffer.Funding funding = pending.funding;
+        if (funding != null && funding.source() != FundingSource.ON_DEMAND) {
+            wallet.creditAccount(funding.account(), funding.priceMicros());
+        }
+        pending.funding = null;
+        pending.stream.recordOutcome(pending);
+    }
+
+    /** Applies the wallet's answer, and passes each request that waits for no other grant to {@code continuation}. */
+    void onGrantReply(GrantReply reply, Consumer<PendingRequest> continuation) {
+        var grants = new ArrayDeque<>(reply.grants());
+        for (AwaitedGrant awaited : batcher.takeBatch(reply.batchId())) {
+            PendingOffer pending = awaited.pending();
+            Grant next = grants.peek();
+            Grant grant =
+                    next != null && next.streamId() == pending.stream.id && next.sequence() == pending.offer.sequence()
+                            ? grants.remove()
+                            : null;
+            if (pending.decided) {
+                reporter.requestEarlyReport(); // The grant stays leased until the void offer is reported.
+                continue;
+            }
+            if (grant == null || !tryUseGrant(pending, grant)) {
+                fundLocally(pending, findLocalCandidate(pending.offer.candidates()), FundingSource.CELL);
+            }
+            if (--awaited.request().awaitedGrantCount == 0) {
+                continuation.accept(awaited.request());
+            }
+        }
+    }
+
+    long sendBatchIfDue(long nowNanos) {
+        return batcher.sendBatchIfDue(nowNanos);
+    }
+
+    private boolean collectDebit(PendingOffer pending) {
+        return pending.offer.funded()
+                && wallet.tryCollectDebit(
+                        pending.stream.slices, pending.offer.candidates().getFirst());
+    }
+
+    /** Returns the index of the first candidate that the cell can pay for, or the number of candidates. */
+    private int findLocalCandidate(List<Candidate> candidates) {
+        for (int index = 0; index < candidates.size(); index++) {
+            CellAccount account = findCurrentAccount(candidates.get(index));
+            if (account != null && account.heldMicros >= candidates.get(index).priceMicros()) {
+                return index;
+            }
+        }
+        return candidates.size();
+    }
+
+    private void fundLocally(PendingOffer pending, int candidateIndex, FundingSource source) {
+        recordRefusals(candidateIndex);
+        if (candidateIndex == pending.offer.candidates().size()) {
+            voidOffer(pending);
+            return;
+        }
+        Candidate candidate = pending.offer.candidates().get(candidateIndex);
+        CellAccount account = Objects.requireNonNull(findCurrentAccount(candidate));
+        wallet.debitAccount(account, candidate.priceMicros());
+        pending.funding =
+                new PendingOffer.Funding(account, account.entry, candidateIndex, candidate.priceMicros(), source);
+    }
+
+    private boolean tryUseGrant(PendingOffer pending, Grant grant) {
+        List<Candidate> candidates = pending.offer.candidates();
+        for (int index = 0; index < candidates.size(); index++) {
+            CellAccount account = findCurrentAccount(candidates.get(index));
+            if (account != null && account.campaignIndex == grant.campaignIndex()) {
+                recordRefusals(index);
+                pending.funding = new PendingOffer.Funding(
+                        account, account.entry, index, grant.priceMicros(), FundingSource.ON_DEMAND);
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void recordRefusals(int refusedCandidateCount) {
+        if (refusedCandidateCount > 0) {
+            refusalWindowEndNanos = ticker.getRunningNanos() + REFUSAL_WINDOW_NANOS;
+        }
+    }
+
+    /** A candidate that matched another revision is never funded, so a pause binds as soon as the gateway has it. */
+    private @Nullable CellAccount findCurrentAccount(Candidate candidate) {
+        CellAccount account = wallet.findAccount(candidate.campaignIndex());
+        return account != null && account.revision == candidate.revision() ? account : null;
+    }
+}

@@ -1,0 +1,34 @@
+package com.saltmarsh.protocol.cell;
+
+import com.saltmarsh.protocol.model.CatalogEntry;
+import com.saltmarsh.protocol.model.FundingSource;
+import com.saltmarsh.protocol.model.Offer;
+import com.saltmarsh.protocol.model.Receipt;
+import org.jspecify.annotations.Nullable;
+
+/** An offer from its arrival at the gateway until it is reported. */
+final class PendingOffer {
+    /** The money that is set aside for the offer. */
+    record Funding(
+            CellAccount account, CatalogEntry campaign, int candidateIndex, long priceMicros, FundingSource source) {}
+
+    final BidderStream stream;
+    final Offer offer;
+    /** Null while the offer is unfunded, and once it is void. */
+    @Nullable
+    Funding funding;
+
+    @Nullable
+    Receipt receipt;
+
+    boolean decided;
+    /** The log positions of the receipt and of its outcome; 0 if there is none. */
+    long receiptPosition;
+
+    long outcomePosition;
+
+    PendingOffer(BidderStream stream, Offer offer) {
+        this.stream = stream;
+        this.offer = offer;
+    }
+}

@@ -1,0 +1,294 @@
+package com.saltmarsh.protocol.cell;
+
+import com.saltmarsh.protocol.Clock;
+import com.saltmarsh.protocol.WalletLink;
+import com.saltmarsh.protocol.message.CellMessage.GrantReply;
+import com.saltmarsh.protocol.message.CellMessage.PendingAccepted;
+import com.saltmarsh.protocol.message.CellMessage.PendingBatch;
+import com.saltmarsh.protocol.message.StreamMessage.AuctionReply;
+import com.saltmarsh.protocol.message.StreamMessage.NoOffer;
+import com.saltmarsh.protocol.message.StreamMessage.Offers;
+import com.saltmarsh.protocol.message.StreamMessage.Rejection;
+import com.saltmarsh.protocol.model.LeaseTerms;
+import com.saltmarsh.protocol.model.NoBidReason;
+import com.saltmarsh.protocol.model.Offer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+
+/** The life of a bid request: dispatch, funding, receipt, sync, response, or a no-bid just before the deadline. */
+final class RequestPipeline {
+    private static final int MAX_IN_FLIGHT_REQUESTS = 8192;
+    private static final int MAX_DISPATCH_COUNT = 3;
+    /** The part of a deadline that is kept for timer delay and for writing the answer, at most a tenth. */
+    private static final long MAX_MARGIN_NANOS = 1_000_000;
+    /** One request in this many may be hedged, so that hedging cannot add much to an overload. */
+    private static final int REQUESTS_PER_HEDGE = 20;
+
+    private static final int MAX_HEDGE_CREDIT = 128 * REQUESTS_PER_HEDGE;
+
+    private final Clock clock;
+    private final long deadlineNanos;
+    private final boolean quorumDurability;
+    private final StreamRouter router;
+    private final OfferFunder funder;
+    private final SpendReporter reporter;
+    private final LeaseLog log;
+    private final WalletBatcher<PendingRequest> pendingBatcher;
+    private final ArrayDeque<PendingRequest> hedgeQueue = new ArrayDeque<>();
+    private final ArrayDeque<PendingRequest> cutoffQueue = new ArrayDeque<>();
+    /** Requests whose {@code tmax} is below the gateway's deadline, which are also in {@link #cutoffQueue}. */
+    private final PriorityQueue<PendingRequest> earlyCutoffQueue =
+            new PriorityQueue<>((first, second) -> Long.signum(first.cutoffNanos - second.cutoffNanos));
+
+    private final ArrayDeque<PendingRequest> syncQueue = new ArrayDeque<>();
+    private int inFlightCount;
+    private int hedgeCredit = MAX_HEDGE_CREDIT;
+
+    RequestPipeline(
+            long leaseId,
+            CellConfig config,
+            Clock clock,
+            WalletLink link,
+            StreamRouter router,
+            OfferFunder funder,
+            SpendReporter reporter,
+            LeaseLog log) {
+        this.clock = clock;
+        this.deadlineNanos = config.deadline().toNanos();
+        this.quorumDurability = config.terms().durability() == LeaseTerms.Durability.QUORUM;
+        this.router = router;
+        this.funder = funder;
+        this.reporter = reporter;
+        this.log = log;
+        this.pendingBatcher = new WalletBatcher<>(
+                link,
+                deadlineNanos,
+                (batchId, requests) -> new PendingBatch(
+                        leaseId,
+                        batchId,
+                        requests.stream()
+                                .flatMap(request -> listBids(request).stream())
+                                .map(Caller.Bid::receipt)
+                                .toList()));
+    }
+
+    int getInFlightCount() {
+        return inFlightCount;
+    }
+
+    void onRequest(byte[] body, long arrivalNanos, Caller caller) {
+        long nowNanos = clock.getNanos();
+        var request = new PendingRequest(body, arrivalNanos, computeCutoff(arrivalNanos, deadlineNanos), caller);
+        inFlightCount++;
+        if (!reporter.isLeaseValid(nowNanos) || log.isStalled()) {
+            sendNoBid(request, NoBidReason.UNAVAILABLE);
+        } else if (inFlightCount > MAX_IN_FLIGHT_REQUESTS || nowNanos - request.cutoffNanos >= 0) {
+            sendNoBid(request, NoBidReason.OVERLOAD);
+        } else if (tryDispatch(request, 0, nowNanos)) {
+            hedgeCredit = Math.min(hedgeCredit + 1, MAX_HEDGE_CREDIT);
+            hedgeQueue.add(request);
+            cutoffQueue.add(request);
+        } else {
+            sendNoBid(request, NoBidReason.UNAVAILABLE);
+        }
+    }
+
+    void onReply(BidderStream stream, AuctionReply reply) {
+        long nowNanos = clock.getNanos();
+        PendingRequest request = stream.takeDispatch(nowNanos);
+        switch (reply) {
+            case Offers offers -> onOffers(stream, request, offers, nowNanos);
+            case NoOffer(NoBidReason reason) when request.isWaitingForBidder() -> sendNoBid(request, reason);
+            case Rejection(String error)
+            when request.isWaitingForBidder() -> finishRequest(request).sendRejection(error);
+            default -> {}
+        }
+    }
+
+    private void onOffers(BidderStream stream, PendingRequest request, Offers reply, long nowNanos) {
+        stream.unreported.onAcknowledged(reply.decidedSequence());
+        long tmaxCutoffNanos = computeCutoff(request.arrivalNanos, reply.tmaxMillis() * 1_000_000L);
+        if (reply.tmaxMillis() > 0 && tmaxCutoffNanos - request.cutoffNanos < 0) {
+            request.cutoffNanos = tmaxCutoffNanos;
+            earlyCutoffQueue.add(request);
+        }
+        if (!request.isWaitingForBidder() || nowNanos - request.cutoffNanos >= 0) {
+            reply.offers().forEach(offer -> funder.discardOffer(stream.addOffer(offer)));
+            return;
+        }
+        request.requestId = reply.requestId();
+        request.offers = new ArrayList<>(reply.offers().size());
+        for (Offer offer : reply.offers()) {
+            PendingOffer pending = stream.addOffer(offer);
+            request.offers.add(pending);
+            funder.fundOffer(request, pending);
+        }
+        if (request.awaitedGrantCount == 0) {
+            recordReceipts(request);
+        }
+    }
+
+    void onGrantReply(GrantReply reply) {
+        funder.onGrantReply(reply, this::recordReceipts);
+    }
+
+    private void recordReceipts(PendingRequest request) {
+        for (PendingOffer pending : request.offers) {
+            if (pending.funding != null) {
+                pending.receipt = pending.offer.createReceipt(
+                        pending.stream.id, request.requestId, pending.funding.candidateIndex(), clock.getEpochMillis());
+                pending.receiptPosition = log.appendReceipt(pending.receipt);
+                request.logPosition = pending.receiptPosition;
+            }
+        }
+        if (request.logPosition == 0) {
+            // The bidders now learn why the candidates were refused, so a second auction can find others.
+            request.offers = List.of();
+            retryRequest(request, NoBidReason.BUDGET);
+            return;
+        }
+        request.awaitedStoreCount = quorumDurability ? 2 : 1;
+        syncQueue.add(request);
+        if (quorumDurability) {
+            pendingBatcher.addItem(request);
+        }
+    }
+
+    void onLogSynced() {
+        while (!syncQueue.isEmpty() && syncQueue.getFirst().logPosition <= log.getSyncedPosition()) {
+            onStored(syncQueue.remove());
+        }
+    }
+
+    void onPendingAccepted(PendingAccepted accepted) {
+        pendingBatcher.takeBatch(accepted.batchId()).forEach(this::onStored);
+    }
+
+    private void onStored(PendingRequest request) {
+        if (--request.awaitedStoreCount > 0 || request.isAnswered()) {
+            return;
+        }
+        long nowNanos = clock.getNanos();
+        if (nowNanos - request.cutoffNanos >= 0) {
+            sendNoBid(request, NoBidReason.TIMEOUT);
+        } else if (!reporter.isLeaseValid(nowNanos)) {
+            sendNoBid(request, NoBidReason.UNAVAILABLE);
+        } else {
+            List<PendingOffer> offers = request.offers;
+            List<Caller.Bid> bids = listBids(request);
+            finishRequest(request).sendBids(request.requestId, bids);
+            for (PendingOffer pending : offers) {
+                if (!pending.decided) {
+                    pending.stream.recordOutcome(pending);
+                }
+            }
+        }
+    }
+
+    /** Gives the requests that an ended stream left unanswered to other bidders. */
+    void onStreamEnded(BidderStream stream) {
+        while (stream.hasDispatches()) {
+            PendingRequest request = stream.takeDispatch(clock.getNanos());
+            if (request.isWaitingForBidder() && request.awaitedReplyCount == 0) {
+                retryRequest(request, NoBidReason.UNAVAILABLE);
+            }
+        }
+    }
+
+    /** Answers every request in flight with a no-bid. */
+    void abortRequests() {
+        cutoffQueue.stream()
+                .filter(request -> !request.isAnswered())
+                .forEach(request -> sendNoBid(request, NoBidReason.UNAVAILABLE));
+    }
+
+    /** Runs the timers, and returns the delay until the next one. */
+    long runTimers(long nowNanos) {
+        long delayNanos = Math.min(expireRequests(cutoffQueue, nowNanos), expireRequests(earlyCutoffQueue, nowNanos));
+        delayNanos = Math.min(delayNanos, hedgeRequests(nowNanos));
+        router.endBatch();
+        return Math.min(delayNanos, Math.min(funder.sendBatchIfDue(nowNanos), pendingBatcher.sendBatchIfDue(nowNanos)));
+    }
+
+    private long expireRequests(Queue<PendingRequest> queue, long nowNanos) {
+        for (; !queue.isEmpty(); queue.remove()) {
+            PendingRequest request = queue.element();
+            if (!request.isAnswered()) {
+                if (request.cutoffNanos - nowNanos > 0) {
+                    return request.cutoffNanos - nowNanos;
+                }
+                sendNoBid(request, request.awaitedGrantCount > 0 ? NoBidReason.BUDGET : NoBidReason.TIMEOUT);
+            }
+        }
+        return Long.MAX_VALUE;
+    }
+
+    /** A request with no reply after 40% of the deadline also goes to a second bidder, and the first reply wins. */
+    private long hedgeRequests(long nowNanos) {
+        for (; !hedgeQueue.isEmpty(); hedgeQueue.remove()) {
+            PendingRequest request = hedgeQueue.element();
+            if (request.isWaitingForBidder() && request.dispatchCount == 1) {
+                long delayNanos = request.arrivalNanos + deadlineNanos * 2 / 5 - nowNanos;
+                if (delayNanos > 0) {
+                    return delayNanos;
+                }
+                if (hedgeCredit >= REQUESTS_PER_HEDGE && tryDispatch(request, request.streamId, nowNanos)) {
+                    hedgeCredit -= REQUESTS_PER_HEDGE;
+                }
+            }
+        }
+        return Long.MAX_VALUE;
+    }
+
+    private void retryRequest(PendingRequest request, NoBidReason failureReason) {
+        long nowNanos = clock.getNanos();
+        boolean hasTime = nowNanos - request.arrivalNanos < request.cutoffNanos - nowNanos;
+        if (!hasTime || request.dispatchCount >= MAX_DISPATCH_COUNT || !tryDispatch(request, 0, nowNanos)) {
+            sendNoBid(request, failureReason);
+        }
+    }
+
+    private boolean tryDispatch(PendingRequest request, long excludedStreamId, long nowNanos) {
+        BidderStream stream = router.selectStream(excludedStreamId, nowNanos);
+        if (stream != null) {
+            stream.dispatchRequest(request, funder.getCandidateLimit(), nowNanos);
+        }
+        return stream != null;
+    }
+
+    private void sendNoBid(PendingRequest request, NoBidReason reason) {
+        for (PendingOffer pending : request.offers) {
+            if (!pending.decided) {
+                funder.voidOffer(pending);
+            }
+        }
+        finishRequest(request).sendNoBid(reason);
+    }
+
+    private Caller finishRequest(PendingRequest request) {
+        inFlightCount--;
+        return request.takeCaller();
+    }
+
+    private static List<Caller.Bid> listBids(PendingRequest request) {
+        List<Caller.Bid> bids = new ArrayList<>(request.offers.size());
+        for (PendingOffer pending : request.offers) {
+            PendingOffer.Funding funding = pending.funding;
+            if (funding != null && pending.receipt != null) {
+                bids.add(new Caller.Bid(
+                        pending.receipt,
+                        funding.campaign(),
+                        pending.offer.candidates().get(funding.candidateIndex()),
+                        funding.source()));
+            }
+        }
+        return bids;
+    }
+
+    private static long computeCutoff(long arrivalNanos, long timeoutNanos) {
+        return arrivalNanos + timeoutNanos - Math.min(MAX_MARGIN_NANOS, timeoutNanos / 10);
+    }
+}

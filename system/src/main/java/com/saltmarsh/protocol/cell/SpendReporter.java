@@ -1,0 +1,174 @@
+package com.saltmarsh.protocol.cell;
+
+import com.saltmarsh.protocol.Clock;
+import com.saltmarsh.protocol.Timeouts;
+import com.saltmarsh.protocol.WalletLink;
+import com.saltmarsh.protocol.message.CellMessage.CellPhase;
+import com.saltmarsh.protocol.message.CellMessage.CellProgress;
+import com.saltmarsh.protocol.message.CellMessage.CellReport;
+import com.saltmarsh.protocol.message.CellMessage.ReportReply;
+import com.saltmarsh.protocol.message.CellMessage.StreamRange;
+import com.saltmarsh.protocol.model.Grant;
+import com.saltmarsh.protocol.model.LeaseState;
+import com.saltmarsh.protocol.model.LeaseTerms;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Sends a cell's reports one at a time. Each answered report renews the lease from the time of its first send. */
+final class SpendReporter {
+    private static final long MIN_INTERVAL_NANOS = 25_000_000;
+    /** A fence presumes every unreported bid of a quorum lease, so such a lease reports as often as it ticks. */
+    private static final long QUORUM_INTERVAL_NANOS = Timeouts.TICK_NANOS;
+
+    private final long leaseId;
+    private final CellConfig config;
+    private final Clock clock;
+    private final WalletLink link;
+    private final CellWallet wallet;
+    private final LeaseLog log;
+    private final List<BidderStream> streams;
+    private @Nullable CellReport unanswered;
+    private CellProgress progress = new CellProgress(0, 0, 0, 0, 0);
+    private long sendNanos;
+    private long renewalNanos;
+    private boolean renewed;
+    private boolean earlyReportRequested;
+    private long grantTerm;
+    /** A leader timestamp that can be echoed once every stream's barrier is reported; 0 if there is none. */
+    private long barrierMillis;
+
+    SpendReporter(
+            long leaseId,
+            CellConfig config,
+            Clock clock,
+            WalletLink link,
+            CellWallet wallet,
+            LeaseLog log,
+            List<BidderStream> streams) {
+        this.leaseId = leaseId;
+        this.config = config;
+        this.clock = clock;
+        this.link = link;
+        this.wallet = wallet;
+        this.log = log;
+        this.streams = streams;
+        this.renewalNanos = clock.getNanos();
+        this.sendNanos = renewalNanos - Timeouts.HEARTBEAT_NANOS;
+    }
+
+    boolean isLeaseValid(long nowNanos) {
+        return renewed && nowNanos - renewalNanos < config.timeouts().leaseTtl().toNanos();
+    }
+
+    long getReportAgeNanos() {
+        return clock.getNanos() - renewalNanos;
+    }
+
+    boolean isWalletResponsive() {
+        return link.isConnected() && (unanswered == null || clock.getNanos() - sendNanos < Timeouts.HEARTBEAT_NANOS);
+    }
+
+    void requestEarlyReport() {
+        earlyReportRequested = true;
+    }
+
+    void resendReport() {
+        if (unanswered != null) {
+            link.send(unanswered);
+        }
+    }
+
+    /** Returns the delay until the next report is due. Streams that the report closes are removed. */
+    long sendReportIfDue(CellPhase phase, int catalogVersion, long nowNanos) {
+        // The first report brings streams, whose recovery from the log needs its opening record.
+        if (unanswered != null || log.getSyncedPosition() == 0) {
+            return Long.MAX_VALUE;
+        }
+        long delayNanos = sendNanos + getIntervalNanos(phase, catalogVersion) - nowNanos;
+        if (delayNanos > 0) {
+            return delayNanos;
+        }
+        sendNanos = nowNanos;
+        earlyReportRequested = false;
+        unanswered = createReport(phase, catalogVersion);
+        link.send(unanswered);
+        return Long.MAX_VALUE;
+    }
+
+    /** Returns false if {@code reply} does not answer the report in flight. */
+    boolean tryAcceptReply(ReportReply reply) {
+        if (unanswered == null || reply.reportSequence() != progress.reportSequence()) {
+            return false;
+        }
+        unanswered = null;
+        renewed = reply.state() == LeaseState.OPEN;
+        renewalNanos = sendNanos;
+        streams.forEach(stream -> stream.unreported.onReportCommitted());
+        if (barrierMillis == 0) {
+            barrierMillis = reply.leaderMillis();
+            streams.forEach(stream -> stream.unreported.setBarrier());
+        }
+        return true;
+    }
+
+    private long getIntervalNanos(CellPhase phase, int catalogVersion) {
+        if (config.terms().durability() == LeaseTerms.Durability.QUORUM
+                && log.getSyncedPosition() > progress.replayPosition()) {
+            return QUORUM_INTERVAL_NANOS;
+        }
+        boolean urgent = earlyReportRequested
+                || wallet.isReportUrgent()
+                || phase != CellPhase.SERVING
+                || catalogVersion != progress.catalogVersion()
+                || getCurrentGrantTerm() != grantTerm;
+        return urgent ? MIN_INTERVAL_NANOS : Timeouts.HEARTBEAT_NANOS;
+    }
+
+    private long getCurrentGrantTerm() {
+        return config.terms().grantMode() == LeaseTerms.GrantMode.MEMORY ? link.getTerm() : 0;
+    }
+
+    private CellReport createReport(CellPhase phase, int catalogVersion) {
+        List<StreamRange> ranges = new ArrayList<>();
+        List<Grant> receivedGrants = new ArrayList<>();
+        long replayPosition = log.getSyncedPosition();
+        boolean barrierReported = true;
+        for (Iterator<BidderStream> iterator = streams.iterator(); iterator.hasNext(); ) {
+            BidderStream stream = iterator.next();
+            StreamRange range = stream.unreported.takeRange(stream.state == BidderStream.State.ENDED);
+            if (range.closed() || range.toSequence() > range.fromSequence()) {
+                ranges.add(range);
+            }
+            if (range.closed()) {
+                iterator.remove();
+            }
+            if (getCurrentGrantTerm() != grantTerm) {
+                stream.unreported.collectGrants(receivedGrants);
+            }
+            replayPosition = Math.min(replayPosition, stream.unreported.findReplayPosition());
+            barrierReported &= stream.unreported.isBarrierReported();
+        }
+        progress = new CellProgress(
+                progress.reportSequence() + 1,
+                barrierReported ? barrierMillis : progress.asOfMillis(),
+                catalogVersion,
+                log.getSyncedPosition(),
+                replayPosition);
+        if (barrierReported) {
+            barrierMillis = 0;
+        }
+        grantTerm = getCurrentGrantTerm();
+        CellPhase reportedPhase = phase == CellPhase.DRAINING && streams.isEmpty() ? CellPhase.FINISHED : phase;
+        return new CellReport(
+                leaseId,
+                progress,
+                reportedPhase,
+                ranges,
+                wallet.takeReturns(),
+                wallet.takeRefillRequests(),
+                grantTerm,
+                receivedGrants);
+    }
+}

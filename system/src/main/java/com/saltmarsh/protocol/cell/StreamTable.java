@@ -1,0 +1,158 @@
+package com.saltmarsh.protocol.cell;
+
+import com.saltmarsh.protocol.CatalogFeed;
+import com.saltmarsh.protocol.Connection;
+import com.saltmarsh.protocol.EventListener;
+import com.saltmarsh.protocol.EventListener.Event;
+import com.saltmarsh.protocol.Ticker;
+import com.saltmarsh.protocol.message.CellMessage.ReportReply;
+import com.saltmarsh.protocol.message.Message;
+import com.saltmarsh.protocol.message.Message.CatalogRequest;
+import com.saltmarsh.protocol.message.StreamMessage.AuctionReply;
+import com.saltmarsh.protocol.message.StreamMessage.StreamHeartbeat;
+import com.saltmarsh.protocol.message.StreamMessage.StreamReady;
+import com.saltmarsh.protocol.model.Catalog;
+import com.saltmarsh.protocol.model.NodeInfo;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The streams of one lease, from their assignment until they end. */
+final class StreamTable {
+    private final List<BidderStream> streams;
+    private final CellWallet wallet;
+    private final RequestPipeline pipeline;
+    private final LeaseLog log;
+    private final Ticker ticker;
+    private final EventListener listener;
+    private final Map<Connection, BidderStream> byConnection = new HashMap<>();
+    /** Keeps a delayed hello from reopening a stream whose close is reported. */
+    private final LongOpenHashSet knownStreamIds = new LongOpenHashSet();
+
+    StreamTable(
+            List<BidderStream> streams,
+            CellWallet wallet,
+            RequestPipeline pipeline,
+            LeaseLog log,
+            Ticker ticker,
+            EventListener listener) {
+        this.streams = streams;
+        this.wallet = wallet;
+        this.pipeline = pipeline;
+        this.log = log;
+        this.ticker = ticker;
+        this.listener = listener;
+    }
+
+    /** A bidder learns of a stream only after its commit, so its hello may precede the wallet's list. */
+    boolean tryAttach(Connection connection, long streamId, long nowNanos) {
+        addStream(streamId);
+        for (BidderStream stream : streams) {
+            if (stream.id == streamId && stream.state == BidderStream.State.ASSIGNED) {
+                stream.state = BidderStream.State.LOADING;
+                stream.connection = connection;
+                stream.catalogFeed = new CatalogFeed(connection, NodeInfo.Role.BIDDER);
+                byConnection.put(connection, stream);
+                wallet.addBidder(stream.slices);
+                stream.sendUpdate(nowNanos);
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Adds the streams whose bidders have not connected, so that they time out and are closed. */
+    void updateStreams(ReportReply reply) {
+        reply.openStreamIds().forEach(this::addStream);
+        streams.forEach(stream -> stream.isolated = reply.isolatedStreamIds().contains(stream.id));
+    }
+
+    private void addStream(long streamId) {
+        if (knownStreamIds.add(streamId)) {
+            var stream = new BidderStream(streamId, log);
+            stream.lastContactNanos = ticker.getRunningNanos();
+            streams.add(stream);
+        }
+    }
+
+    /** Drops the messages of an ended stream, so a resumed bidder's offers are never sent. */
+    void onMessage(Connection connection, Message message) {
+        BidderStream stream = byConnection.get(connection);
+        if (stream == null) {
+            return;
+        }
+        stream.lastContactNanos = ticker.getRunningNanos();
+        switch (message) {
+            case AuctionReply reply -> pipeline.onReply(stream, reply);
+            case StreamHeartbeat heartbeat -> {
+                stream.unreported.onAcknowledged(heartbeat.decidedSequence());
+                if (heartbeat.leaving()) {
+                    stream.state = BidderStream.State.LEAVING;
+                }
+            }
+            case CatalogRequest request when stream.catalogFeed != null -> stream.catalogFeed.onRequest(request);
+            default -> connection.close();
+        }
+    }
+
+    void onClosed(Connection connection, long nowNanos) {
+        BidderStream stream = byConnection.get(connection);
+        if (stream != null) {
+            endStream(stream, "the connection closed", nowNanos);
+        }
+    }
+
+    /** Ends the streams that are silent, and those that have finished leaving. */
+    void endInactiveStreams(Duration streamTimeout, long nowNanos) {
+        for (BidderStream stream : streams) {
+            if (stream.state == BidderStream.State.LEAVING && stream.isIdle()) {
+                endStream(stream, "the bidder left", nowNanos);
+            } else if (ticker.hasElapsed(stream.lastContactNanos, streamTimeout)) {
+                endStream(stream, "the bidder is silent", nowNanos);
+            }
+        }
+    }
+
+    void endAllStreams(String cause, long nowNanos) {
+        streams.forEach(stream -> endStream(stream, cause, nowNanos));
+    }
+
+    /** Sends catalog deltas and due updates, and returns the delay until the next update. */
+    long sendUpdates(Catalog catalog, boolean catalogLoaded, long nowNanos) {
+        long delayNanos = Long.MAX_VALUE;
+        for (BidderStream stream : streams) {
+            CatalogFeed feed = stream.catalogFeed;
+            if (feed == null) {
+                continue;
+            }
+            feed.sendChanges(catalog);
+            if (stream.state == BidderStream.State.LOADING && catalogLoaded && feed.isFollowerCurrent(catalog)) {
+                stream.state = BidderStream.State.READY;
+                stream.send(new StreamReady());
+            }
+            delayNanos = Math.min(delayNanos, stream.sendUpdateIfDue(nowNanos));
+        }
+        return delayNanos;
+    }
+
+    /** The slices return to the cell at once. Offers that have already arrived are funded, and run to their outcome. */
+    private void endStream(BidderStream stream, String cause, long nowNanos) {
+        if (stream.state == BidderStream.State.ENDED) {
+            return;
+        }
+        stream.state = BidderStream.State.ENDED;
+        listener.onEvent(Event.STREAM_ENDED, "streamId=%d: %s".formatted(stream.id, cause));
+        Connection connection = stream.connection;
+        if (connection != null) {
+            stream.sendUpdate(nowNanos);
+            connection.close();
+            byConnection.remove(connection);
+            stream.connection = null;
+            stream.catalogFeed = null;
+            wallet.removeBidder(stream.slices);
+            pipeline.onStreamEnded(stream);
+        }
+    }
+}

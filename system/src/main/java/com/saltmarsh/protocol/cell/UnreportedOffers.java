@@ -1,0 +1,131 @@
+package com.saltmarsh.protocol.cell;
+
+import com.saltmarsh.protocol.message.CellMessage.StreamRange;
+import com.saltmarsh.protocol.model.Amounts;
+import com.saltmarsh.protocol.model.FundingSource;
+import com.saltmarsh.protocol.model.Grant;
+import com.saltmarsh.protocol.model.InvariantViolation;
+import java.util.ArrayDeque;
+import java.util.List;
+
+/** The offers of one stream that the wallet has not been told about, and the point up to which the bidder may forget. */
+final class UnreportedOffers {
+    /** Offers below {@code sequence} are on two disks once the backup reaches {@code logPosition}. */
+    private record Checkpoint(long sequence, long logPosition) {}
+
+    private final long streamId;
+    private final LeaseLog log;
+    private final ArrayDeque<PendingOffer> offers = new ArrayDeque<>();
+    private final ArrayDeque<Checkpoint> committedCheckpoints = new ArrayDeque<>();
+    private long reportedSequence;
+    private long reportedPosition;
+    private long committedSequence;
+    private long releasedSequence;
+    /** The bidder has the outcome of every offer below it. */
+    private long acknowledgedSequence;
+    /** No offer at or above it has been sent. */
+    private long sentSequence;
+
+    private long barrierSequence;
+
+    UnreportedOffers(long streamId, LeaseLog log) {
+        this.streamId = streamId;
+        this.log = log;
+    }
+
+    void addOffer(PendingOffer pending) {
+        if (pending.offer.sequence() != reportedSequence + offers.size()) {
+            throw new InvariantViolation("streamId=%d: sequence=%d, expected %d"
+                    .formatted(streamId, pending.offer.sequence(), reportedSequence + offers.size()));
+        }
+        offers.add(pending);
+    }
+
+    void onSent(long sequence) {
+        sentSequence = Math.max(sentSequence, sequence + 1);
+    }
+
+    void onAcknowledged(long decidedSequence) {
+        acknowledgedSequence = decidedSequence;
+    }
+
+    /** Removes the longest reportable prefix, and returns its spend. */
+    StreamRange takeRange(boolean streamEnded) {
+        long fromSequence = reportedSequence;
+        var sliceSpend = new Amounts();
+        var grantSpend = new Amounts();
+        while (!offers.isEmpty() && isReportable(offers.getFirst())) {
+            PendingOffer pending = offers.remove();
+            reportedSequence++;
+            reportedPosition = Math.max(reportedPosition, pending.outcomePosition);
+            PendingOffer.Funding funding = pending.funding;
+            if (funding != null) {
+                (funding.source() == FundingSource.ON_DEMAND ? grantSpend : sliceSpend)
+                        .add(funding.account().campaignIndex, funding.priceMicros());
+            }
+        }
+        boolean closed = streamEnded && offers.isEmpty() && reportedPosition <= log.getBackedUpPosition();
+        return new StreamRange(streamId, fromSequence, reportedSequence, sliceSpend, grantSpend, closed);
+    }
+
+    /** The ledger must stay reconcilable with the receipts, so an outcome is reported only once two nodes have it. */
+    private boolean isReportable(PendingOffer pending) {
+        if (!pending.decided || pending.outcomePosition <= log.getBackedUpPosition()) {
+            return pending.decided;
+        }
+        // A stalled disk must not hide sent bids from spend reports. Their receipts are synced already.
+        return reportedSequence < acknowledgedSequence
+                && (pending.outcomePosition <= log.getSyncedPosition()
+                        || (log.isStalled() && reportedSequence < sentSequence));
+    }
+
+    void onReportCommitted() {
+        if (reportedSequence > committedSequence) {
+            committedSequence = reportedSequence;
+            committedCheckpoints.add(new Checkpoint(reportedSequence, reportedPosition));
+        }
+    }
+
+    /** Returns the sequence below which offers are both charged and on two disks. */
+    long advanceReleasedSequence() {
+        while (!committedCheckpoints.isEmpty()
+                && committedCheckpoints.getFirst().logPosition() <= log.getBackedUpPosition()) {
+            releasedSequence = committedCheckpoints.remove().sequence();
+        }
+        return releasedSequence;
+    }
+
+    long countRetainedOffers() {
+        return reportedSequence + offers.size() - releasedSequence;
+    }
+
+    /** Remembers the bids that have been sent so far, for {@link #isBarrierReported}. */
+    void setBarrier() {
+        barrierSequence = sentSequence;
+    }
+
+    boolean isBarrierReported() {
+        return reportedSequence >= barrierSequence;
+    }
+
+    /** Returns a synced log position that precedes every unreported receipt. */
+    long findReplayPosition() {
+        long position = log.getSyncedPosition();
+        for (PendingOffer pending : offers) {
+            if (pending.receiptPosition != 0) {
+                position = Math.min(position, pending.receiptPosition - 1);
+            }
+        }
+        return position;
+    }
+
+    void collectGrants(List<Grant> grants) {
+        for (PendingOffer pending : offers) {
+            PendingOffer.Funding funding = pending.funding;
+            if (funding != null && funding.source() == FundingSource.ON_DEMAND) {
+                grants.add(new Grant(
+                        streamId, pending.offer.sequence(), funding.account().campaignIndex, funding.priceMicros()));
+            }
+        }
+    }
+}

@@ -1,0 +1,64 @@
+package com.saltmarsh.protocol.cell;
+
+import com.saltmarsh.protocol.WalletLink;
+import com.saltmarsh.protocol.message.Message;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** Sends items to the wallet in numbered batches, at most one per millisecond, and never retries one. */
+final class WalletBatcher<T> {
+    private static final long MIN_INTERVAL_NANOS = 1_000_000;
+
+    /** Creates the message of one batch. */
+    interface Encoder<T> {
+        Message createMessage(long batchId, List<T> items);
+    }
+
+    private record Batch<T>(long sendNanos, List<T> items) {}
+
+    private final WalletLink wallet;
+    private final Encoder<T> encoder;
+    private final long timeoutNanos;
+    private final NavigableMap<Long, Batch<T>> unanswered = new TreeMap<>();
+    private List<T> queued = new ArrayList<>();
+    private long lastBatchId;
+    private long lastSendNanos;
+
+    WalletBatcher(WalletLink wallet, long timeoutNanos, Encoder<T> encoder) {
+        this.wallet = wallet;
+        this.timeoutNanos = timeoutNanos;
+        this.encoder = encoder;
+    }
+
+    void addItem(T item) {
+        queued.add(item);
+    }
+
+    /** Returns the items of an answered batch, or none if it has timed out. */
+    List<T> takeBatch(long batchId) {
+        Batch<T> batch = unanswered.remove(batchId);
+        return batch == null ? List.of() : batch.items();
+    }
+
+    /** Returns the delay until the next batch is due. */
+    long sendBatchIfDue(long nowNanos) {
+        if (queued.isEmpty()) {
+            return Long.MAX_VALUE;
+        }
+        long delayNanos = lastSendNanos + MIN_INTERVAL_NANOS - nowNanos;
+        if (lastBatchId > 0 && delayNanos > 0) {
+            return delayNanos;
+        }
+        while (!unanswered.isEmpty()
+                && nowNanos - unanswered.firstEntry().getValue().sendNanos() > timeoutNanos) {
+            unanswered.pollFirstEntry();
+        }
+        lastSendNanos = nowNanos;
+        unanswered.put(++lastBatchId, new Batch<>(nowNanos, queued));
+        wallet.send(encoder.createMessage(lastBatchId, queued));
+        queued = new ArrayList<>();
+        return Long.MAX_VALUE;
+    }
+}

@@ -1,0 +1,59 @@
+package com.saltmarsh.protocol.wallet;
+
+import com.saltmarsh.protocol.Connection;
+import com.saltmarsh.protocol.message.BidderMessage.BidderPhase;
+import com.saltmarsh.protocol.message.BidderMessage.BidderStatus;
+import com.saltmarsh.protocol.message.BidderMessage.RecoveryRequest;
+import com.saltmarsh.protocol.message.Message;
+import com.saltmarsh.protocol.model.NodeInfo;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** What the leader knows about one bidder incarnation. */
+final class BidderSession {
+    /** The streams for which the present connection has carried a recovery request. */
+    final Set<Long> requestedRecoveries = new HashSet<>();
+
+    @Nullable
+    Connection connection;
+
+    BidderStatus status;
+    long lastContactNanos;
+    /** The cell that the bidder is in or is moving to; 0 if there is none. */
+    long leaseId;
+    /** The latest assignment sent on the present connection. */
+    long assignedStreamId;
+
+    boolean assignmentUncommitted;
+    boolean moving;
+
+    BidderSession(BidderStatus status) {
+        this.status = status;
+    }
+
+    NodeInfo getNode() {
+        return status.bidder();
+    }
+
+    boolean needsAssignment() {
+        return status.activeStreamId() == 0 && !assignmentUncommitted && status.highestStreamId() >= assignedStreamId;
+    }
+
+    /** Returns whether the bidder is taking requests in the cell of {@link #leaseId}. */
+    boolean isSettled() {
+        return status.phase() == BidderPhase.READY && !moving;
+    }
+
+    void send(Message message) {
+        if (connection != null) {
+            connection.send(message);
+        }
+    }
+
+    void requestRecovery(long streamId) {
+        if (connection != null && requestedRecoveries.add(streamId)) {
+            connection.send(new RecoveryRequest(streamId));
+        }
+    }
+}

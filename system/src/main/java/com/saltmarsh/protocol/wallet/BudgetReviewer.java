@@ -1,0 +1,154 @@
+package com.saltmarsh.protocol.wallet;
+
+import com.saltmarsh.protocol.SlicePolicy;
+import com.saltmarsh.protocol.ledger.Accounts;
+import com.saltmarsh.protocol.ledger.Accounts.Field;
+import com.saltmarsh.protocol.ledger.CampaignTable;
+import com.saltmarsh.protocol.ledger.CellLease;
+import com.saltmarsh.protocol.ledger.LeaderCommand;
+import com.saltmarsh.protocol.ledger.LeaseTable;
+import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.message.CellMessage.CellReport;
+import com.saltmarsh.protocol.model.Amounts;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.BitSet;
+
+/** Keeps each campaign within its cap: sizes refills, recalls slices, announces exhaustion and binds lower budgets. */
+final class BudgetReviewer {
+    /** A sweep finds ended campaigns, and repeats recalls that were lost with a connection. */
+    private static final int SWEEP_CAMPAIGNS_PER_TICK = 512;
+
+    private final CampaignTable campaigns;
+    private final Accounts accounts;
+    private final LeaseTable leases;
+    private final Allocator allocator;
+    private final CellSessions sessions;
+    private final BitSet scheduled = new BitSet();
+    /** Campaigns for which a cell got less than its limit, because other cells hold more than theirs. */
+    private final BitSet contended = new BitSet();
+
+    private final BitSet exhausted = new BitSet();
+    private final BitSet uncommittedDecreases = new BitSet();
+    private int sweepIndex;
+
+    BudgetReviewer(Ledger ledger, Allocator allocator, CellSessions sessions) {
+        this.campaigns = ledger.getCampaigns();
+        this.accounts = campaigns.getAccounts();
+        this.leases = ledger.getLeaseTable();
+        this.allocator = allocator;
+        this.sessions = sessions;
+        for (int campaignIndex = 0; campaignIndex < campaigns.size(); campaignIndex++) {
+            exhausted.set(campaignIndex, allocator.isExhausted(campaignIndex));
+        }
+    }
+
+    void scheduleReview(int campaignIndex) {
+        scheduled.set(campaignIndex);
+    }
+
+    void sendExhaustedCampaigns(CellSession session) {
+        session.notice = CellSession.createNotice(true);
+        exhausted.stream()
+                .forEach(campaignIndex -> session.notice.exhaustionChanges().add(campaignIndex, 1));
+        session.sendBudgetNotice();
+    }
+
+    /** Reserves the refills that a report requests, and adds the cell's limit for each request to {@code limits}. */
+    Amounts reserveRefills(CellLease lease, CellReport report, Amounts limits) {
+        // The report's own spend is not applied yet, but it is no longer unspent money.
+        var reportedSpend = new Int2LongOpenHashMap();
+        report.ranges().forEach(range -> range.sliceSpend().forEach(reportedSpend::addTo));
+        int cellCount = countOpenLeases();
+        var refills = new Amounts();
+        report.refillRequests().forEach((campaignIndex, requestedMicros) -> {
+            long priceMicros = campaigns.getDefinition(campaignIndex).maxPriceMicros();
+            long capMicros = allocator.getCapMicros(campaignIndex);
+            long limitMicros = SlicePolicy.computeCellLimit(capMicros, cellCount, priceMicros);
+            long heldMicros = lease.getHeldMicros(campaignIndex) - reportedSpend.get(campaignIndex);
+            long headroomMicros =
+                    capMicros - allocator.getOutstandingMicros(campaignIndex) + reportedSpend.get(campaignIndex);
+            long allowedMicros = Math.min(requestedMicros, limitMicros - heldMicros);
+            long refillMicros =
+                    Math.min(allowedMicros, Math.min(headroomMicros, allocator.getGrantableMicros(campaignIndex)));
+            if (refillMicros > 0 && heldMicros + refillMicros >= priceMicros) {
+                allocator.reserveMoney(refills, campaignIndex, refillMicros);
+            }
+            if (refillMicros < allowedMicros) {
+                limitMicros = Math.clamp(heldMicros + Math.max(0, refillMicros), 0, limitMicros);
+                contended.set(campaignIndex);
+                scheduleReview(campaignIndex);
+            }
+            limits.add(campaignIndex, limitMicros);
+        });
+        return refills;
+    }
+
+    void reviewCampaigns() {
+        int sweepEnd = Math.min(sweepIndex + SWEEP_CAMPAIGNS_PER_TICK, campaigns.size());
+        scheduled.set(sweepIndex, sweepEnd);
+        sweepIndex = sweepEnd == campaigns.size() ? 0 : sweepEnd;
+
+        int cellCount = countOpenLeases();
+        var decreases = new Amounts();
+        for (int index = scheduled.nextSetBit(0); index >= 0; index = scheduled.nextSetBit(index + 1)) {
+            updateExhaustion(index);
+            recallExcess(index, cellCount);
+            reserveDecrease(index, decreases);
+        }
+        scheduled.clear();
+        contended.clear();
+        if (!decreases.isEmpty()) {
+            allocator.appendReserved(
+                    new LeaderCommand.LowerBudgets(decreases),
+                    decreases,
+                    _ -> decreases.forEach((campaignIndex, _) -> uncommittedDecreases.clear(campaignIndex)));
+        }
+    }
+
+    /** A cell returns all that it holds of an exhausted campaign, which may end the exhaustion. */
+    void updateExhaustion(int campaignIndex) {
+        boolean isExhausted = allocator.isExhausted(campaignIndex);
+        // An uncommitted decrease counts twice: as reserved and as pending.
+        if (isExhausted != exhausted.get(campaignIndex) && !uncommittedDecreases.get(campaignIndex)) {
+            exhausted.set(campaignIndex, isExhausted);
+            sessions.getAll()
+                    .forEach(session -> session.notice.exhaustionChanges().add(campaignIndex, isExhausted ? 1 : 0));
+        }
+    }
+
+    private void recallExcess(int campaignIndex, int cellCount) {
+        long capMicros = allocator.getCapMicros(campaignIndex);
+        boolean overCap = accounts.get(campaignIndex, Field.LEASED) > capMicros;
+        if (!overCap && !contended.get(campaignIndex)) {
+            return;
+        }
+        long priceMicros = campaigns.getDefinition(campaignIndex).maxPriceMicros();
+        // Recalling to half of the cap leaves room, so that the next on-demand grant causes no further recall.
+        long keptMicros = overCap
+                ? SlicePolicy.computeShare(capMicros / 2, cellCount, priceMicros)
+                : SlicePolicy.computeCellLimit(capMicros, cellCount, priceMicros);
+        for (CellSession session : sessions.getAll()) {
+            CellLease lease = sessions.findGrantableLease(session);
+            if (lease != null && lease.getHeldMicros(campaignIndex) > keptMicros) {
+                session.notice.recalls().add(campaignIndex, keptMicros);
+            }
+        }
+    }
+
+    private void reserveDecrease(int campaignIndex, Amounts decreases) {
+        long pendingMicros = accounts.getPendingDecreaseMicros(campaignIndex);
+        if (pendingMicros == 0 || uncommittedDecreases.get(campaignIndex)) {
+            return;
+        }
+        long decreaseMicros = Math.min(pendingMicros, allocator.getUnreservedMicros(campaignIndex));
+        if (decreaseMicros > 0
+                || accounts.get(campaignIndex, Field.SPENT) == accounts.get(campaignIndex, Field.BUDGET)) {
+            allocator.reserveMoney(decreases, campaignIndex, decreaseMicros);
+            uncommittedDecreases.set(campaignIndex);
+        }
+    }
+
+    private int countOpenLeases() {
+        return (int) leases.getLeases().stream().filter(CellLease::isOpen).count();
+    }
+}

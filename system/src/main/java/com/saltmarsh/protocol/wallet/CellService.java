@@ -1,0 +1,211 @@
+package com.saltmarsh.protocol.wallet;
+
+import com.saltmarsh.protocol.Clock;
+import com.saltmarsh.protocol.Connection;
+import com.saltmarsh.protocol.EventListener;
+import com.saltmarsh.protocol.EventListener.Event;
+import com.saltmarsh.protocol.ledger.CellLease;
+import com.saltmarsh.protocol.ledger.CommandResult;
+import com.saltmarsh.protocol.ledger.LeaderCommand;
+import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerStream;
+import com.saltmarsh.protocol.message.CellMessage;
+import com.saltmarsh.protocol.message.CellMessage.BackupAssignment;
+import com.saltmarsh.protocol.message.CellMessage.CellHello;
+import com.saltmarsh.protocol.message.CellMessage.CellPhase;
+import com.saltmarsh.protocol.message.CellMessage.CellReport;
+import com.saltmarsh.protocol.message.CellMessage.GrantBatch;
+import com.saltmarsh.protocol.message.CellMessage.LeaseOpened;
+import com.saltmarsh.protocol.message.CellMessage.LogReport;
+import com.saltmarsh.protocol.message.CellMessage.PendingAccepted;
+import com.saltmarsh.protocol.message.CellMessage.PendingBatch;
+import com.saltmarsh.protocol.message.CellMessage.ReportReply;
+import com.saltmarsh.protocol.model.Amounts;
+import com.saltmarsh.protocol.model.LeaseState;
+import com.saltmarsh.protocol.model.NodeInfo;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The leader's end of the conversation with gateways. */
+final class CellService {
+    private static final int BACKUP_GATEWAY_COUNT = 2;
+
+    private final Ledger ledger;
+    private final CommandPipeline pipeline;
+    private final CellSessions sessions;
+    private final Allocator allocator;
+    private final BudgetReviewer reviewer;
+    private final OnDemandGranter granter;
+    private final BidderService bidders;
+    private final Clock clock;
+    private final EventListener listener;
+    private final Set<Connection> openingConnections = new HashSet<>();
+    private List<NodeInfo> backupCandidates = List.of();
+
+    CellService(
+            Ledger ledger,
+            CommandPipeline pipeline,
+            CellSessions sessions,
+            Allocator allocator,
+            BudgetReviewer reviewer,
+            BidderService bidders,
+            Clock clock,
+            EventListener listener) {
+        this.ledger = ledger;
+        this.pipeline = pipeline;
+        this.sessions = sessions;
+        this.allocator = allocator;
+        this.reviewer = reviewer;
+        this.granter = new OnDemandGranter(ledger.getCampaigns(), pipeline, allocator, reviewer);
+        this.bidders = bidders;
+        this.clock = clock;
+        this.listener = listener;
+    }
+
+    void onMessage(Connection connection, CellMessage message) {
+        if (message instanceof CellHello hello) {
+            onHello(connection, hello);
+            return;
+        }
+        CellSession session = sessions.findSession(connection);
+        if (session == null) {
+            return; // It was sent to the leader of an earlier term.
+        }
+        CellLease lease = sessions.findGrantableLease(session);
+        switch (message) {
+            case CellReport report -> onReport(session, lease, connection, report);
+            case GrantBatch batch when lease != null -> granter.onGrantBatch(session, lease, connection, batch);
+            case PendingBatch batch
+            when lease != null && pipeline.getCommitLagNanos() < OnDemandGranter.MAX_COMMIT_LAG_NANOS ->
+                pipeline.appendCommand(new LeaderCommand.RecordPending(batch.leaseId(), batch.receipts()), result -> {
+                    if (result instanceof CommandResult.Applied) {
+                        connection.send(new PendingAccepted(batch.leaseId(), batch.batchId()));
+                    }
+                });
+            case LogReport report -> pipeline.appendCommand(new LeaderCommand.RecoverLog(report), _ -> {});
+            default -> {}
+        }
+    }
+
+    void onClosed(Connection connection) {
+        openingConnections.remove(connection);
+        sessions.detachConnection(connection);
+    }
+
+    private void onHello(Connection connection, CellHello hello) {
+        if (hello.term() != pipeline.getTerm()) {
+            return;
+        }
+        if (hello.leaseId() != 0) {
+            attachConnection(sessions.getOrCreateSession(hello.leaseId(), hello.terms()), connection);
+            return;
+        }
+        sessions.detachConnection(connection);
+        NodeInfo gateway = hello.terms().gateway();
+        List<CellSession> predecessors = sessions.getAll().stream()
+                .filter(session -> session.terms.gateway().name().equals(gateway.name()))
+                .toList();
+        for (CellSession predecessor : predecessors) {
+            String address = predecessor.terms.gateway().peerAddress();
+            if (predecessor.connection != null
+                    && sessions.findGrantableLease(predecessor) != null
+                    && !address.equals(gateway.peerAddress())) {
+                listener.onEvent(
+                        Event.DUPLICATE_NAME,
+                        "refused gateway name=%s at %s, because it is running at %s"
+                                .formatted(gateway.name(), gateway.peerAddress(), address));
+                connection.close();
+                return;
+            }
+        }
+        predecessors.forEach(predecessor -> predecessor.fenceAppended = true);
+        openingConnections.add(connection);
+        pipeline.appendCommand(new LeaderCommand.OpenLease(hello.terms(), clock.getEpochMillis()), result -> {
+            CellSession session = sessions.getOrCreateSession(((CommandResult.Opened) result).id(), hello.terms());
+            if (openingConnections.remove(connection)) {
+                connection.send(new LeaseOpened(session.leaseId));
+                attachConnection(session, connection);
+            }
+        });
+    }
+
+    private void attachConnection(CellSession session, Connection connection) {
+        sessions.attachConnection(session, connection);
+        reviewer.sendExhaustedCampaigns(session);
+    }
+
+    private void onReport(CellSession session, @Nullable CellLease lease, Connection connection, CellReport report) {
+        var limits = new Amounts();
+        Amounts refills = lease == null || report.refillRequests().isEmpty()
+                ? new Amounts()
+                : reviewer.reserveRefills(lease, report, limits);
+        session.serving = report.phase() == CellPhase.SERVING;
+        session.uncommittedReportCount++;
+        allocator.appendReserved(new LeaderCommand.ApplyReport(report, refills), refills, result -> {
+            session.uncommittedReportCount--;
+            sessions.recordContact(session);
+            connection.send(createReply(
+                    report, result instanceof CommandResult.Refilled(var leased) ? leased : new Amounts(), limits));
+        });
+    }
+
+    private ReportReply createReply(CellReport report, Amounts refills, Amounts limits) {
+        CellLease lease = ledger.getLeaseTable().findLease(report.leaseId());
+        Collection<LedgerStream> streams = lease == null ? List.of() : lease.getStreams();
+        return new ReportReply(
+                report.leaseId(),
+                report.progress().reportSequence(),
+                lease == null ? LeaseState.CLOSED : lease.getState(),
+                ledger.getAppliedIndex(),
+                clock.getEpochMillis(),
+                ledger.getCampaigns().getCatalog().getVersion(),
+                refills,
+                limits,
+                streams.stream().map(LedgerStream::getId).toList(),
+                streams.stream()
+                        .filter(bidders::isIsolated)
+                        .map(LedgerStream::getId)
+                        .toList());
+    }
+
+    /** Each gateway backs up to its successors in lease order, and then to the wallet replicas. */
+    void assignBackups() {
+        List<CellSession> serving = sessions.listServingSessions();
+        List<NodeInfo> replicas = ledger.getNodes().stream()
+                .filter(node -> node.role() == NodeInfo.Role.WALLET)
+                .toList();
+        List<NodeInfo> candidates = new ArrayList<>(replicas);
+        serving.forEach(session -> candidates.add(session.terms.gateway()));
+        boolean changed = !candidates.equals(backupCandidates);
+        backupCandidates = candidates;
+        for (CellSession session : sessions.getAll()) {
+            if (changed || session.backupStores.isEmpty()) {
+                assignBackup(session, serving, replicas);
+            }
+        }
+    }
+
+    private static void assignBackup(CellSession session, List<CellSession> serving, List<NodeInfo> replicas) {
+        NodeInfo gateway = session.terms.gateway();
+        Comparator<NodeInfo> otherHostFirst =
+                Comparator.comparing(node -> node.hostId().equals(gateway.hostId()));
+        List<NodeInfo> stores = new ArrayList<>(serving.stream()
+                .sorted(Comparator.comparing(other -> other.leaseId < session.leaseId))
+                .map(other -> other.terms.gateway())
+                .filter(other -> !other.name().equals(gateway.name()))
+                .sorted(otherHostFirst)
+                .limit(BACKUP_GATEWAY_COUNT)
+                .toList());
+        stores.addAll(replicas);
+        stores.sort(otherHostFirst);
+        if (!stores.equals(session.backupStores)) {
+            session.backupStores = stores;
+            session.send(new BackupAssignment(stores));
+        }
+    }
+}

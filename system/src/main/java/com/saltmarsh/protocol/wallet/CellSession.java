@@ -1,0 +1,61 @@
+package com.saltmarsh.protocol.wallet;
+
+import com.saltmarsh.protocol.Connection;
+import com.saltmarsh.protocol.message.CellMessage.BudgetNotice;
+import com.saltmarsh.protocol.message.Message;
+import com.saltmarsh.protocol.model.Amounts;
+import com.saltmarsh.protocol.model.LeaseTerms;
+import com.saltmarsh.protocol.model.NodeInfo;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What the leader knows about one cell lease beyond the ledger. Times are the leader's running time. */
+final class CellSession {
+    final long leaseId;
+    final LeaseTerms terms;
+    /** Grants that are answered and not yet committed, by campaign. */
+    final Int2LongOpenHashMap uncommittedGrants = new Int2LongOpenHashMap();
+
+    @Nullable
+    Connection connection;
+    /** When the leader last received or answered a report. */
+    long lastContactNanos;
+    /** While a report waits for its commit, the cell's silence is the wallet's fault. */
+    int uncommittedReportCount;
+
+    boolean serving;
+    boolean fenceAppended;
+    boolean inDoubtAppended;
+    /** When the lease was last seen open. */
+    long lastOpenNanos;
+
+    long nextLogRequestNanos;
+    List<NodeInfo> backupStores = List.of();
+    /** Changes that are not sent yet. */
+    BudgetNotice notice = createNotice(false);
+
+    CellSession(long leaseId, LeaseTerms terms) {
+        this.leaseId = leaseId;
+        this.terms = terms;
+    }
+
+    static BudgetNotice createNotice(boolean complete) {
+        return new BudgetNotice(new Amounts(), new Amounts(), complete);
+    }
+
+    void send(Message message) {
+        if (connection != null) {
+            connection.send(message);
+        }
+    }
+
+    void sendBudgetNotice() {
+        if (notice.complete()
+                || !notice.recalls().isEmpty()
+                || !notice.exhaustionChanges().isEmpty()) {
+            send(notice);
+            notice = createNotice(false);
+        }
+    }
+}

@@ -1,0 +1,96 @@
+package com.saltmarsh.protocol.wallet;
+
+import com.saltmarsh.protocol.Connection;
+import com.saltmarsh.protocol.Ticker;
+import com.saltmarsh.protocol.Timeouts;
+import com.saltmarsh.protocol.ledger.CellLease;
+import com.saltmarsh.protocol.ledger.LeaseTable;
+import com.saltmarsh.protocol.model.LeaseTerms;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The leader's sessions: one for each lease that is not closed, or whose gateway has yet to learn that it is. */
+final class CellSessions {
+    private static final Duration RESPONSIVE_WINDOW = Duration.ofNanos(5 * Timeouts.HEARTBEAT_NANOS);
+
+    private final LeaseTable leases;
+    private final Ticker ticker;
+    private final Map<Long, CellSession> byLeaseId = new TreeMap<>();
+    private final Map<Connection, CellSession> byConnection = new HashMap<>();
+
+    CellSessions(LeaseTable leases, Ticker ticker) {
+        this.leases = leases;
+        this.ticker = ticker;
+        leases.getLeases()
+                .forEach(lease -> byLeaseId.put(lease.getId(), new CellSession(lease.getId(), lease.getTerms())));
+    }
+
+    Collection<CellSession> getAll() {
+        return byLeaseId.values();
+    }
+
+    @Nullable
+    CellSession findSession(Connection connection) {
+        return byConnection.get(connection);
+    }
+
+    CellSession getOrCreateSession(long leaseId, LeaseTerms terms) {
+        return byLeaseId.computeIfAbsent(leaseId, _ -> {
+            var session = new CellSession(leaseId, terms);
+            recordContact(session);
+            return session;
+        });
+    }
+
+    void attachConnection(CellSession session, Connection connection) {
+        detachConnection(connection);
+        if (session.connection != null) {
+            // Either connection can be the stale one. A gateway that loses its live one connects again.
+            session.connection.close();
+            detachConnection(session.connection);
+        }
+        session.connection = connection;
+        session.backupStores = List.of();
+        byConnection.put(connection, session);
+    }
+
+    void detachConnection(Connection connection) {
+        CellSession session = byConnection.remove(connection);
+        if (session != null) {
+            session.connection = null;
+        }
+    }
+
+    void recordContact(CellSession session) {
+        session.lastContactNanos = ticker.getRunningNanos();
+    }
+
+    boolean isSilent(CellSession session, Duration duration) {
+        return session.uncommittedReportCount == 0 && ticker.hasElapsed(session.lastContactNanos, duration);
+    }
+
+    /** Returns the lease if the leader may still grant to it. That ends when a fence is appended, not committed. */
+    @Nullable
+    CellLease findGrantableLease(CellSession session) {
+        return session.fenceAppended ? null : leases.findOpenLease(session.leaseId);
+    }
+
+    /** Returns the cells that can take a bidder or a backup, in lease order. */
+    List<CellSession> listServingSessions() {
+        return getAll().stream()
+                .filter(session -> session.serving
+                        && session.connection != null
+                        && findGrantableLease(session) != null
+                        && !isSilent(session, RESPONSIVE_WINDOW))
+                .toList();
+    }
+
+    void removeClosedSessions() {
+        getAll().removeIf(session -> session.connection == null && leases.findLease(session.leaseId) == null);
+    }
+}

@@ -1,0 +1,99 @@
+package com.saltmarsh.protocol.wallet;
+
+import com.saltmarsh.protocol.Ticker;
+import com.saltmarsh.protocol.Timeouts;
+import com.saltmarsh.protocol.ledger.CellLease;
+import com.saltmarsh.protocol.ledger.LeaderCommand;
+import com.saltmarsh.protocol.ledger.LeaseTable;
+import com.saltmarsh.protocol.message.CellMessage.LogRequest;
+import com.saltmarsh.protocol.model.LeaseState;
+import com.saltmarsh.protocol.model.LeaseTerms;
+import com.saltmarsh.protocol.model.NodeInfo;
+
+/** Decides when to fence a cell lease, and asks for the evidence that settles a fenced one. */
+final class FailureDetector {
+    private static final long LOG_REQUEST_INTERVAL_NANOS = 2_000_000_000;
+
+    private final LeaseTable leases;
+    private final CommandPipeline pipeline;
+    private final CellSessions sessions;
+    private final BidderService bidders;
+    private final Ticker ticker;
+    private final Timeouts timeouts;
+
+    FailureDetector(
+            LeaseTable leases,
+            CommandPipeline pipeline,
+            CellSessions sessions,
+            BidderService bidders,
+            Ticker ticker,
+            Timeouts timeouts) {
+        this.leases = leases;
+        this.pipeline = pipeline;
+        this.sessions = sessions;
+        this.bidders = bidders;
+        this.ticker = ticker;
+        this.timeouts = timeouts;
+    }
+
+    void checkLeases() {
+        for (CellSession session : sessions.getAll()) {
+            CellLease lease = leases.findLease(session.leaseId);
+            if (lease != null && lease.isOpen()) {
+                session.lastOpenNanos = ticker.getRunningNanos();
+                if (!session.fenceAppended && shouldFence(session, lease)) {
+                    session.fenceAppended = true;
+                    pipeline.appendCommand(new LeaderCommand.FenceLease(lease.getId()), _ -> {});
+                }
+            } else if (lease != null) {
+                recoverLease(session, lease);
+            }
+        }
+    }
+
+    /** If most cells are silent, the fault is probably the wallet's, and fencing them all would only add load. */
+    private boolean shouldFence(CellSession session, CellLease lease) {
+        return sessions.isSilent(session, timeouts.fenceTimeout())
+                && (lease.getTerms().durability() == LeaseTerms.Durability.QUORUM
+                        || sessions.isSilent(session, timeouts.leaseTtl())
+                        || bidders.haveLostGateway(lease)
+                        || areMostOtherCellsReporting(session));
+    }
+
+    /** A cell that fell silent together with {@code silentSession}, only a report later, does not count. */
+    private boolean areMostOtherCellsReporting(CellSession silentSession) {
+        int majority = 0;
+        for (CellSession session : sessions.getAll()) {
+            if (!session.equals(silentSession) && sessions.findGrantableLease(session) != null) {
+                majority += sessions.isSilent(session, timeouts.fenceTimeout().dividedBy(2)) ? -1 : 1;
+            }
+        }
+        return majority > 0;
+    }
+
+    private void recoverLease(CellSession session, CellLease lease) {
+        lease.getStreams().forEach(bidders::requestRecovery);
+        if (lease.getState() == LeaseState.FENCED
+                && !session.inDoubtAppended
+                && ticker.hasElapsed(session.lastOpenNanos, timeouts.streamTimeout())) {
+            session.inDoubtAppended = true;
+            pipeline.appendCommand(new LeaderCommand.MarkInDoubt(lease.getId()), _ -> {});
+        }
+        // The log is the weaker evidence, so it is used only when no remaining bidder can report.
+        if (ticker.getRunningNanos() < session.nextLogRequestNanos
+                || !lease.getStreams().stream().allMatch(bidders::isGone)) {
+            return;
+        }
+        NodeInfo gateway = lease.getTerms().gateway();
+        for (CellSession successor : sessions.getAll()) {
+            NodeInfo candidate = successor.terms.gateway();
+            if (successor.connection != null
+                    && !successor.backupStores.isEmpty()
+                    && candidate.name().equals(gateway.name())
+                    && candidate.incarnation() != gateway.incarnation()) {
+                successor.send(new LogRequest(lease.getId(), lease.getProgress().replayPosition()));
+                session.nextLogRequestNanos = ticker.getRunningNanos() + LOG_REQUEST_INTERVAL_NANOS;
+            }
+        }
+    }
+}

@@ -1,0 +1,157 @@
+package com.saltmarsh.protocol.wallet;
+
+import com.saltmarsh.protocol.message.BidderMessage.LeaveRequest;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * One round of assigning bidders to cells. In order of priority: a bidder can reach its gateway, no cell is empty, a
+ * bidder does not fail together with its gateway, cells have equal sizes, and a cell's bidders are on few hosts.
+ */
+final class Placement {
+    private static final int UNREACHABLE_RANK = 3;
+    /** A swap takes one bidder out of each cell for a moment, which a smaller cell would notice. */
+    private static final int MIN_SWAP_CELL_SIZE = 4;
+
+    private static final class Group {
+        final CellSession cell;
+        final List<BidderSession> members = new ArrayList<>();
+
+        Group(CellSession cell) {
+            this.cell = cell;
+        }
+
+        int size() {
+            return members.size();
+        }
+
+        int countOnHost(BidderSession bidder) {
+            int count = 0;
+            for (BidderSession member : members) {
+                count += member.getNode().hostId().equals(bidder.getNode().hostId()) ? 1 : 0;
+            }
+            return count;
+        }
+
+        long countSettled() {
+            return members.stream().filter(BidderSession::isSettled).count();
+        }
+
+        int rankRisk(BidderSession bidder) {
+            return bidder.status.unreachableLeaseId() == cell.leaseId
+                    ? UNREACHABLE_RANK
+                    : bidder.getNode().rankSharedFailure(cell.terms.gateway());
+        }
+
+        boolean allowsSwap() {
+            return size() >= MIN_SWAP_CELL_SIZE && countSettled() == size();
+        }
+    }
+
+    private final Map<Long, Group> groups = new LinkedHashMap<>();
+    private final List<BidderSession> bidders;
+
+    Placement(List<CellSession> cells, List<BidderSession> bidders) {
+        this.bidders = bidders;
+        cells.forEach(cell -> groups.put(cell.leaseId, new Group(cell)));
+        for (BidderSession bidder : bidders) {
+            Group group = groups.get(bidder.leaseId);
+            if (group != null && (bidder.moving || !bidder.needsAssignment())) {
+                group.members.add(bidder);
+            }
+        }
+    }
+
+    /** Chooses the cell of a bidder that has no stream. */
+    CellSession placeBidder(BidderSession bidder) {
+        Group group = bidder.moving ? groups.get(bidder.leaseId) : null;
+        if (group == null) {
+            group = Collections.min(
+                    groups.values(),
+                    Comparator.<Group>comparingInt(candidate -> candidate.rankRisk(bidder))
+                            .thenComparingInt(Group::size)
+                            .thenComparingInt(candidate -> -candidate.countOnHost(bidder)));
+            group.members.add(bidder);
+        }
+        bidder.leaseId = group.cell.leaseId;
+        bidder.moving = false;
+        return group.cell;
+    }
+
+    /** Asks bidders to move. Successive values of {@code round} try a swap for each bidder in turn. */
+    void rebalanceCells(int round) {
+        List<Group> bySize = new ArrayList<>(groups.values());
+        bySize.sort(Comparator.comparingInt(Group::size));
+        for (Group target : bySize) {
+            for (Group source : bySize.reversed()) {
+                if (source.size() < target.size() + 2) {
+                    break;
+                }
+                moveBestMember(source, target);
+            }
+        }
+        if (!bidders.isEmpty()) {
+            swapTowardHost(bidders.get(Math.floorMod(round, bidders.size())));
+        }
+    }
+
+    private static void moveBestMember(Group source, Group target) {
+        if (source.countSettled() < 2) {
+            return;
+        }
+        source.members.stream()
+                .filter(member -> member.isSettled()
+                        && target.rankRisk(member) < UNREACHABLE_RANK
+                        && (target.size() == 0 || target.rankRisk(member) <= source.rankRisk(member)))
+                .min(Comparator.comparingInt(target::rankRisk)
+                        .thenComparingInt(member -> -computeHostGain(member, source, target)))
+                .ifPresent(member -> moveMember(member, source, target));
+    }
+
+    /** Each swap raises the number of bidder pairs that share both a host and a cell, so swapping terminates. */
+    private void swapTowardHost(BidderSession bidder) {
+        Group source = groups.get(bidder.leaseId);
+        if (source == null || !bidder.isSettled() || !source.allowsSwap()) {
+            return;
+        }
+        int bestGain = 0;
+        Runnable bestSwap = () -> {};
+        for (Group target : groups.values()) {
+            if (target.equals(source)
+                    || target.countOnHost(bidder) == 0
+                    || !target.allowsSwap()
+                    || target.rankRisk(bidder) > source.rankRisk(bidder)) {
+                continue;
+            }
+            for (BidderSession other : target.members) {
+                int gain = computeHostGain(bidder, source, target) + computeHostGain(other, target, source);
+                if (gain > bestGain
+                        && !other.getNode().hostId().equals(bidder.getNode().hostId())
+                        && source.rankRisk(other) <= target.rankRisk(other)) {
+                    bestGain = gain;
+                    bestSwap = () -> {
+                        moveMember(bidder, source, target);
+                        moveMember(other, target, source);
+                    };
+                }
+            }
+        }
+        bestSwap.run();
+    }
+
+    private static int computeHostGain(BidderSession member, Group from, Group to) {
+        return to.countOnHost(member) - (from.countOnHost(member) - 1);
+    }
+
+    private static void moveMember(BidderSession member, Group from, Group to) {
+        from.members.remove(member);
+        to.members.add(member);
+        member.leaseId = to.cell.leaseId;
+        member.moving = true;
+        member.send(new LeaveRequest(member.status.activeStreamId()));
+    }
+}

@@ -1,0 +1,114 @@
+package com.saltmarsh.protocol.wallet;
+
+import com.saltmarsh.protocol.CatalogFeed;
+import com.saltmarsh.protocol.Clock;
+import com.saltmarsh.protocol.Connection;
+import com.saltmarsh.protocol.EventListener;
+import com.saltmarsh.protocol.ProtocolNode;
+import com.saltmarsh.protocol.Ticker;
+import com.saltmarsh.protocol.Timeouts;
+import com.saltmarsh.protocol.ledger.AdminCommand;
+import com.saltmarsh.protocol.ledger.Command;
+import com.saltmarsh.protocol.ledger.CommandResult;
+import com.saltmarsh.protocol.ledger.LeaderCommand;
+import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.message.BidderMessage.BidderStatus;
+import com.saltmarsh.protocol.message.BidderMessage.RecoveryReport;
+import com.saltmarsh.protocol.message.CellMessage;
+import com.saltmarsh.protocol.message.Message;
+import com.saltmarsh.protocol.message.Message.CatalogRequest;
+import com.saltmarsh.protocol.message.Message.LeaderAnnouncement;
+import com.saltmarsh.protocol.model.NodeInfo;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Everything that the wallet keeps in memory for one term of leadership. None of it is needed for safety later. */
+final class WalletLeader implements ProtocolNode {
+    private final Ledger ledger;
+    private final CommandPipeline pipeline;
+    private final Ticker ticker;
+    private final CellSessions sessions;
+    private final BudgetReviewer reviewer;
+    private final CellService cellService;
+    private final BidderService bidderService;
+    private final FailureDetector failureDetector;
+    private final Map<Connection, CatalogFeed> catalogFeeds = new LinkedHashMap<>();
+    private final Set<Connection> connections = new LinkedHashSet<>();
+
+    WalletLeader(Ledger ledger, CommandPipeline pipeline, Timeouts timeouts, Clock clock, EventListener listener) {
+        this.ledger = ledger;
+        this.pipeline = pipeline;
+        ticker = new Ticker(clock);
+        sessions = new CellSessions(ledger.getLeaseTable(), ticker);
+        var allocator = new Allocator(ledger, pipeline, clock);
+        reviewer = new BudgetReviewer(ledger, allocator, sessions);
+        bidderService = new BidderService(ledger.getLeaseTable(), pipeline, sessions, ticker, timeouts);
+        cellService = new CellService(ledger, pipeline, sessions, allocator, reviewer, bidderService, clock, listener);
+        failureDetector =
+                new FailureDetector(ledger.getLeaseTable(), pipeline, sessions, bidderService, ticker, timeouts);
+    }
+
+    void onConnected(Connection connection) {
+        connections.add(connection);
+        connection.send(new LeaderAnnouncement(
+                pipeline.getTerm(),
+                ledger.getAppliedIndex(),
+                ledger.getNodes().stream()
+                        .filter(node -> node.role() == NodeInfo.Role.WALLET)
+                        .map(NodeInfo::peerAddress)
+                        .toList()));
+    }
+
+    void onApplied(long term, Command command, CommandResult result) {
+        if (command instanceof LeaderCommand && term == pipeline.getTerm()) {
+            pipeline.onApplied(result);
+        } else if (command instanceof AdminCommand.RegisterNode || command instanceof AdminCommand.RemoveNode) {
+            List.copyOf(connections).forEach(this::onConnected); // Publishes the new list of replicas.
+        }
+    }
+
+    void onCampaignChanged(int campaignIndex) {
+        reviewer.scheduleReview(campaignIndex);
+    }
+
+    @Override
+    public void onMessage(Connection connection, Message message) {
+        switch (message) {
+            case CellMessage cellMessage -> cellService.onMessage(connection, cellMessage);
+            case BidderStatus status -> bidderService.onStatus(connection, status);
+            case RecoveryReport report -> bidderService.onRecoveryReport(connection, report);
+            case CatalogRequest request ->
+                catalogFeeds
+                        .computeIfAbsent(connection, _ -> new CatalogFeed(connection, NodeInfo.Role.GATEWAY))
+                        .onRequest(request);
+            default -> connection.close();
+        }
+    }
+
+    @Override
+    public void onClosed(Connection connection) {
+        connections.remove(connection);
+        catalogFeeds.remove(connection);
+        cellService.onClosed(connection);
+        bidderService.onClosed(connection);
+    }
+
+    @Override
+    public long poll() {
+        if (ticker.tryTick()) {
+            sessions.removeClosedSessions();
+            failureDetector.checkLeases();
+            bidderService.assignBidders();
+            cellService.assignBackups();
+            reviewer.reviewCampaigns();
+        }
+        sessions.getAll().forEach(CellSession::sendBudgetNotice);
+        for (CatalogFeed feed : catalogFeeds.values()) {
+            feed.sendChanges(ledger.getCampaigns().getCatalog());
+        }
+        return ticker.getNanosUntilTick();
+    }
+}

@@ -1,0 +1,128 @@
+package com.saltmarsh.protocol.wallet;
+
+import com.saltmarsh.protocol.Clock;
+import com.saltmarsh.protocol.Connection;
+import com.saltmarsh.protocol.EventListener;
+import com.saltmarsh.protocol.ProtocolNode;
+import com.saltmarsh.protocol.Ticker;
+import com.saltmarsh.protocol.Timeouts;
+import com.saltmarsh.protocol.ledger.Command;
+import com.saltmarsh.protocol.ledger.CommandResult;
+import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerSnapshot;
+import com.saltmarsh.protocol.message.CellMessage.SampleReply;
+import com.saltmarsh.protocol.message.CellMessage.SampleRequest;
+import com.saltmarsh.protocol.message.Message;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One wallet replica: the ledger and, while the replica leads, a {@link WalletLeader}. */
+public final class WalletReplica implements ProtocolNode {
+    private static final Duration SAMPLE_TIMEOUT = Duration.ofMillis(250);
+
+    private record Sample(long startNanos, List<byte[]> bodies, Consumer<List<byte[]>> callback) {}
+
+    private final Timeouts timeouts;
+    private final Clock clock;
+    private final ReplicatedLog log;
+    private final EventListener listener;
+    private final Ticker ticker;
+    private final Set<Connection> connections = new LinkedHashSet<>();
+    private final NavigableMap<Long, Sample> samples = new TreeMap<>();
+    private Ledger ledger;
+    private @Nullable WalletLeader leader;
+    private long lastSampleId;
+
+    public WalletReplica(Timeouts timeouts, Clock clock, ReplicatedLog log, EventListener listener) {
+        this.timeouts = timeouts;
+        this.clock = clock;
+        this.log = log;
+        this.listener = listener;
+        this.ticker = new Ticker(clock);
+        this.ledger = new Ledger(LedgerSnapshot.createEmpty(), listener, this::onCampaignChanged);
+    }
+
+    public Ledger getLedger() {
+        return ledger;
+    }
+
+    public void restoreSnapshot(LedgerSnapshot snapshot) {
+        leader = null;
+        ledger = new Ledger(snapshot, listener, this::onCampaignChanged);
+    }
+
+    public CommandResult applyCommand(long index, long term, Command command) {
+        CommandResult result = ledger.applyCommand(index, term, command);
+        if (leader != null) {
+            leader.onApplied(term, command, result);
+        }
+        return result;
+    }
+
+    /** Starts leading. Every entry of earlier terms must have been applied. */
+    public void onLeaderStart(long term) {
+        leader = new WalletLeader(ledger, new CommandPipeline(term, log, clock), timeouts, clock, listener);
+        connections.forEach(leader::onConnected);
+    }
+
+    public void onLeaderStop() {
+        leader = null;
+    }
+
+    public void onConnected(Connection connection) {
+        connections.add(connection);
+        if (leader != null) {
+            leader.onConnected(connection);
+        }
+    }
+
+    @Override
+    public void onMessage(Connection connection, Message message) {
+        if (message instanceof SampleReply reply) {
+            Sample sample = samples.get(reply.sampleId());
+            if (sample != null) {
+                sample.bodies().addAll(reply.bodies());
+            }
+        } else if (leader != null) {
+            leader.onMessage(connection, message);
+        }
+    }
+
+    @Override
+    public void onClosed(Connection connection) {
+        connections.remove(connection);
+        if (leader != null) {
+            leader.onClosed(connection);
+        }
+    }
+
+    /** Collects recent request bodies from every gateway that answers within 250 ms. */
+    public void requestSamples(Consumer<List<byte[]>> callback) {
+        samples.put(++lastSampleId, new Sample(ticker.getRunningNanos(), new ArrayList<>(), callback));
+        connections.forEach(connection -> connection.send(new SampleRequest(lastSampleId)));
+    }
+
+    @Override
+    public long poll() {
+        ticker.tryTick();
+        while (!samples.isEmpty()
+                && ticker.hasElapsed(samples.firstEntry().getValue().startNanos(), SAMPLE_TIMEOUT)) {
+            Sample sample = samples.pollFirstEntry().getValue();
+            sample.callback().accept(sample.bodies());
+        }
+        return leader != null ? leader.poll() : ticker.getNanosUntilTick();
+    }
+
+    private void onCampaignChanged(int campaignIndex) {
+        if (leader != null) {
+            leader.onCampaignChanged(campaignIndex);
+        }
+    }
+}
