@@ -95,6 +95,7 @@ final class ActiveLease {
         if (ticked) {
             streamTable.endInactiveStreams(config.timeouts().streamTimeout(), nowNanos);
             wallet.sweepAccounts();
+            router.decayLatencies();
         }
         if (!isServing() && pipeline.getInFlightCount() == 0) {
             streamTable.endAllStreams("the gateway is draining", nowNanos);

@@ -14,6 +14,7 @@ import com.saltmarsh.protocol.message.CellMessage.CellHello;
 import com.saltmarsh.protocol.message.CellMessage.GrantReply;
 import com.saltmarsh.protocol.message.CellMessage.LeaseOpened;
 import com.saltmarsh.protocol.message.CellMessage.LogReport;
+import com.saltmarsh.protocol.message.CellMessage.LogRequest;
 import com.saltmarsh.protocol.message.CellMessage.PendingAccepted;
 import com.saltmarsh.protocol.message.CellMessage.ReportReply;
 import com.saltmarsh.protocol.message.CellMessage.SampleReply;
@@ -111,6 +112,7 @@ public final class Cell implements ProtocolNode {
         switch (message) {
             case CatalogDelta delta -> catalogFollower.onDelta(connection, delta);
             case BackupAssignment assignment -> receiptLog.assignBackups(assignment.stores());
+            case LogRequest request -> receiptLog.readLog(request.leaseId(), request.replayPosition());
             case LeaseOpened opened
             when lease == null && !stopped && !draining -> {
                 lease = new ActiveLease(opened.leaseId(), config, clock, link, catalog, receiptLog, listener);

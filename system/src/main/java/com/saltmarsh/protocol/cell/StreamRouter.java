@@ -45,6 +45,10 @@ final class StreamRouter {
         return batchStream;
     }
 
+    void decayLatencies() {
+        streams.forEach(BidderStream::decayLatency);
+    }
+
     void endBatch() {
         batchStream = null;
     }
