@@ -3,6 +3,7 @@ package com.saltmarsh.admin;
 import static com.saltmarsh.security.Scope.ADMIN;
 import static com.saltmarsh.security.Scope.READ_ONLY;
 
+import com.saltmarsh.admin.format.CampaignBatch;
 import com.saltmarsh.http.Router;
 import com.saltmarsh.protocol.Clock;
 import com.saltmarsh.protocol.Timeouts;
@@ -10,12 +11,12 @@ import com.saltmarsh.protocol.Timeouts;
 /** The HTTP API of campaigns, spend and cluster state, which every wallet replica serves. */
 public final class AdminApi {
     private static final int MAX_CAMPAIGN_BYTES = 4 << 20;
-    private static final int MAX_IMPORT_BYTES = 128 << 20;
 
     private final CampaignEndpoints campaigns;
     private final ImportEndpoints imports;
     private final AuditEndpoints audit;
     private final SpendEndpoints spend;
+    private final ExplainEndpoint explain;
     private final ClusterEndpoints cluster;
 
     public AdminApi(WalletAccess wallet, Clock clock, Timeouts timeouts) {
@@ -25,6 +26,7 @@ public final class AdminApi {
         imports = new ImportEndpoints(ledgerClient, campaignWriter);
         audit = new AuditEndpoints(ledgerClient);
         spend = new SpendEndpoints(ledgerClient, clock);
+        explain = new ExplainEndpoint(wallet, clock);
         cluster = new ClusterEndpoints(wallet, timeouts);
     }
 
@@ -34,10 +36,11 @@ public final class AdminApi {
                 .addRoute("PUT", "/v1/campaigns/{id}", ADMIN, MAX_CAMPAIGN_BYTES, campaigns::putCampaign)
                 .addRoute("POST", "/v1/campaigns/{id}:pause", ADMIN, campaigns::pauseCampaign)
                 .addRoute("POST", "/v1/campaigns/{id}:resume", ADMIN, campaigns::resumeCampaign)
-                .addRoute("POST", "/v1/campaigns:import", ADMIN, MAX_IMPORT_BYTES, imports::importCampaigns)
+                .addRoute("POST", "/v1/campaigns:import", ADMIN, CampaignBatch.MAX_FILE_BYTES, imports::importCampaigns)
                 .addRoute("GET", "/v1/campaigns:export", READ_ONLY, imports::exportCampaigns)
                 .addRoute("GET", "/v1/audit", READ_ONLY, audit::listEntries)
                 .addRoute("GET", "/v1/campaigns/{id}/spend", READ_ONLY, spend::getReport)
+                .addRoute("GET", "/v1/campaigns/{id}/explain", READ_ONLY, explain::explainCampaign)
                 .addRoute("GET", "/v1/spend", READ_ONLY, spend::listReports)
                 .addRoute("GET", "/v1/cluster", READ_ONLY, cluster::getCluster)
                 .addRoute("POST", "/v1/leases/{id}:write-off", ADMIN, cluster::writeOffLease)

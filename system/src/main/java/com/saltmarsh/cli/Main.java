@@ -15,7 +15,13 @@ import picocli.CommandLine.TypeConversionException;
         scope = CommandLine.ScopeType.INHERIT)
 public final class Main {
     private static final Class<?>[] SUBCOMMANDS = {
-        ClusterCommand.class, InitCommand.class, TokenCommand.class,
+        ClusterCommand.class,
+        CampaignCommand.class,
+        SpendCommand.class,
+        LeaseCommand.class,
+        NodeCommand.class,
+        InitCommand.class,
+        TokenCommand.class,
     };
 
     private Main() {}

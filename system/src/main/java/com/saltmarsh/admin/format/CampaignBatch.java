@@ -7,6 +7,8 @@ import java.util.List;
 
 /** The content of an import file: its campaigns, or the errors that refuse it. */
 public final class CampaignBatch {
+    public static final int MAX_FILE_BYTES = 128 << 20;
+
     /** Reading stops at this many errors, which bounds the time and memory spent on a file of the wrong kind. */
     private static final int MAX_ERRORS = 100_000;
 

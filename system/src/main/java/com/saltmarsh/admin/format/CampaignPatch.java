@@ -47,18 +47,23 @@ public final class CampaignPatch {
         });
     }
 
-    private static void addChanges(String pathPrefix, JsonNode oldObject, JsonNode newObject, ArrayNode changes) {
-        Set<String> names = new LinkedHashSet<>();
-        newObject.fieldNames().forEachRemaining(names::add);
-        oldObject.fieldNames().forEachRemaining(names::add);
-        for (String name : names) {
-            if (newObject.path(name).isObject()) {
-                addChanges(pathPrefix + name + ".", oldObject.path(name), newObject.path(name), changes);
-            } else if (!newObject.path(name).equals(oldObject.path(name))) {
-                ObjectNode change = changes.addObject().put("field", pathPrefix + name);
-                change.set("old", oldObject.get(name));
-                change.set("new", newObject.get(name));
+    private static void addChanges(String path, JsonNode oldValue, JsonNode newValue, ArrayNode changes) {
+        if (newValue.isObject()) {
+            Set<String> names = new LinkedHashSet<>();
+            newValue.fieldNames().forEachRemaining(names::add);
+            oldValue.fieldNames().forEachRemaining(names::add);
+            for (String name : names) {
+                addChanges(
+                        path.isEmpty() ? name : path + "." + name, oldValue.path(name), newValue.path(name), changes);
             }
+        } else if (newValue.path(0).isObject()) {
+            for (int index = 0; index < Math.max(oldValue.size(), newValue.size()); index++) {
+                addChanges(path + "[" + index + "]", oldValue.path(index), newValue.path(index), changes);
+            }
+        } else if (!newValue.equals(oldValue)) {
+            ObjectNode change = changes.addObject().put("field", path);
+            change.set("old", oldValue.isMissingNode() ? null : oldValue);
+            change.set("new", newValue.isMissingNode() ? null : newValue);
         }
     }
 }

@@ -1,0 +1,132 @@
+package com.saltmarsh.admin;
+
+import static com.saltmarsh.admin.format.Dollars.CPM;
+import static com.saltmarsh.admin.format.Dollars.TOTAL;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.saltmarsh.campaign.Campaign;
+import com.saltmarsh.http.HttpExchange;
+import com.saltmarsh.protocol.Clock;
+import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.SpendReport;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/** Says why a campaign is not spending, from the ledger and from a replay of recent requests on this replica. */
+final class ExplainEndpoint {
+    private static final ObjectMapper JSON =
+            new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+
+    record Reason(String code, String message) {}
+
+    record Explanation(
+            String campaignId,
+            List<Reason> reasons,
+            long budgetMicros,
+            long spentMicros,
+            long inDoubtMicros,
+            boolean stale,
+            AuctionReplay.Result sample) {}
+
+    private final WalletAccess wallet;
+    private final LedgerClient ledgerClient;
+    private final Clock clock;
+
+    ExplainEndpoint(WalletAccess wallet, Clock clock) {
+        this.wallet = wallet;
+        this.ledgerClient = new LedgerClient(wallet);
+        this.clock = clock;
+    }
+
+    /** Synchronized, so that replays use at most one core and one campaign index. */
+    synchronized void explainCampaign(HttpExchange exchange) {
+        int index = ledgerClient.requireCampaignIndex(exchange.getPathParameter("id"));
+        List<byte[]> requests = wallet.requestSamples().join();
+        long nowMillis = clock.getEpochMillis();
+        Ledger ledger = ledgerClient.copyLedger();
+        Campaign campaign = ledger.getCampaigns().getCampaign(index);
+        SpendReport report = ledger.getSpendReport(index, nowMillis);
+        boolean isStale = report.isStale(clock.getEpochMillis());
+        AuctionReplay.Result sample =
+                AuctionReplay.replayRequests(requests, ledger.getCampaigns(), campaign, nowMillis);
+        List<Reason> reasons = new ArrayList<>();
+        addScheduleReasons(campaign, Instant.ofEpochMilli(nowMillis), reasons);
+        addBudgetReasons(
+                Objects.requireNonNullElse(sample.lowestPriceMicros(), campaign.bidPriceMicros()), report, reasons);
+        addTrafficReasons(campaign, sample, reasons);
+        var explanation = new Explanation(
+                campaign.id(),
+                reasons,
+                report.budgetMicros(),
+                report.spentMicros(),
+                report.inDoubtMicros(),
+                isStale,
+                sample);
+        Exchanges.sendJson(exchange, 200, JSON.valueToTree(explanation));
+    }
+
+    private static void addScheduleReasons(Campaign campaign, Instant now, List<Reason> reasons) {
+        if (campaign.status() == Campaign.Status.PAUSED) {
+            reasons.add(new Reason("paused", "The campaign is paused."));
+        }
+        if (campaign.startTime() != null && now.isBefore(campaign.startTime())) {
+            reasons.add(
+                    new Reason("not_started", "It starts at %s; the time is %s.".formatted(campaign.startTime(), now)));
+        }
+        if (campaign.endTime() != null && !now.isBefore(campaign.endTime())) {
+            reasons.add(new Reason("ended", "It ended at %s; the time is %s.".formatted(campaign.endTime(), now)));
+        }
+    }
+
+    private static void addBudgetReasons(long priceMicros, SpendReport report, List<Reason> reasons) {
+        long unspentMicros = report.budgetMicros() - report.spentMicros();
+        if (unspentMicros < priceMicros) {
+            reasons.add(new Reason(
+                    "exhausted",
+                    "$%s of the $%s budget is left, and one bid costs $%s."
+                            .formatted(
+                                    TOTAL.formatMicros(unspentMicros),
+                                    TOTAL.formatMicros(report.budgetMicros()),
+                                    TOTAL.formatMicros(priceMicros))));
+        }
+        if (report.inDoubtMicros() > 0) {
+            reasons.add(new Reason(
+                    "in_doubt",
+                    "$%s of the unspent $%s is held by an unreachable cell until its lease settles."
+                            .formatted(TOTAL.formatMicros(report.inDoubtMicros()), TOTAL.formatMicros(unspentMicros))));
+        }
+    }
+
+    private static void addTrafficReasons(Campaign campaign, AuctionReplay.Result sample, List<Reason> reasons) {
+        if (sample.impressions() == 0) {
+            reasons.add(new Reason("no_traffic", "The gateways have no recent billable request."));
+        } else if (sample.matching() == 0) {
+            reasons.add(new Reason(
+                    "no_matching_requests",
+                    "None of %d recent impressions fits its targeting and creatives.".formatted(sample.impressions())));
+        }
+        if (sample.winning() == 0 && sample.lowestFloorMicros() != null) {
+            reasons.add(new Reason(
+                    "below_floor",
+                    "%d of %d matching impressions have a floor above its maximum of $%s CPM; the lowest is $%s CPM."
+                            .formatted(
+                                    sample.belowFloor(),
+                                    sample.matching(),
+                                    CPM.formatMicros(campaign.maxBidPriceMicros()),
+                                    CPM.formatMicros(sample.lowestFloorMicros()))));
+        }
+        if (sample.winning() == 0 && sample.lowestWinningPriceMicros() != null) {
+            reasons.add(new Reason(
+                    "outbid",
+                    "%d of %d matching impressions go to a price above its $%s CPM; the lowest is $%s CPM."
+                            .formatted(
+                                    sample.outbid(),
+                                    sample.matching(),
+                                    CPM.formatMicros(campaign.bidPriceMicros()),
+                                    CPM.formatMicros(sample.lowestWinningPriceMicros()))));
+        }
+    }
+}

@@ -1,0 +1,86 @@
+package com.saltmarsh.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.saltmarsh.admin.client.AdminApiException;
+import com.saltmarsh.admin.client.AdminClient;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.charset.StandardCharsets;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** A command that calls the admin API, and prints text or JSON. */
+abstract class AdminApiCommand implements Callable<Integer> {
+    private static final int MAX_PAGE_SIZE = 1000;
+
+    /** Standard output in UTF-8, whatever the locale, so that redirected output loses no character. */
+    final PrintStream output = new PrintStream(new BufferedOutputStream(System.out), false, StandardCharsets.UTF_8);
+
+    @Option(names = "--json", description = "Print JSON, one object per line, with amounts in micros.")
+    boolean isJson;
+
+    @Mixin
+    private AdminClientOptions clientOptions;
+
+    abstract void runCommand(AdminClient client) throws IOException;
+
+    @Override
+    public final Integer call() throws IOException {
+        try (AdminClient client = clientOptions.createClient()) {
+            runCommand(client);
+        } catch (AdminApiException exception) {
+            if (isJson) {
+                output.println(exception.getProblem());
+            }
+            throw exception;
+        } finally {
+            output.flush();
+        }
+        return System.out.checkError() ? 1 : 0;
+    }
+
+    static String formatCampaignPath(String campaignId) {
+        return "/v1/campaigns/" + AdminClient.encodeComponent(campaignId);
+    }
+
+    /** Returns {@code &name=value}, or nothing if {@code value} is null. */
+    static String formatParameter(String name, @Nullable String value) {
+        return value == null ? "" : "&" + name + "=" + AdminClient.encodeComponent(value);
+    }
+
+    /** The options of a command that reads a paginated list. */
+    static final class PageOptions {
+        @Option(names = "--limit", paramLabel = "N", description = "The most entries to print. Default: 100.")
+        private int limit = 100;
+
+        @Option(names = "--all", description = "Print every entry.")
+        private boolean isUnlimited;
+
+        @Option(names = "--page-token", paramLabel = "TOKEN", description = "Continue after an earlier page.")
+        private @Nullable String firstPageToken;
+
+        /** Requests pages of {@code path}, and gives {@code consumer} each element of their array {@code field}. */
+        void readEntries(AdminClient client, String path, String parameters, String field, Consumer<JsonNode> consumer)
+                throws IOException {
+            if (limit < 1) {
+                throw new IllegalArgumentException("--limit=%d must be at least 1".formatted(limit));
+            }
+            int remainingCount = isUnlimited ? Integer.MAX_VALUE : limit;
+            String pageToken = firstPageToken;
+            do {
+                JsonNode page = client.getJson(path + "?page_size=" + Math.min(remainingCount, MAX_PAGE_SIZE)
+                        + parameters + formatParameter("page_token", pageToken));
+                page.path(field).forEach(consumer);
+                remainingCount -= page.path(field).size();
+                pageToken = page.path("next_page_token").textValue();
+            } while (pageToken != null && remainingCount > 0);
+            if (pageToken != null) {
+                System.err.println("More entries exist; use --all, or --page-token " + pageToken);
+            }
+        }
+    }
+}

@@ -1,0 +1,161 @@
+package com.saltmarsh.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.saltmarsh.admin.client.AdminApiException;
+import com.saltmarsh.admin.client.AdminClient;
+import com.saltmarsh.admin.format.CampaignBatch;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The subcommands of {@code saltmarsh campaign} that move many campaigns to and from a file. */
+final class CampaignFileCommands {
+    private CampaignFileCommands() {}
+
+    enum Format {
+        CSV,
+        NDJSON
+    }
+
+    abstract static class FileCommand extends AdminApiCommand {
+        static final String STANDARD_STREAM = "-";
+
+        @Option(
+                names = "--format",
+                paramLabel = "FORMAT",
+                description = "csv or ndjson. Default: ndjson for .ndjson, .jsonl and .json files, otherwise csv.")
+        private @Nullable Format format;
+
+        boolean isCsv(String file) {
+            return format == null
+                    ? !file.toLowerCase(Locale.ROOT).matches(".*\\.(ndjson|jsonl?)")
+                    : format == Format.CSV;
+        }
+    }
+
+    @Command(
+            name = "import",
+            description = "Create and update campaigns from a file, all or none. Spend is never reset.",
+            footer = {
+                "",
+                "Examples:",
+                "  saltmarsh campaign import campaigns.csv --dry-run",
+                "  printf 'id,budget_usd\\nspring-sale,750\\n' | saltmarsh campaign import -"
+            })
+    static final class Import extends FileCommand {
+        @Parameters(paramLabel = "FILE", description = "The file, or - for standard input.")
+        private String file;
+
+        @Option(names = "--dry-run", description = "Show the differences, and change nothing.")
+        private boolean isDryRun;
+
+        @Option(
+                names = "--encoding",
+                paramLabel = "NAME",
+                description = "The CSV file's encoding, such as windows-1252 or UTF-16. Default: UTF-8.")
+        private Charset encoding = StandardCharsets.UTF_8;
+
+        @Override
+        void runCommand(AdminClient client) throws IOException {
+            JsonNode result = sendFile(client);
+            if (isJson) {
+                output.println(result);
+                return;
+            }
+            var table = new TextTable("CAMPAIGN", "ACTION", "CHANGES");
+            for (JsonNode difference : result.path("differences")) {
+                table.addRow(
+                        difference.path("campaign_id").asText(),
+                        difference.path("action").asText(),
+                        CampaignText.formatChanges(difference));
+            }
+            output.print(result.path("differences").isEmpty() ? "" : table);
+            output.printf(
+                    isDryRun
+                            ? "Dry run: %s to create, %s to update, %s unchanged.%n"
+                            : "%s created, %s updated, %s unchanged.%n",
+                    result.path("created"),
+                    result.path("updated"),
+                    result.path("unchanged"));
+        }
+
+        private JsonNode sendFile(AdminClient client) throws IOException {
+            byte[] content;
+            try (InputStream input = file.equals(STANDARD_STREAM) ? System.in : Files.newInputStream(Path.of(file))) {
+                content = input.readNBytes(CampaignBatch.MAX_FILE_BYTES + 1);
+            }
+            if (content.length > CampaignBatch.MAX_FILE_BYTES) {
+                throw new IOException(
+                        "%s exceeds %d MiB; split it".formatted(file, CampaignBatch.MAX_FILE_BYTES >> 20));
+            }
+            String contentType = isCsv(file) ? "text/csv; charset=" + encoding : "application/x-ndjson";
+            try (var _ = new ElapsedTimePrinter("Importing %,d bytes".formatted(content.length))) {
+                return AdminClient.readJson(client.sendRequest(
+                        "POST",
+                        "/v1/campaigns:import?dry_run=" + isDryRun,
+                        Map.of("Content-Type", contentType),
+                        BodyPublishers.ofByteArray(content)));
+            } catch (AdminApiException exception) {
+                JsonNode errors = exception.getProblem().path("errors");
+                if (isJson || errors.isEmpty()) {
+                    throw exception;
+                }
+                var table =
+                        isCsv(file) ? new TextTable("ROW", "COLUMN", "ERROR") : new TextTable("LINE", "FIELD", "ERROR");
+                errors.forEach(error -> table.addRow(
+                        error.path("line"),
+                        error.path("field").asText(),
+                        error.path("message").asText()));
+                System.err.print(table);
+                throw new IOException(
+                        "nothing was imported; errors in %s: %d".formatted(file, errors.size()), exception);
+            }
+        }
+    }
+
+    @Command(
+            name = "export",
+            description = "Write campaigns in the form that 'campaign import' reads.",
+            footer = {"", "Example:", "  saltmarsh campaign export acme.csv --advertiser acme"})
+    static final class Export extends FileCommand {
+        @Parameters(paramLabel = "FILE", arity = "0..1", description = "The file to write. Default: standard output.")
+        private String file = STANDARD_STREAM;
+
+        @Mixin
+        private CampaignQueryCommands.FilterOptions filter;
+
+        /** Downloads everything before it writes, so that a failed download leaves an earlier export intact. */
+        @Override
+        void runCommand(AdminClient client) throws IOException {
+            String target =
+                    "/v1/campaigns:export?format=" + (isCsv(file) ? "csv" : "ndjson") + filter.formatParameters();
+            byte[] content;
+            try (var _ = new ElapsedTimePrinter("Exporting");
+                    InputStream input = client.openStream(target)) {
+                content = input.readAllBytes();
+            }
+            if (file.equals(STANDARD_STREAM)) {
+                output.write(content);
+            } else {
+                Files.write(Path.of(file), content);
+                System.err.printf("Wrote %,d bytes to %s%n", content.length, file);
+            }
+        }
+
+        @Override
+        boolean isCsv(String fileName) {
+            return super.isCsv(fileName) && !(isJson && fileName.equals(STANDARD_STREAM));
+        }
+    }
+}
