@@ -1,6 +1,9 @@
 package com.saltmarsh.receipt;
 
 import com.saltmarsh.protocol.cell.ReceiptLog;
+import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.receipt.replication.ReplicationRepair;
+import com.saltmarsh.receipt.replication.StoreClients;
 import com.saltmarsh.receipt.replication.StoreMessage;
 import com.saltmarsh.receipt.replication.StoreServer;
 import com.saltmarsh.receipt.storage.ReceiptStore;
@@ -14,8 +17,10 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 
 /** The receipt subsystem of a gateway or wallet replica: its store, and an event loop for all receipt traffic. */
 public final class ReceiptNode implements AutoCloseable {
@@ -42,7 +47,7 @@ public final class ReceiptNode implements AutoCloseable {
     }
 
     public ConnectionListener createListener() {
-        return new StoreServer(store, loop);
+        return new StoreServer(store, transport, loop);
     }
 
     /** Starts a gateway's log. Only {@code eventLoop} may call the log, and {@code listener} is called through it. */
@@ -50,6 +55,25 @@ public final class ReceiptNode implements AutoCloseable {
         var log = new DiskReceiptLog(store, transport, metrics, eventLoop, listener);
         closeActions.add(log::close);
         return log;
+    }
+
+    /** Starts a wallet replica's re-replication. {@code leaderLedger} gives a private copy while the replica leads. */
+    public void startRepair(Supplier<Optional<Ledger>> leaderLedger) {
+        var repair = ReplicationRepair.start(transport, leaderLedger);
+        metrics.addGauge(
+                "under_replicated_records",
+                "Records with one reachable copy; 0 except on the wallet leader",
+                repair::getUnderReplicatedCount);
+        metrics.addGauge(
+                "unreachable_records",
+                "Records with no reachable copy; 0 except on the wallet leader",
+                repair::getUnreachableCount);
+        closeActions.add(repair::close);
+    }
+
+    /** Returns new connections to the cluster's stores, which the caller closes. */
+    public StoreClients createClients() {
+        return new StoreClients(transport);
     }
 
     /** Seals the log and stops the background tasks. The event loop is a daemon, and serves requests in progress. */

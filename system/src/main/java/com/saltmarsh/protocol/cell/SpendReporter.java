@@ -30,7 +30,7 @@ final class SpendReporter {
     private final LeaseLog log;
     private final List<BidderStream> streams;
     private @Nullable CellReport unanswered;
-    private CellProgress progress = new CellProgress(0, 0, 0, 0, 0);
+    private CellProgress progress = new CellProgress(0, 0, 0, 0, 0, 0);
     private long sendNanos;
     private long renewalNanos;
     private boolean renewed;
@@ -155,7 +155,8 @@ final class SpendReporter {
                 barrierReported ? barrierMillis : progress.asOfMillis(),
                 catalogVersion,
                 log.getSyncedPosition(),
-                replayPosition);
+                replayPosition,
+                log.getBackedUpPosition());
         if (barrierReported) {
             barrierMillis = 0;
         }

@@ -1,8 +1,10 @@
 package com.saltmarsh.protocol.ledger;
 
 import com.saltmarsh.campaign.Campaign;
+import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.CampaignDefinition;
 import com.saltmarsh.protocol.model.NodeInfo;
+import com.saltmarsh.protocol.model.Receipt;
 import java.util.List;
 
 /** A command that any replica may propose. None of them takes money that the leader may have promised to a cell. */
@@ -41,4 +43,33 @@ public sealed interface AdminCommand extends Command {
 
     /** Forgets a wallet replica or gateway that will not return. */
     record RemoveNode(String name) implements AdminCommand {}
+
+    /**
+     * Replaces the receipts below each stream's bound by their totals, and old adjustments likewise.
+     *
+     * @param expectedPruneCount the number of earlier prunes that the totals assume
+     */
+    record PruneReceipts(
+            long expectedPruneCount,
+            long beforeMillis,
+            List<PrunedReceipts.StreamBound> streams,
+            List<PrunedReceipts.LogBound> logs,
+            Amounts confirmedSpend,
+            Amounts presumedSpend)
+            implements AdminCommand {}
+
+    /**
+     * Charges the bids that a restored backup lacks, and allows leases again.
+     *
+     * @param lastId above every lease and stream id that was issued before the restore
+     * @param placeholders one campaign for each index that was created after the backup
+     * @param undecidedReceipts receipts without an outcome, which are presumed
+     */
+    record FinishRestore(
+            long lastId,
+            PutCampaigns placeholders,
+            List<ClosedStream> streams,
+            Amounts confirmedSpend,
+            List<Receipt> undecidedReceipts)
+            implements AdminCommand {}
 }

@@ -107,7 +107,7 @@ public final class CampaignTable {
         return new CommandResult.Applied();
     }
 
-    CommandResult putCampaigns(AdminCommand.PutCampaigns command) {
+    CommandResult putCampaigns(AdminCommand.PutCampaigns command, boolean mayCreate) {
         List<CampaignChange> changes =
                 Objects.requireNonNullElseGet(stagedImports.remove(command.importId()), PagedList::new);
         if (changes.size() != command.stagedCount()) {
@@ -117,7 +117,8 @@ public final class CampaignTable {
         }
         changes.addAll(command.changes());
         for (CampaignChange change : changes) {
-            Refused refusal = checkChange(change);
+            boolean isAllowed = mayCreate || findIndex(change.definition().id()) >= 0;
+            Refused refusal = isAllowed ? checkChange(change) : PendingRestore.REFUSAL;
             if (refusal != null) {
                 return refusal;
             }

@@ -86,7 +86,8 @@ public final class CellLease {
                 latest.asOfMillis() == 0 ? progress.asOfMillis() : latest.asOfMillis(),
                 latest.catalogVersion(),
                 Math.max(progress.logPosition(), logPosition),
-                latest.replayPosition());
+                latest.replayPosition(),
+                latest.backupPosition());
     }
 
     LedgerSnapshot.Lease captureSnapshot() {

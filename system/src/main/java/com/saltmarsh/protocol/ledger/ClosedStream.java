@@ -6,10 +6,17 @@ package com.saltmarsh.protocol.ledger;
  * @param reportedSequence offers below it were charged as the gateway's log records them. From it on, the ledger's
  *     recovered receipts are the only authority.
  * @param logPosition for a stream closed from a log, the end of that log
+ * @param backupPosition the log was on two disks up to this position, so a shorter log has lost receipts
  * @param replicated every receipt is on two disks, so the bidder's copy is not needed
  */
 public record ClosedStream(
-        long streamId, long leaseId, long reportedSequence, Closer closer, long logPosition, boolean replicated) {
+        long streamId,
+        long leaseId,
+        long reportedSequence,
+        Closer closer,
+        long logPosition,
+        long backupPosition,
+        boolean replicated) {
     /** The evidence that closed a stream. */
     public enum Closer {
         GATEWAY,

@@ -22,7 +22,9 @@ public final class CommandCodec {
             AdminCommand.WriteOffLease.class,
             AdminCommand.ConfirmLog.class,
             AdminCommand.RegisterNode.class,
-            AdminCommand.RemoveNode.class));
+            AdminCommand.RemoveNode.class,
+            AdminCommand.PruneReceipts.class,
+            AdminCommand.FinishRestore.class));
 
     private CommandCodec() {}
 }

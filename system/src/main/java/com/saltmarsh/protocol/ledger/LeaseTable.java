@@ -69,7 +69,7 @@ public final class LeaseTable {
                 ++lastId,
                 terms,
                 LeaseState.OPEN,
-                new CellMessage.CellProgress(0, timeMillis, 0, 0, 0),
+                new CellMessage.CellProgress(0, timeMillis, 0, 0, 0, 0),
                 new Amounts(),
                 0,
                 false,
@@ -99,7 +99,13 @@ public final class LeaseTable {
                         stream.reportedSequence,
                         closer,
                         stream.lease.progress.logPosition(),
+                        stream.lease.progress.backupPosition(),
                         closer == Closer.GATEWAY || closer == Closer.BIDDER));
+    }
+
+    void adoptRestoredStreams(List<ClosedStream> streams, long lastIssuedId) {
+        streams.forEach(stream -> closedStreams.put(stream.streamId(), stream));
+        lastId = Math.max(lastId, lastIssuedId);
     }
 
     void markReplicated(ClosedStream stream) {
@@ -111,6 +117,7 @@ public final class LeaseTable {
                         stream.reportedSequence(),
                         stream.closer(),
                         stream.logPosition(),
+                        stream.backupPosition(),
                         true));
     }
 

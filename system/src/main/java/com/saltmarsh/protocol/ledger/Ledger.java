@@ -30,6 +30,8 @@ public final class Ledger {
     private final Map<String, NodeInfo> nodes = new TreeMap<>();
     private final ReportRules reportRules;
     private final RecoveryRules recoveryRules;
+    private final PruneRules pruneRules;
+    private final RestoreRules restoreRules;
     private long appliedIndex;
 
     /** Creates a ledger that reports to nobody. */
@@ -46,6 +48,8 @@ public final class Ledger {
         leases = new LeaseTable(snapshot.leases(), escrow, listener);
         reportRules = new ReportRules(campaigns, leases, escrow);
         recoveryRules = new RecoveryRules(leases, escrow, listener);
+        pruneRules = new PruneRules(snapshot.prunedReceipts(), recoveredReceipts);
+        restoreRules = new RestoreRules(snapshot.pendingRestore(), campaigns, leases, escrow);
         snapshot.nodes().forEach(node -> nodes.put(node.name(), node));
     }
 
@@ -71,7 +75,10 @@ public final class Ledger {
                 applyToLease(report.leaseId(), RECOVERING, lease -> recoveryRules.recoverLog(lease, report));
             case LeaderCommand.LowerBudgets(var decreases) -> campaigns.lowerBudgets(decreases);
             case AdminCommand.StageCampaigns stage -> campaigns.stageCampaigns(stage);
-            case AdminCommand.PutCampaigns put -> campaigns.putCampaigns(put);
+            case AdminCommand.PutCampaigns put ->
+                campaigns.putCampaigns(put, !getPendingRestore().isPending());
+            case AdminCommand.PruneReceipts prune -> pruneRules.pruneReceipts(prune);
+            case AdminCommand.FinishRestore finish -> restoreRules.finishRestore(finish);
             case AdminCommand.WriteOffLease(long leaseId) ->
                 applyToLease(
                         leaseId,
@@ -111,6 +118,9 @@ public final class Ledger {
             }
         }
         nodes.put(gateway.name(), gateway);
+        if (getPendingRestore().isPending()) {
+            return PendingRestore.REFUSAL;
+        }
         return new Opened(leases.openLease(command.terms(), command.timeMillis()));
     }
 
@@ -135,9 +145,17 @@ public final class Ledger {
         return Collections.unmodifiableList(recoveredReceipts);
     }
 
+    public PrunedReceipts getPrunedReceipts() {
+        return pruneRules.getPrunedReceipts();
+    }
+
+    public PendingRestore getPendingRestore() {
+        return restoreRules.getPendingRestore();
+    }
+
     /** Returns a campaign's balance. {@code readStartMillis} is the time just before the read barrier began. */
     public SpendReport getSpendReport(int campaignIndex, long readStartMillis) {
-        long asOfMillis = readStartMillis;
+        long asOfMillis = Math.min(readStartMillis, getPendingRestore().asOfMillis());
         for (CellLease lease : leases.getLeases()) {
             if (lease.progress.asOfMillis() < asOfMillis && lease.couldHoldMoney(campaignIndex)) {
                 asOfMillis = lease.progress.asOfMillis();
@@ -173,6 +191,8 @@ public final class Ledger {
                 campaigns.captureSnapshot(),
                 leases.captureSnapshot(),
                 PagedList.copyOf(recoveredReceipts),
-                List.copyOf(nodes.values()));
+                List.copyOf(nodes.values()),
+                getPrunedReceipts(),
+                getPendingRestore());
     }
 }

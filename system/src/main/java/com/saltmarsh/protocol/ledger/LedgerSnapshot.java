@@ -20,7 +20,9 @@ public record LedgerSnapshot(
         Campaigns campaigns,
         Leases leases,
         List<RecoveredReceipt> recoveredReceipts,
-        List<NodeInfo> nodes) {
+        List<NodeInfo> nodes,
+        PrunedReceipts prunedReceipts,
+        PendingRestore pendingRestore) {
     public static final Codec<LedgerSnapshot> CODEC = Codecs.deriveCodec(LedgerSnapshot.class);
 
     /** The state of a {@link CampaignTable}. */
@@ -56,6 +58,8 @@ public record LedgerSnapshot(
                 new Campaigns(new Catalog(), new Accounts(new LongColumn()), List.of(), List.of()),
                 new Leases(0, List.of(), List.of()),
                 List.of(),
-                List.of());
+                List.of(),
+                PrunedReceipts.createEmpty(),
+                PendingRestore.NONE);
     }
 }

@@ -36,9 +36,15 @@ public sealed interface CellMessage extends Message {
      * @param asOfMillis a leader timestamp; every bid that the cell sent before it is reported
      * @param logPosition the synced position of the receipt log
      * @param replayPosition every unreported receipt is after this log position
+     * @param backupPosition the log is on two disks up to this position
      */
     record CellProgress(
-            long reportSequence, long asOfMillis, int catalogVersion, long logPosition, long replayPosition) {}
+            long reportSequence,
+            long asOfMillis,
+            int catalogVersion,
+            long logPosition,
+            long replayPosition,
+            long backupPosition) {}
 
     /** Whether a cell takes new streams (SERVING), is ending its streams (DRAINING) or has ended them all (FINISHED). */
     enum CellPhase {

@@ -57,4 +57,11 @@ public final class PagedList<T> extends AbstractList<T> implements RandomAccess 
         }
         return pages.get(pageIndex);
     }
+
+    @Override
+    public void clear() {
+        pages.clear();
+        ownedPages.clear();
+        size = 0;
+    }
 }

@@ -27,7 +27,9 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +47,10 @@ final class CellService {
     private final Clock clock;
     private final EventListener listener;
     private final Set<Connection> openingConnections = new HashSet<>();
+
+    /** The gateways that were refused a lease because a restore is pending. */
+    private final Map<Connection, CellHello> refusedHellos = new LinkedHashMap<>();
+
     private List<NodeInfo> backupCandidates = List.of();
 
     CellService(
@@ -94,6 +100,7 @@ final class CellService {
 
     void onClosed(Connection connection) {
         openingConnections.remove(connection);
+        refusedHellos.remove(connection);
         sessions.detachConnection(connection);
     }
 
@@ -126,12 +133,25 @@ final class CellService {
         predecessors.forEach(predecessor -> predecessor.fenceAppended = true);
         openingConnections.add(connection);
         pipeline.appendCommand(new LeaderCommand.OpenLease(hello.terms(), clock.getEpochMillis()), result -> {
+            if (result instanceof CommandResult.Refused) {
+                if (openingConnections.remove(connection)) {
+                    refusedHellos.put(connection, hello);
+                }
+                return;
+            }
             CellSession session = sessions.getOrCreateSession(((CommandResult.Opened) result).id(), hello.terms());
             if (openingConnections.remove(connection)) {
                 connection.send(new LeaseOpened(session.leaseId));
                 attachConnection(session, connection);
             }
         });
+    }
+
+    void retryRefusedHellos() {
+        if (!ledger.getPendingRestore().isPending()) {
+            refusedHellos.forEach(this::onHello);
+            refusedHellos.clear();
+        }
     }
 
     private void attachConnection(CellSession session, Connection connection) {

@@ -103,6 +103,7 @@ final class WalletLeader implements ProtocolNode {
             failureDetector.checkLeases();
             bidderService.assignBidders();
             cellService.assignBackups();
+            cellService.retryRefusedHellos();
             reviewer.reviewCampaigns();
         }
         sessions.getAll().forEach(CellSession::sendBudgetNotice);

@@ -1,20 +1,92 @@
 package com.saltmarsh.receipt.replication;
 
+import com.saltmarsh.protocol.ledger.CellLease;
+import com.saltmarsh.protocol.ledger.ClosedStream;
+import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.receipt.storage.Extent;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /** What each reachable receipt store held when it was asked. */
-public record Inventory(Map<NodeInfo, List<Extent>> extentsByStore, List<NodeInfo> unreachableStores) {
+public record Inventory(Map<NodeInfo, StoreMessage.Extents> extentsByStore) {
+    /** An extent, and the stores that hold all of it. No other store holds any of it. */
+    public record Part(Extent extent, List<NodeInfo> holders) {}
+
+    private record StoredExtent(Extent extent, NodeInfo store) {}
+
     /** Returns the highest position of each log, by lease id. */
     public NavigableMap<Long, Long> findLastPositions() {
         NavigableMap<Long, Long> positions = new TreeMap<>();
         extentsByStore.values().stream()
-                .flatMap(List::stream)
+                .flatMap(extents -> extents.stored().stream())
                 .forEach(extent -> positions.merge(extent.leaseId(), extent.lastPosition(), Math::max));
         return positions;
+    }
+
+    /**
+     * Splits all unpruned records into parts, ordered by lease and position. A part without holders is a gap in a log,
+     * or a missing end that {@code ledger} relies on. The ledger must have been read before this inventory.
+     */
+    public List<Part> listParts(Ledger ledger) {
+        Map<Long, List<StoredExtent>> storedByLease = new HashMap<>();
+        extentsByStore.forEach((store, extents) -> {
+            for (Extent extent : extents.stored()) {
+                storedByLease
+                        .computeIfAbsent(extent.leaseId(), _ -> new ArrayList<>())
+                        .add(new StoredExtent(extent, store));
+            }
+        });
+        Map<Long, Long> lastPositions = findLastPositions();
+        for (CellLease lease : ledger.getLeaseTable().getLeases()) {
+            lastPositions.merge(lease.getId(), lease.getProgress().logPosition(), Math::max);
+        }
+        for (ClosedStream stream : ledger.getLeaseTable().getClosedStreams()) {
+            // The bidder of a replicated stream has reported whatever the backup had not acknowledged.
+            lastPositions.merge(
+                    stream.leaseId(), stream.replicated() ? stream.backupPosition() : stream.logPosition(), Math::max);
+        }
+        Map<Long, Long> prunedPositions = ledger.getPrunedReceipts().mapPositionsByLease();
+        List<Part> parts = new ArrayList<>();
+        lastPositions.forEach((leaseId, lastPosition) -> {
+            var log = new Extent(leaseId, prunedPositions.getOrDefault(leaseId, 0L) + 1, lastPosition);
+            splitLog(log, storedByLease.getOrDefault(leaseId, List.of()), parts);
+        });
+        return parts;
+    }
+
+    private static void splitLog(Extent log, List<StoredExtent> storedExtents, List<Part> parts) {
+        long position = log.firstPosition();
+        while (position <= log.lastPosition()) {
+            long lastPosition = log.lastPosition();
+            List<NodeInfo> holders = new ArrayList<>();
+            for (StoredExtent stored : storedExtents) {
+                if (stored.extent().containsPosition(log.leaseId(), position)) {
+                    holders.add(stored.store());
+                    lastPosition = Math.min(lastPosition, stored.extent().lastPosition());
+                } else if (stored.extent().firstPosition() > position) {
+                    lastPosition = Math.min(lastPosition, stored.extent().firstPosition() - 1);
+                }
+            }
+            // An opening record alone holds no bid, so its loss is no gap.
+            if (!holders.isEmpty() || lastPosition > 1) {
+                parts.add(new Part(new Extent(log.leaseId(), position, lastPosition), holders));
+            }
+            position = lastPosition + 1;
+        }
+    }
+
+    /** Returns the extents of a log that have no receipt in the time range of the request, by first position. */
+    public List<Extent> listExtentsOutsideTimeRange(long leaseId) {
+        return extentsByStore.values().stream()
+                .flatMap(extents -> extents.outsideTimeRange().stream())
+                .filter(extent -> extent.leaseId() == leaseId)
+                .sorted(Comparator.comparingLong(Extent::firstPosition))
+                .toList();
     }
 }

@@ -1,7 +1,6 @@
 package com.saltmarsh.receipt.replication;
 
 import com.saltmarsh.receipt.storage.Block;
-import com.saltmarsh.receipt.storage.Extent;
 import com.saltmarsh.transport.Address;
 import com.saltmarsh.transport.Connection;
 import com.saltmarsh.transport.ConnectionListener;
@@ -38,12 +37,7 @@ public final class StoreClient implements AutoCloseable {
                 new StoreMessage.Blocks(leaseId, Block.concatenateBlocks(blocks)), StoreMessage.Done.class, timeout);
     }
 
-    public List<Extent> listExtents(Duration timeout) throws IOException {
-        return sendRequest(new StoreMessage.ListExtents(), StoreMessage.Extents.class, timeout)
-                .extents();
-    }
-
-    private <T extends StoreMessage> T sendRequest(StoreMessage request, Class<T> replyType, Duration timeout)
+    public <T extends StoreMessage> T sendRequest(StoreMessage request, Class<T> replyType, Duration timeout)
             throws IOException {
         if (session == null || session.connection().isClosed()) {
             session = openSession();

@@ -1,20 +1,19 @@
 package com.saltmarsh.receipt.replication;
 
 import com.saltmarsh.protocol.model.NodeInfo;
-import com.saltmarsh.receipt.storage.Extent;
+import com.saltmarsh.receipt.storage.TimeRange;
 import com.saltmarsh.transport.Transport;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Function;
 
 /** One task's connections to receipt stores, for one thread at a time. */
 public final class StoreClients implements AutoCloseable {
@@ -29,28 +28,36 @@ public final class StoreClients implements AutoCloseable {
         return clientsByAddress.computeIfAbsent(address, _ -> new StoreClient(transport, address));
     }
 
-    /** Asks all {@code stores} in parallel what they hold. */
-    public Inventory fetchInventory(Collection<NodeInfo> stores, Duration timeout) {
-        Map<NodeInfo, Future<List<Extent>>> replies = new LinkedHashMap<>();
+    /** Asks all {@code stores} what they hold. */
+    public Inventory fetchInventory(Collection<NodeInfo> stores, TimeRange timeRange, Duration timeout) {
+        return new Inventory(sendRequests(
+                stores, _ -> new StoreMessage.ListExtents(timeRange), StoreMessage.Extents.class, timeout));
+    }
+
+    /** Sends one request to each distinct address in parallel, and returns the replies of those that succeeded. */
+    public <T extends StoreMessage> Map<NodeInfo, T> sendRequests(
+            Collection<NodeInfo> stores,
+            Function<NodeInfo, StoreMessage> requestFactory,
+            Class<T> replyType,
+            Duration timeout) {
+        Map<NodeInfo, Future<T>> futures = new LinkedHashMap<>();
         Set<String> addresses = new HashSet<>();
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
             for (NodeInfo store : stores) {
                 if (addresses.add(store.peerAddress())) {
                     StoreClient client = getClient(store.peerAddress());
-                    replies.put(store, executor.submit(() -> client.listExtents(timeout)));
+                    StoreMessage request = requestFactory.apply(store);
+                    futures.put(store, executor.submit(() -> client.sendRequest(request, replyType, timeout)));
                 }
             }
         }
-        Map<NodeInfo, List<Extent>> extentsByStore = new LinkedHashMap<>();
-        List<NodeInfo> unreachableStores = new ArrayList<>();
-        replies.forEach((store, reply) -> {
-            if (reply.state() == Future.State.SUCCESS) {
-                extentsByStore.put(store, reply.resultNow());
-            } else {
-                unreachableStores.add(store);
+        Map<NodeInfo, T> replies = new LinkedHashMap<>();
+        futures.forEach((store, future) -> {
+            if (future.state() == Future.State.SUCCESS) {
+                replies.put(store, future.resultNow());
             }
         });
-        return new Inventory(extentsByStore, unreachableStores);
+        return replies;
     }
 
     @Override

@@ -1,6 +1,7 @@
 package com.saltmarsh.receipt.replication;
 
 import com.saltmarsh.receipt.storage.Extent;
+import com.saltmarsh.receipt.storage.TimeRange;
 import com.saltmarsh.transport.Service;
 import com.saltmarsh.wire.Codec;
 import com.saltmarsh.wire.Codecs;
@@ -10,8 +11,17 @@ import java.util.List;
 public sealed interface StoreMessage {
     Service SERVICE = new Service("receipt-store", 1);
 
-    Codec<StoreMessage> CODEC = Codecs.deriveUnionCodec(
-            List.of(Done.class, Failure.class, ListExtents.class, Extents.class, ReadBlocks.class, Blocks.class));
+    Codec<StoreMessage> CODEC = Codecs.deriveUnionCodec(List.of(
+            Done.class,
+            Failure.class,
+            ListExtents.class,
+            Extents.class,
+            ReadBlocks.class,
+            Blocks.class,
+            CopyExtents.class,
+            DeleteExtents.class,
+            ListLogs.class,
+            Logs.class));
 
     /** The request succeeded, and its effect is durable. */
     record Done() implements StoreMessage {}
@@ -20,10 +30,10 @@ public sealed interface StoreMessage {
     record Failure(String detail) implements StoreMessage {}
 
     /** Asks for {@link Extents}. */
-    record ListExtents() implements StoreMessage {}
+    record ListExtents(TimeRange timeRange) implements StoreMessage {}
 
-    /** Everything that a store holds. */
-    record Extents(List<Extent> extents) implements StoreMessage {}
+    /** Everything that a store holds, and the parts of it that have no receipt in the requested time range. */
+    record Extents(List<Extent> stored, List<Extent> outsideTimeRange) implements StoreMessage {}
 
     /** Asks for {@link Blocks}, starting with the block that contains {@code position}. */
     record ReadBlocks(long leaseId, long position) implements StoreMessage {}
@@ -31,4 +41,22 @@ public sealed interface StoreMessage {
     /** Consecutive encoded blocks. As a request, it asks the store to keep them. */
     @SuppressWarnings("ArrayRecordComponent") // Messages are never compared.
     record Blocks(long leaseId, byte[] bytes) implements StoreMessage {}
+
+    /** Asks the store to fetch {@code extents} from another store, as far as its rate limit allows in the duration. */
+    record CopyExtents(String sourceAddress, List<Extent> extents, long durationMillis) implements StoreMessage {}
+
+    /** Asks the store to delete records whose pruning the ledger has committed. */
+    record DeleteExtents(List<Extent> extents) implements StoreMessage {}
+
+    /** Asks for {@link Logs}. */
+    record ListLogs() implements StoreMessage {}
+
+    /**
+     * What a restored ledger must know about a node.
+     *
+     * @param leaseIds the logs of which it has ever held records
+     * @param originalLeaseIds the logs whose original files it holds
+     * @param hasOpenedLog its present process has had a lease
+     */
+    record Logs(List<Long> leaseIds, List<Long> originalLeaseIds, boolean hasOpenedLog) implements StoreMessage {}
 }

@@ -1,31 +1,45 @@
 package com.saltmarsh.receipt.replication;
 
 import com.saltmarsh.receipt.storage.Block;
+import com.saltmarsh.receipt.storage.Extent;
+import com.saltmarsh.receipt.storage.LogRecovery;
 import com.saltmarsh.receipt.storage.ReceiptStore;
+import com.saltmarsh.receipt.storage.TimeRange;
 import com.saltmarsh.transport.Connection;
 import com.saltmarsh.transport.ConnectionListener;
+import com.saltmarsh.transport.Transport;
 import com.saltmarsh.wire.WireFormatException;
 import com.saltmarsh.wire.WireReader;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Serves one connection to a receipt store. Its TLS work runs on {@code loop}, and its disk work on its own thread. */
 public final class StoreServer implements ConnectionListener {
     private static final Logger LOG = LoggerFactory.getLogger(StoreServer.class);
+    private static final Duration READ_TIMEOUT = Duration.ofSeconds(2);
+
+    /** Re-replication shares its disks and network with the bid path. */
+    private static final long COPY_BYTES_PER_SECOND = 32 << 20;
 
     private final ReceiptStore store;
+    private final Transport transport;
     private final EventLoop loop;
     private final AtomicBoolean isBusy = new AtomicBoolean();
     private final ExecutorService worker = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().daemon().name("receipt-store").factory());
 
-    public StoreServer(ReceiptStore store, EventLoop loop) {
+    public StoreServer(ReceiptStore store, Transport transport, EventLoop loop) {
         this.store = store;
+        this.transport = transport;
         this.loop = loop;
     }
 
@@ -55,17 +69,56 @@ public final class StoreServer implements ConnectionListener {
 
     private StoreMessage handleRequest(StoreMessage request) throws IOException {
         return switch (request) {
-            case StoreMessage.ListExtents _ -> new StoreMessage.Extents(store.listExtents());
+            case StoreMessage.ListExtents(TimeRange timeRange) ->
+                new StoreMessage.Extents(store.listExtents(), store.listExtentsOutside(timeRange));
             case StoreMessage.ReadBlocks(long leaseId, long position) ->
                 new StoreMessage.Blocks(leaseId, Block.concatenateBlocks(store.readBlocks(leaseId, position)));
             case StoreMessage.Blocks(long leaseId, byte[] bytes) -> {
                 store.storeBlocks(leaseId, Block.decodeAll(leaseId, bytes));
                 yield new StoreMessage.Done();
             }
+            case StoreMessage.CopyExtents copy -> {
+                copyExtents(copy);
+                yield new StoreMessage.Done();
+            }
+            case StoreMessage.DeleteExtents(List<Extent> extents) -> {
+                for (Extent extent : extents) {
+                    store.deleteSegments(extent);
+                }
+                yield new StoreMessage.Done();
+            }
+            case StoreMessage.ListLogs _ -> {
+                List<Long> leaseIds = store.listLeaseIds();
+                List<Long> originalLeaseIds = leaseIds.stream()
+                        .filter(leaseId -> LogRecovery.isOriginalLog(store, leaseId))
+                        .toList();
+                yield new StoreMessage.Logs(leaseIds, originalLeaseIds, store.hasOpenedLog());
+            }
             default ->
                 throw new IOException("message=%s is not a request"
                         .formatted(request.getClass().getSimpleName()));
         };
+    }
+
+    private void copyExtents(StoreMessage.CopyExtents request) throws IOException {
+        long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(request.durationMillis());
+        try (var source = new StoreClient(transport, request.sourceAddress())) {
+            for (Extent extent : request.extents()) {
+                long position = extent.firstPosition();
+                while (position <= extent.lastPosition() && System.nanoTime() - deadlineNanos < 0) {
+                    long startNanos = System.nanoTime();
+                    List<Block> blocks = source.readBlocks(extent.leaseId(), position, READ_TIMEOUT).stream()
+                            .filter(block -> block.firstPosition() <= extent.lastPosition())
+                            .toList();
+                    store.storeBlocks(extent.leaseId(), blocks);
+                    position = blocks.getLast().lastPosition() + 1;
+                    long byteCount =
+                            blocks.stream().mapToLong(Block::getByteCount).sum();
+                    long minimumNanos = TimeUnit.SECONDS.toNanos(1) * byteCount / COPY_BYTES_PER_SECOND;
+                    LockSupport.parkNanos(startNanos + minimumNanos - System.nanoTime());
+                }
+            }
+        }
     }
 
     @Override

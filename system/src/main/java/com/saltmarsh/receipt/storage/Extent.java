@@ -6,6 +6,11 @@ public record Extent(long leaseId, long firstPosition, long lastPosition) {
         return leaseId == otherLeaseId && firstPosition <= position && position <= lastPosition;
     }
 
+    @Override
+    public String toString() {
+        return "positions %d to %d of lease_id=%d".formatted(firstPosition, lastPosition, leaseId);
+    }
+
     public long countRecords() {
         return lastPosition - firstPosition + 1;
     }

@@ -36,11 +36,7 @@ public final class LogAppender implements AutoCloseable {
 
     /** Creates the log. {@code background} prepares and seals its segments. */
     public LogAppender(ReceiptStore store, long leaseId, ExecutorService background) throws IOException {
-        if (!store.getSegments(leaseId).isEmpty()) {
-            throw new IOException(
-                    "directory=%s already holds a log of the new leaseId=%d, so it belongs to another cluster"
-                            .formatted(store.getLeaseDirectory(leaseId), leaseId));
-        }
+        store.registerNewLog(leaseId);
         this.store = store;
         this.leaseId = leaseId;
         this.background = background;

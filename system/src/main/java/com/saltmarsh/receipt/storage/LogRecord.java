@@ -20,7 +20,7 @@ public final class LogRecord {
     public interface Visitor {
         void onReceipt(long position, Receipt receipt) throws IOException;
 
-        void onOutcome(long position, long streamId, long sequence, boolean sent) throws IOException;
+        default void onOutcome(BidId bidId, boolean sent) throws IOException {}
     }
 
     private LogRecord() {}
@@ -57,7 +57,7 @@ public final class LogRecord {
                     long streamId = input.readLong();
                     long sequence = input.readLong();
                     if (position >= fromPosition) {
-                        visitor.onOutcome(position, streamId, sequence, type == Type.SENT);
+                        visitor.onOutcome(new BidId(streamId, sequence), type == Type.SENT);
                     }
                 }
             }

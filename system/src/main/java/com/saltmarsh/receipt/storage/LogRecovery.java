@@ -49,6 +49,15 @@ public final class LogRecovery implements LogRecord.Visitor {
         }
     }
 
+    /** Returns whether {@code store} holds the start and the end of the log as the gateway wrote them. */
+    public static boolean isOriginalLog(ReceiptStore store, long leaseId) {
+        try {
+            return checkOrigin(new TreeMap<>(store.getSegments(leaseId)), Long.MAX_VALUE) == LogOrigin.ORIGINAL;
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
     private static LogOrigin checkOrigin(NavigableMap<Long, Segment> segments, long replayPosition) throws IOException {
         Segment first = segments.get(1L);
         if (first == null) {
@@ -59,7 +68,7 @@ public final class LogRecovery implements LogRecord.Visitor {
             throw new IOException(
                     "the segment after position=%d is missing or corrupt".formatted(last.getLastPosition()));
         }
-        boolean isOriginal = first.isOriginal();
+        boolean isOriginal = first.isOriginal() && last.isOriginal();
         for (Segment segment : segments.values()) {
             if (segment.getLastPosition() >= replayPosition) {
                 isOriginal &= segment.isOriginal();
@@ -74,8 +83,7 @@ public final class LogRecovery implements LogRecord.Visitor {
     }
 
     @Override
-    public void onOutcome(long position, long streamId, long sequence, boolean sent) {
-        var bidId = new BidId(streamId, sequence);
+    public void onOutcome(BidId bidId, boolean sent) {
         if (sent) {
             receipts.computeIfPresent(bidId, (_, presumed) -> new RecoveredReceipt(Kind.CONFIRMED, presumed.receipt()));
         } else {

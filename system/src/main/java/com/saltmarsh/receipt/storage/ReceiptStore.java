@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -25,9 +26,6 @@ import org.slf4j.LoggerFactory;
  * parts of other logs. Any thread may call any method. Only the methods that throw {@link IOException} block.
  */
 public final class ReceiptStore {
-    /** The usual size of one read, and so of one network transfer. */
-    public static final int CHUNK_BYTES = 1 << 20;
-
     /** Copies are refused below this much free space, which is left to the node's own log. */
     private static final long RESERVED_BYTES = 256 << 20;
 
@@ -42,6 +40,7 @@ public final class ReceiptStore {
 
     private final Path directory;
     private final Map<Long, LogSegments> logs = new ConcurrentSkipListMap<>();
+    private volatile boolean hasOpenedLog;
 
     private ReceiptStore(Path directory) {
         this.directory = directory;
@@ -51,13 +50,9 @@ public final class ReceiptStore {
     public static ReceiptStore open(Path directory) throws IOException {
         FileAccess.createDirectory(directory);
         var store = new ReceiptStore(directory);
-        for (Path leaseDirectory : FileAccess.listFiles(directory)) {
-            Matcher name =
-                    LEASE_DIRECTORY_NAME.matcher(leaseDirectory.getFileName().toString());
-            if (name.matches()) {
-                for (Path file : FileAccess.listFiles(leaseDirectory)) {
-                    store.loadSegment(file, Long.parseLong(name.group(1)));
-                }
+        for (long leaseId : store.listLeaseIds()) {
+            for (Path file : FileAccess.listFiles(store.getLeaseDirectory(leaseId))) {
+                store.loadSegment(file, leaseId);
             }
         }
         return store;
@@ -76,9 +71,18 @@ public final class ReceiptStore {
 
     /** Returns the synced records, as maximal extents ordered by lease and position. */
     public List<Extent> listExtents() {
+        return mergeSegments(_ -> true);
+    }
+
+    /** Returns extents that are known to have no receipt in {@code timeRange}. */
+    public List<Extent> listExtentsOutside(TimeRange timeRange) {
+        return mergeSegments(segment -> !segment.getTimeRange().overlapsRange(timeRange));
+    }
+
+    private List<Extent> mergeSegments(Predicate<Segment> filter) {
         List<Extent> extents = new ArrayList<>();
         for (LogSegments log : logs.values()) {
-            for (Segment segment : log.segments.values()) {
+            for (Segment segment : log.segments.values().stream().filter(filter).toList()) {
                 boolean isAdjacent = !extents.isEmpty()
                         && extents.getLast().containsPosition(segment.leaseId, segment.firstPosition - 1);
                 long firstPosition = isAdjacent ? extents.removeLast().firstPosition() : segment.firstPosition;
@@ -88,7 +92,7 @@ public final class ReceiptStore {
         return extents;
     }
 
-    /** Reads the block that contains {@code position}, and following blocks up to about {@link #CHUNK_BYTES}. */
+    /** Reads the block that contains {@code position}, and enough following blocks for one network transfer. */
     public List<Block> readBlocks(long leaseId, long position) throws IOException {
         Segment segment = findSegment(leaseId, position);
         if (segment == null) {
@@ -96,7 +100,7 @@ public final class ReceiptStore {
                     "directory=%s has no record of leaseId=%d at position=%d".formatted(directory, leaseId, position));
         }
         try {
-            return segment.readBlocks(position, CHUNK_BYTES);
+            return segment.readBlocks(position);
         } catch (CorruptSegmentException | NoSuchFileException exception) {
             if (getSegments(leaseId).remove(segment.firstPosition, segment)) {
                 quarantineFile(segment.markRemoved(), exception);
@@ -161,6 +165,35 @@ public final class ReceiptStore {
         }
     }
 
+    /** Deletes the segments that lie wholly inside {@code extent}, except one that this node's log still writes. */
+    public void deleteSegments(Extent extent) throws IOException {
+        LogSegments log = logs.get(extent.leaseId());
+        if (log == null) {
+            return;
+        }
+        synchronized (log) {
+            for (Segment segment :
+                    log.segments.tailMap(extent.firstPosition(), true).values()) {
+                if (segment.getLastPosition() > extent.lastPosition()) {
+                    break;
+                }
+                if (log.openCopies.remove(segment) || !segment.isOpen()) {
+                    log.segments.remove(segment.firstPosition);
+                    Files.deleteIfExists(segment.markRemoved());
+                }
+            }
+        }
+    }
+
+    /** Returns every lease of which this store has ever held records: pruning leaves a lease's directory. */
+    public List<Long> listLeaseIds() throws IOException {
+        return FileAccess.listFiles(directory).stream()
+                .map(path -> LEASE_DIRECTORY_NAME.matcher(path.getFileName().toString()))
+                .filter(Matcher::matches)
+                .map(name -> Long.parseLong(name.group(1)))
+                .toList();
+    }
+
     public long getFreeBytes() {
         return directory.toFile().getUsableSpace();
     }
@@ -170,6 +203,20 @@ public final class ReceiptStore {
                 .flatMap(log -> log.segments.values().stream())
                 .mapToLong(Segment::getByteCount)
                 .sum();
+    }
+
+    /** Returns whether this process has started a log of its own. */
+    public boolean hasOpenedLog() {
+        return hasOpenedLog;
+    }
+
+    void registerNewLog(long leaseId) throws IOException {
+        if (!getSegments(leaseId).isEmpty()) {
+            throw new IOException(
+                    "directory=%s already holds a log of the new leaseId=%d, so it belongs to another cluster"
+                            .formatted(getLeaseDirectory(leaseId), leaseId));
+        }
+        hasOpenedLog = true;
     }
 
     /** Creates an empty open segment file with a durable name. */

@@ -10,6 +10,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -18,15 +19,17 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A file of consecutive blocks of one log. It is named {@code *.open} while it can grow, and {@code FIRST-LAST.segment}
- * once it is sealed, so that a restart scans only the open files. Readers see only synced blocks, and never block the
- * one thread that appends.
+ * A file of consecutive blocks of one log. It is named {@code *.open} while it can grow, and after its positions and
+ * time range once it is sealed, so that a restart scans only the open files. Readers see only synced blocks, and never
+ * block the one thread that appends.
  */
 final class Segment {
     static final String OPEN_SUFFIX = ".open";
     static final int MAX_BYTES = 32 << 20;
 
-    private static final Pattern SEALED_NAME = Pattern.compile("(\\d{16})-(\\d{16})\\.segment");
+    private static final Pattern SEALED_NAME =
+            Pattern.compile("(\\d{16})-(\\d{16})_(-?\\d{1,18})_(-?\\d{1,18})\\.segment");
+    private static final int CHUNK_BYTES = 256 << 10;
     private static final int MAX_BOUNDARY_COUNT = 32;
 
     /** The end of a block: its last position, and the file offset after it. */
@@ -40,6 +43,7 @@ final class Segment {
 
     private volatile Boundary end;
     private volatile Path file;
+    private volatile TimeRange timeRange = TimeRange.ALL;
     private volatile boolean isRemoved;
 
     Segment(Path file, long leaseId, long firstPosition) {
@@ -55,6 +59,7 @@ final class Segment {
         if (name.matches()) {
             var segment = new Segment(file, leaseId, Long.parseLong(name.group(1)));
             segment.end = new Boundary(Long.parseLong(name.group(2)), Files.size(file));
+            segment.timeRange = new TimeRange(Long.parseLong(name.group(3)), Long.parseLong(name.group(4)));
             return segment;
         }
         if (!file.toString().endsWith(OPEN_SUFFIX)) {
@@ -117,6 +122,11 @@ final class Segment {
         return file;
     }
 
+    /** Returns a range that contains the time of every receipt. */
+    TimeRange getTimeRange() {
+        return timeRange;
+    }
+
     boolean isOpen() {
         return !isRemoved && file.toString().endsWith(OPEN_SUFFIX);
     }
@@ -128,14 +138,37 @@ final class Segment {
     }
 
     /** Frees the space after the last block, and gives the file its final name. */
-    synchronized void sealFile() throws IOException {
+    void sealFile() throws IOException {
+        timeRange = computeTimeRange();
+        truncateAndRenameFile();
+    }
+
+    private TimeRange computeTimeRange() throws IOException {
+        var times = new LongSummaryStatistics();
+        long position = firstPosition;
+        while (position <= getLastPosition()) {
+            for (Block block : readBlocks(position)) {
+                LogRecord.visitRecords(block, position, (_, receipt) -> times.accept(receipt.timeMillis()));
+                position = block.lastPosition() + 1;
+            }
+        }
+        return times.getCount() == 0 ? new TimeRange(0, 0) : new TimeRange(times.getMin(), times.getMax() + 1);
+    }
+
+    private synchronized void truncateAndRenameFile() throws IOException {
         if (!isOpen()) {
             return;
         }
         try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
             channel.truncate(getByteCount()).force(true);
         }
-        String name = String.format(Locale.ROOT, "%016d-%016d.segment", firstPosition, getLastPosition());
+        String name = String.format(
+                Locale.ROOT,
+                "%016d-%016d_%d_%d.segment",
+                firstPosition,
+                getLastPosition(),
+                timeRange.fromMillis(),
+                timeRange.toMillis());
         Path sealedFile = file.resolveSibling(name);
         Files.move(file, sealedFile, StandardCopyOption.ATOMIC_MOVE);
         file = sealedFile;
@@ -157,15 +190,15 @@ final class Segment {
         return readHeader().identity().equals(SegmentHeader.FileIdentity.read(file));
     }
 
-    /** Reads the block that contains {@code position}, and the following blocks up to about {@code maxBytes}. */
-    synchronized List<Block> readBlocks(long position, int maxBytes) throws IOException {
+    /** Reads the block that contains {@code position}, and the following blocks up to about {@link #CHUNK_BYTES}. */
+    synchronized List<Block> readBlocks(long position) throws IOException {
         Map.Entry<Long, Boundary> nearest = readBoundaries.lowerEntry(position);
         Boundary boundary = nearest == null ? getStart() : nearest.getValue();
         List<Block> blocks = new ArrayList<>();
         try (FileChannel channel = FileChannel.open(file)) {
             SegmentHeader.read(channel, file, leaseId);
             while (blocks.isEmpty()) {
-                for (Block block : readChunk(channel, boundary, maxBytes)) {
+                for (Block block : readChunk(channel, boundary)) {
                     boundary = new Boundary(block.lastPosition(), boundary.offset() + block.getByteCount());
                     if (block.lastPosition() >= position) {
                         blocks.add(block);
@@ -181,9 +214,9 @@ final class Segment {
     }
 
     /** Reads at least one block after {@code start}. */
-    private List<Block> readChunk(FileChannel channel, Boundary start, int maxBytes) throws IOException {
+    private List<Block> readChunk(FileChannel channel, Boundary start) throws IOException {
         long availableBytes = Math.max(0, getByteCount() - start.offset());
-        ByteBuffer bytes = FileAccess.readBytes(channel, start.offset(), Math.min(maxBytes, availableBytes));
+        ByteBuffer bytes = FileAccess.readBytes(channel, start.offset(), Math.min(CHUNK_BYTES, availableBytes));
         if (bytes.limit() >= Block.HEADER_BYTES && Block.peekByteCount(bytes, 0) > bytes.limit()) {
             bytes = FileAccess.readBytes(
                     channel, start.offset(), Math.min(Block.peekByteCount(bytes, 0), availableBytes));

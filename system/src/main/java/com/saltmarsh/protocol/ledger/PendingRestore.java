@@ -1,0 +1,51 @@
+package com.saltmarsh.protocol.ledger;
+
+import com.saltmarsh.protocol.model.NodeInfo;
+import java.util.List;
+
+/**
+ * The state of a ledger that was restored from a backup, and lacks the bids since. It opens no lease, creates no
+ * campaign (whose index the receipts may use already), and its spend reports are stale.
+ *
+ * @param asOfMillis the backup includes every bid sent before this time
+ * @param lastId the last lease or stream id in the backup
+ * @param leases the leases that were not closed in the backup
+ */
+public record PendingRestore(long asOfMillis, long lastId, List<LedgerSnapshot.Lease> leases) {
+    static final PendingRestore NONE = new PendingRestore(Long.MAX_VALUE, 0, List.of());
+
+    static final CommandResult.Refused REFUSAL = new CommandResult.Refused(
+            CommandResult.Reason.WRONG_STATE,
+            "a restored ledger creates no lease or campaign before `saltmarsh wallet finish-restore`");
+
+    /** Returns the first state of a cluster that is restored from {@code backup}, taken at {@code backupMillis}. */
+    public static LedgerSnapshot prepareSnapshot(LedgerSnapshot backup, long backupMillis) {
+        if (backup.pendingRestore().isPending()) {
+            return backup;
+        }
+        LedgerSnapshot.Campaigns campaigns = backup.campaigns();
+        Accounts accounts = campaigns.accounts().copy();
+        for (int campaignIndex = 0; campaignIndex < campaigns.catalog().size(); campaignIndex++) {
+            accounts.set(campaignIndex, Accounts.Field.LEASED, 0);
+            accounts.set(campaignIndex, Accounts.Field.IN_DOUBT, 0);
+        }
+        LedgerSnapshot.Leases leases = backup.leases();
+        long asOfMillis = leases.leases().stream()
+                .mapToLong(lease -> lease.progress().asOfMillis())
+                .reduce(backupMillis, Math::min);
+        return new LedgerSnapshot(
+                backup.appliedIndex(),
+                new LedgerSnapshot.Campaigns(campaigns.catalog(), accounts, campaigns.auditLog(), List.of()),
+                new LedgerSnapshot.Leases(leases.lastId(), List.of(), leases.closedStreams()),
+                backup.recoveredReceipts(),
+                backup.nodes().stream()
+                        .filter(node -> node.role() == NodeInfo.Role.GATEWAY)
+                        .toList(),
+                backup.prunedReceipts(),
+                new PendingRestore(asOfMillis, leases.lastId(), leases.leases()));
+    }
+
+    public boolean isPending() {
+        return asOfMillis != NONE.asOfMillis;
+    }
+}

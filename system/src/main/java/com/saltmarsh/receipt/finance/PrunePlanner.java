@@ -1,0 +1,106 @@
+package com.saltmarsh.receipt.finance;
+
+import com.saltmarsh.protocol.ledger.AdminCommand;
+import com.saltmarsh.protocol.ledger.CellLease;
+import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.PrunedReceipts.LogBound;
+import com.saltmarsh.protocol.ledger.PrunedReceipts.StreamBound;
+import com.saltmarsh.protocol.model.Receipt;
+import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;
+import com.saltmarsh.receipt.storage.TimeRange;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Finds what a prune removes: of each stream, the bids below its first sequence at or after the cutoff. The ledger
+ * stores these sequences and not the time, so a wrong clock or a late recovery cannot hide a bid or count it twice.
+ */
+public final class PrunePlanner {
+    /** The command to commit, the number of bids that it prunes, and the reconciliation of all receipts before it. */
+    public record Plan(AdminCommand.PruneReceipts command, long receiptCount, Reconciliation reconciliation) {}
+
+    private final ReceiptTotals allTotals = new ReceiptTotals();
+    private final ReceiptTotals prunedTotals = new ReceiptTotals();
+    private final Map<Long, Long> firstKeptSequences = new HashMap<>();
+    private final Map<Long, Long> firstKeptPositions = new HashMap<>();
+    private final Map<Long, Long> prunedSequences = new TreeMap<>();
+    private final long beforeMillis;
+
+    private PrunePlanner(long beforeMillis) {
+        this.beforeMillis = beforeMillis;
+    }
+
+    /** Reads every receipt, and changes nothing. {@code ledger} must be a private copy. */
+    public static Plan createPlan(Ledger ledger, ScanContext context, long beforeMillis) throws IOException {
+        var planner = new PrunePlanner(beforeMillis);
+        // The new receipts are read first, because they set the bounds for the old ones.
+        var newReceipts = new ChargedReceipts(ledger, context, new TimeRange(beforeMillis, Long.MAX_VALUE));
+        newReceipts.visitReceipts(planner.new Classifier());
+        new ChargedReceipts(ledger, context, new TimeRange(Long.MIN_VALUE, beforeMillis))
+                .visitReceipts(planner.new Classifier());
+        var command = new AdminCommand.PruneReceipts(
+                ledger.getPrunedReceipts().pruneCount(),
+                beforeMillis,
+                planner.prunedSequences.entrySet().stream()
+                        .map(entry -> new StreamBound(entry.getKey(), entry.getValue()))
+                        .toList(),
+                planner.computeLogBounds(ledger, newReceipts.findLastPositions()),
+                ReceiptTotals.toAmounts(planner.prunedTotals.confirmedMicros),
+                ReceiptTotals.toAmounts(planner.prunedTotals.presumedMicros));
+        return new Plan(
+                command,
+                planner.prunedTotals.receiptCount,
+                Reconciliation.compareTotals(ledger, planner.allTotals, newReceipts.listMissingExtents()));
+    }
+
+    private List<LogBound> computeLogBounds(Ledger ledger, Map<Long, Long> lastPositions) {
+        List<LogBound> bounds = new ArrayList<>();
+        lastPositions.forEach((leaseId, lastPosition) -> {
+            long position = firstKeptPositions.getOrDefault(leaseId, lastPosition + 1) - 1;
+            CellLease lease = ledger.getLeaseTable().findLease(leaseId);
+            if (lease != null) {
+                // Later receipts may not be charged yet, and recovery needs the log's last segment.
+                position = Math.min(position, lease.getProgress().replayPosition() - 1);
+            }
+            if (position > 0) {
+                bounds.add(new LogBound(leaseId, position));
+            }
+        });
+        return bounds;
+    }
+
+    /** Adds {@code receipt} to the totals, and returns whether it is kept. */
+    private boolean classifyReceipt(Kind kind, Receipt receipt) {
+        allTotals.addReceipt(kind, receipt);
+        if (kind == Kind.ADJUSTMENT) {
+            return true; // The ledger prunes adjustments itself.
+        }
+        if (receipt.timeMillis() >= beforeMillis) {
+            firstKeptSequences.merge(receipt.streamId(), receipt.sequence(), Math::min);
+        }
+        if (receipt.sequence() >= firstKeptSequences.getOrDefault(receipt.streamId(), Long.MAX_VALUE)) {
+            return true;
+        }
+        prunedTotals.addReceipt(kind, receipt);
+        prunedSequences.merge(receipt.streamId(), receipt.sequence() + 1, Math::max);
+        return false;
+    }
+
+    private final class Classifier implements ChargedReceipts.Visitor {
+        @Override
+        public void onReceipt(Kind kind, Receipt receipt) {
+            classifyReceipt(kind, receipt);
+        }
+
+        @Override
+        public void onLogReceipt(Receipt receipt, long leaseId, long position) {
+            if (classifyReceipt(Kind.CONFIRMED, receipt)) {
+                firstKeptPositions.merge(leaseId, position, Math::min);
+            }
+        }
+    }
+}

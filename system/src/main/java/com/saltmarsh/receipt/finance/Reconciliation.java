@@ -1,0 +1,85 @@
+package com.saltmarsh.receipt.finance;
+
+import com.saltmarsh.protocol.ledger.Accounts.Field;
+import com.saltmarsh.protocol.ledger.CampaignTable;
+import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.PrunedReceipts;
+import com.saltmarsh.receipt.storage.Extent;
+import com.saltmarsh.receipt.storage.TimeRange;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The comparison of one state of the ledger with its receipts, campaign by campaign.
+ *
+ * @param receiptMicros the sum of the {@code receiptCount} receipts that are not pruned
+ */
+public record Reconciliation(
+        int campaignCount,
+        long receiptCount,
+        long spentMicros,
+        long receiptMicros,
+        long prunedMicros,
+        List<Mismatch> mismatches,
+        List<Extent> missingExtents) {
+    /** A campaign whose receipts, pruned ones included, differ from the ledger. */
+    public record Mismatch(
+            String campaignId,
+            long ledgerConfirmedMicros,
+            long receiptConfirmedMicros,
+            long ledgerPresumedMicros,
+            long receiptPresumedMicros) {}
+
+    /** Reads every receipt. {@code ledger} must be a private copy. */
+    public static Reconciliation reconcileReceipts(Ledger ledger, ScanContext context) throws IOException {
+        var receipts = new ChargedReceipts(ledger, context, TimeRange.ALL);
+        var totals = new ReceiptTotals();
+        receipts.visitReceipts(totals::addReceipt);
+        return compareTotals(ledger, totals, receipts.listMissingExtents());
+    }
+
+    static Reconciliation compareTotals(Ledger ledger, ReceiptTotals totals, List<Extent> missingExtents) {
+        CampaignTable campaigns = ledger.getCampaigns();
+        PrunedReceipts pruned = ledger.getPrunedReceipts();
+        List<Mismatch> mismatches = new ArrayList<>();
+        long spentMicros = 0;
+        long receiptMicros = 0;
+        long prunedMicros = 0;
+        for (int index = 0; index < campaigns.size(); index++) {
+            long ledgerPresumedMicros = campaigns.getAccounts().get(index, Field.PRESUMED);
+            long ledgerConfirmedMicros = campaigns.getAccounts().get(index, Field.SPENT) - ledgerPresumedMicros;
+            long confirmedMicros =
+                    totals.confirmedMicros.get(index) + pruned.confirmedMicros().get(index);
+            long presumedMicros =
+                    totals.presumedMicros.get(index) + pruned.presumedMicros().get(index);
+            if (confirmedMicros != ledgerConfirmedMicros || presumedMicros != ledgerPresumedMicros) {
+                mismatches.add(new Mismatch(
+                        campaigns.getDefinition(index).id(),
+                        ledgerConfirmedMicros,
+                        confirmedMicros,
+                        ledgerPresumedMicros,
+                        presumedMicros));
+            }
+            spentMicros = Math.addExact(spentMicros, ledgerConfirmedMicros + ledgerPresumedMicros);
+            receiptMicros =
+                    Math.addExact(receiptMicros, totals.confirmedMicros.get(index) + totals.presumedMicros.get(index));
+            prunedMicros = Math.addExact(
+                    prunedMicros,
+                    pruned.confirmedMicros().get(index)
+                            + pruned.presumedMicros().get(index));
+        }
+        return new Reconciliation(
+                campaigns.size(),
+                totals.receiptCount,
+                spentMicros,
+                receiptMicros,
+                prunedMicros,
+                mismatches,
+                missingExtents);
+    }
+
+    public boolean isReconciled() {
+        return mismatches.isEmpty();
+    }
+}

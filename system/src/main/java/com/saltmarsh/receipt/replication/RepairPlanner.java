@@ -1,0 +1,67 @@
+package com.saltmarsh.receipt.replication;
+
+import com.saltmarsh.protocol.model.NodeInfo;
+import com.saltmarsh.receipt.replication.Inventory.Part;
+import com.saltmarsh.receipt.storage.Extent;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+
+/** Decides which records need another copy, and which store makes it. */
+final class RepairPlanner {
+    private RepairPlanner() {}
+
+    /** What one store fetches in one round. */
+    record Transfer(NodeInfo source, List<Extent> extents) {}
+
+    /** Returns whether one disk holds all copies of {@code part}, or one host does although there are others. */
+    static boolean isUnderReplicated(Part part, Collection<NodeInfo> stores) {
+        return part.holders().size() == 1 || (countHosts(part.holders()) == 1 && countHosts(stores) > 1);
+    }
+
+    /**
+     * Returns one round's transfers by target. A store is the source of at most one and the target of at most one, so
+     * the rate limit of a transfer is also that of a node. {@code failedAddresses} are used only as a last resort.
+     */
+    static Map<NodeInfo, Transfer> planTransfers(
+            List<Part> parts, Collection<NodeInfo> stores, Set<String> failedAddresses) {
+        Map<NodeInfo, Transfer> transfers = new LinkedHashMap<>();
+        Set<NodeInfo> busySources = new HashSet<>();
+        boolean hasOneHost = countHosts(stores) == 1;
+        for (Part part : parts) {
+            NodeInfo source = part.holders().getFirst();
+            Optional<NodeInfo> target = stores.stream()
+                    .filter(store -> !part.holders().contains(store))
+                    .filter(store -> hasOneHost || !store.hostId().equals(source.hostId()))
+                    .min(Comparator.comparing((NodeInfo store) -> failedAddresses.contains(store.peerAddress()))
+                            .thenComparing(store -> store.role() == NodeInfo.Role.WALLET)
+                            .thenComparingInt(source::rankSharedFailure)
+                            // Rendezvous hashing spreads the sources, and keeps each one's target between rounds.
+                            .thenComparingLong(store ->
+                                    new SplittableRandom(Objects.hash(source.name(), store.name())).nextLong()));
+            if (target.isEmpty()) {
+                continue;
+            }
+            if (!transfers.containsKey(target.get()) && busySources.add(source)) {
+                transfers.put(target.get(), new Transfer(source, new ArrayList<>()));
+            }
+            Transfer transfer = transfers.get(target.get());
+            if (transfer != null && transfer.source().equals(source)) {
+                transfer.extents().add(part.extent());
+            }
+        }
+        return transfers;
+    }
+
+    private static long countHosts(Collection<NodeInfo> stores) {
+        return stores.stream().map(NodeInfo::hostId).distinct().count();
+    }
+}

@@ -1,0 +1,146 @@
+package com.saltmarsh.receipt.replication;
+
+import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.model.NodeInfo;
+import com.saltmarsh.receipt.replication.Inventory.Part;
+import com.saltmarsh.receipt.replication.RepairPlanner.Transfer;
+import com.saltmarsh.receipt.storage.Extent;
+import com.saltmarsh.receipt.storage.TimeRange;
+import com.saltmarsh.transport.Transport;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * On the wallet leader, keeps every record on two hosts, and has the stores delete pruned records. Each round starts
+ * from what the stores say that they hold, so it also repairs a wiped disk, and a new leader needs no state.
+ */
+public final class ReplicationRepair implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicationRepair.class);
+    private static final Duration ROUND_INTERVAL = Duration.ofSeconds(2);
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(6);
+
+    private final StoreClients clients;
+    private final Set<String> failedAddresses = new HashSet<>();
+    private List<Part> previousParts = List.of();
+    private volatile long underReplicatedCount;
+    private volatile long unreachableCount;
+    private volatile boolean isClosed;
+
+    ReplicationRepair(Transport transport) {
+        clients = new StoreClients(transport);
+    }
+
+    public static ReplicationRepair start(Transport transport, Supplier<Optional<Ledger>> leaderLedger) {
+        var repair = new ReplicationRepair(transport);
+        Thread.ofPlatform().daemon().name("receipt-repair").start(() -> repair.runLoop(leaderLedger));
+        return repair;
+    }
+
+    /** Tells the reachable {@code stores} to delete what {@code ledger} records as pruned. */
+    public static void deletePrunedRecords(Ledger ledger, Collection<NodeInfo> stores, StoreClients clients) {
+        // Recovery needs the opening record of a lease that is not closed.
+        List<Extent> extents = ledger.getPrunedReceipts().logs().stream()
+                .map(log -> new Extent(
+                        log.leaseId(), ledger.getLeaseTable().findLease(log.leaseId()) == null ? 1 : 2, log.position()))
+                .toList();
+        if (!extents.isEmpty() && !ledger.getPendingRestore().isPending()) {
+            clients.sendRequests(
+                    stores, _ -> new StoreMessage.DeleteExtents(extents), StoreMessage.Done.class, REQUEST_TIMEOUT);
+        }
+    }
+
+    public long getUnderReplicatedCount() {
+        return underReplicatedCount;
+    }
+
+    public long getUnreachableCount() {
+        return unreachableCount;
+    }
+
+    private void runLoop(Supplier<Optional<Ledger>> leaderLedger) {
+        try (clients) {
+            while (!isClosed) {
+                long nextRoundNanos = System.nanoTime() + ROUND_INTERVAL.toNanos();
+                leaderLedger.get().ifPresentOrElse(this::runRound, this::clearState);
+                Thread.sleep(Duration.ofNanos(nextRoundNanos - System.nanoTime()));
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private void clearState() {
+        clients.close();
+        previousParts = List.of();
+        underReplicatedCount = 0;
+        unreachableCount = 0;
+    }
+
+    void runRound(Ledger ledger) {
+        Inventory inventory = clients.fetchInventory(ledger.getNodes(), TimeRange.ALL, REQUEST_TIMEOUT);
+        Set<NodeInfo> stores = inventory.extentsByStore().keySet();
+        deletePrunedRecords(ledger, stores, clients);
+
+        List<Part> allParts = inventory.listParts(ledger);
+        List<Part> parts = allParts.stream()
+                .filter(part -> RepairPlanner.isUnderReplicated(part, stores))
+                .toList();
+        // Two rounds must agree, which excludes the newest records: they are on their way to the backup.
+        List<Part> confirmedParts =
+                parts.stream().filter(this::wasUnderReplicated).toList();
+        previousParts = parts;
+        if (underReplicatedCount == 0 && !confirmedParts.isEmpty()) {
+            LOG.warn("Replicating recordCount={} receipt records that have one copy", countRecords(confirmedParts));
+        } else if (underReplicatedCount > 0 && confirmedParts.isEmpty()) {
+            LOG.info("Every reachable receipt record has two copies again");
+            failedAddresses.clear();
+        }
+        underReplicatedCount = countRecords(confirmedParts);
+        unreachableCount = countRecords(
+                allParts.stream().filter(part -> part.holders().isEmpty()).toList());
+        runTransfers(RepairPlanner.planTransfers(confirmedParts, stores, failedAddresses));
+    }
+
+    private boolean wasUnderReplicated(Part part) {
+        Extent extent = part.extent();
+        return previousParts.stream()
+                .anyMatch(previous -> previous.extent().containsPosition(extent.leaseId(), extent.firstPosition()));
+    }
+
+    private void runTransfers(Map<NodeInfo, Transfer> transfers) {
+        Map<NodeInfo, StoreMessage.Done> replies = clients.sendRequests(
+                transfers.keySet(),
+                target -> {
+                    Transfer transfer = Objects.requireNonNull(transfers.get(target));
+                    return new StoreMessage.CopyExtents(
+                            transfer.source().peerAddress(), transfer.extents(), ROUND_INTERVAL.toMillis());
+                },
+                StoreMessage.Done.class,
+                TRANSFER_TIMEOUT);
+        for (NodeInfo target : transfers.keySet()) {
+            // A target that fails twice was the last resort, so all the others get another attempt.
+            if (!replies.containsKey(target) && !failedAddresses.add(target.peerAddress())) {
+                failedAddresses.retainAll(Set.of(target.peerAddress()));
+            }
+        }
+    }
+
+    private static long countRecords(List<Part> parts) {
+        return parts.stream().mapToLong(part -> part.extent().countRecords()).sum();
+    }
+
+    @Override
+    public void close() {
+        isClosed = true;
+    }
+}
