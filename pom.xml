@@ -9,6 +9,7 @@
 
   <modules>
     <module>system</module>
+    <module>simulator</module>
   </modules>
 
   <properties>

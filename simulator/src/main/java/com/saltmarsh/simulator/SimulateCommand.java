@@ -1,0 +1,19 @@
+package com.saltmarsh.simulator;
+
+import com.saltmarsh.simulator.fault.FaultsCommand;
+import picocli.CommandLine;
+
+/** The entry point of {@code bin/simulate}. */
+@CommandLine.Command(
+        name = "simulate",
+        description = "Runs the production protocol code in a deterministic simulation.",
+        mixinStandardHelpOptions = true,
+        scope = CommandLine.ScopeType.INHERIT,
+        subcommands = {FaultsCommand.class})
+public final class SimulateCommand {
+    private SimulateCommand() {}
+
+    public static void main(String[] arguments) {
+        System.exit(new CommandLine(new SimulateCommand()).execute(arguments));
+    }
+}

@@ -1,0 +1,104 @@
+package com.saltmarsh.simulator.check;
+
+import com.saltmarsh.protocol.cell.Caller;
+import com.saltmarsh.protocol.ledger.ClosedStream;
+import com.saltmarsh.protocol.ledger.LeaseTable;
+import com.saltmarsh.protocol.message.Message;
+import com.saltmarsh.protocol.message.StreamMessage.StreamHello;
+import com.saltmarsh.protocol.model.Receipt;
+import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;
+import com.saltmarsh.simulator.cluster.CheckFailure;
+import com.saltmarsh.simulator.cluster.ClusterObserver;
+import com.saltmarsh.simulator.cluster.GatewayProcess;
+import com.saltmarsh.simulator.cluster.LogFile;
+import com.saltmarsh.simulator.cluster.SimulatedCluster;
+import com.saltmarsh.simulator.cluster.SimulatedNode;
+import com.saltmarsh.simulator.cluster.SimulatedProcess;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Checks that a bid is durable before it is sent, and that the surviving receipts reconcile with the ledger. */
+public final class ReceiptChecker implements ClusterObserver {
+    private record SentBid(Receipt receipt, long leaseId, SimulatedNode gateway) {}
+
+    private final SimulatedCluster cluster;
+    private final LeaseTable leases;
+    private final List<SentBid> sentBids = new ArrayList<>();
+    private final Map<Long, SimulatedProcess> biddersByStreamId = new HashMap<>();
+    private final Set<SimulatedProcess> crashedProcesses = new HashSet<>();
+
+    public ReceiptChecker(SimulatedCluster cluster) {
+        this.cluster = cluster;
+        this.leases = cluster.getLedger().getLeaseTable();
+    }
+
+    @Override
+    public void onMessageSent(SimulatedProcess sender, Message message) {
+        if (message instanceof StreamHello hello) {
+            biddersByStreamId.put(hello.streamId(), sender);
+        }
+    }
+
+    @Override
+    public void onExit(SimulatedProcess process, boolean drained) {
+        if (!drained) {
+            crashedProcesses.add(process);
+        }
+    }
+
+    @Override
+    public void onBid(GatewayProcess gateway, Caller.Bid bid) {
+        long leaseId = gateway.getProtocol().getStatus().leaseId();
+        List<LogFile.Entry> durable =
+                gateway.getNode().getDisk().getLog(leaseId).listRecordsAfter(0);
+        if (durable.lastIndexOf(new LogFile.Entry(LogFile.EntryType.RECEIPT, bid.receipt())) < 0) {
+            throw new CheckFailure("invariant 2: %s was sent before its receipt was synced", bid.receipt());
+        }
+        sentBids.add(new SentBid(bid.receipt(), leaseId, gateway.getNode()));
+    }
+
+    /**
+     * Below a stream's reported sequence, an export has the receipts with a sent outcome on any disk, and the confirmed
+     * receipts in the ledger. They must be exactly the sent bids. {@link MoneyChecker} covers the rest of each stream.
+     */
+    public void reconcileReceipts() {
+        Set<Receipt> exported = new LinkedHashSet<>();
+        for (SimulatedNode node : cluster.listNodes()) {
+            for (LogFile log : node.getDisk().captureImage().logs().values()) {
+                log.listRecordsAfter(0).stream()
+                        .filter(entry -> entry.type() == LogFile.EntryType.SENT)
+                        .forEach(entry -> exported.add(entry.receipt()));
+            }
+        }
+        cluster.getLedger().getRecoveredReceipts().stream()
+                .filter(recovered -> recovered.kind() == Kind.CONFIRMED)
+                .forEach(recovered -> exported.add(recovered.receipt()));
+        for (SentBid bid : sentBids) {
+            if (!exported.remove(bid.receipt()) && isReported(bid.receipt()) && !wereBothCopiesDestroyed(bid)) {
+                throw new CheckFailure("receipts: no node has the receipt and outcome of %s", bid);
+            }
+        }
+        if (!exported.isEmpty()) {
+            throw new CheckFailure("receipts: no bid was sent for %s", exported);
+        }
+    }
+
+    private boolean isReported(Receipt receipt) {
+        ClosedStream closed = leases.findClosedStream(receipt.streamId());
+        return closed == null || receipt.sequence() < closed.reportedSequence();
+    }
+
+    private boolean wereBothCopiesDestroyed(SentBid bid) {
+        return bid.gateway().getDisk().hasLostRecords(bid.leaseId())
+                && (crashedProcesses.contains(
+                                biddersByStreamId.get(bid.receipt().streamId()))
+                        || cluster.listNodes().stream()
+                                .anyMatch(node -> !node.equals(bid.gateway())
+                                        && node.getDisk().hasLostRecords(bid.leaseId())));
+    }
+}

@@ -1,0 +1,26 @@
+package com.saltmarsh.simulator.cluster;
+
+import com.saltmarsh.protocol.EventListener.Event;
+import com.saltmarsh.protocol.cell.Caller;
+import com.saltmarsh.protocol.ledger.Command;
+import com.saltmarsh.protocol.ledger.CommandResult;
+import com.saltmarsh.protocol.message.Message;
+
+/** Sees what happens in a simulated cluster. Checks, counters and traces are observers. */
+public interface ClusterObserver {
+    /** A gateway decided to send a bid. The response may still be delayed by a pause, or lost in a crash. */
+    default void onBid(GatewayProcess gateway, Caller.Bid bid) {}
+
+    /** A command was committed, and {@link SimulatedCluster#getLedger} reflects it. */
+    default void onCommit(Command command, CommandResult result) {}
+
+    default void onMessageSent(SimulatedProcess sender, Message message) {}
+
+    /** Called just before {@code receiver} handles the message. */
+    default void onMessageReceived(SimulatedProcess receiver, Message message) {}
+
+    default void onEvent(SimulatedProcess process, Event event, String detail) {}
+
+    /** A process ended, either after a complete drain or by a crash. */
+    default void onExit(SimulatedProcess process, boolean drained) {}
+}

@@ -1,0 +1,130 @@
+package com.saltmarsh.simulator.cluster;
+
+import com.saltmarsh.campaign.Campaign;
+import com.saltmarsh.protocol.cell.Caller;
+import com.saltmarsh.protocol.ledger.AdminCommand.CampaignChange;
+import com.saltmarsh.protocol.ledger.AdminCommand.PutCampaigns;
+import com.saltmarsh.protocol.ledger.AdminCommand.RegisterNode;
+import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.model.NodeInfo.Role;
+import com.saltmarsh.wire.Codec;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** Production protocol code on simulated processes, connections and disks. It has no traffic, faults or checks itself. */
+public final class SimulatedCluster {
+    final List<ClusterObserver> observers = new ArrayList<>();
+
+    private final Scheduler scheduler;
+    private final ClusterConfig config;
+    private final Network network;
+    private final Consensus consensus;
+    private final Map<String, SimulatedNode> nodesByName = new LinkedHashMap<>();
+    private final Map<Role, List<SimulatedNode>> nodesByRole = new EnumMap<>(Role.class);
+
+    /** Starts the wallet replicas and elects a leader. */
+    public SimulatedCluster(Scheduler scheduler, ClusterConfig config) {
+        this.scheduler = scheduler;
+        this.config = config;
+        network = new Network(scheduler, config.latencies().network());
+        consensus = new Consensus(this, scheduler);
+        for (int index = 0; index < config.walletCount(); index++) {
+            addNode(Role.WALLET, "wallet-host-" + index);
+        }
+        consensus.electLeader();
+        listNodes().forEach(node -> consensus.proposeCommand(new RegisterNode(node.getProcess().info)));
+        scheduler.scheduleEvery(SimulatedConnection.PING_INTERVAL, this::checkPings);
+    }
+
+    public Scheduler getScheduler() {
+        return scheduler;
+    }
+
+    public ClusterConfig getConfig() {
+        return config;
+    }
+
+    public Network getNetwork() {
+        return network;
+    }
+
+    public Consensus getConsensus() {
+        return consensus;
+    }
+
+    /** Returns the ledger with exactly the committed commands applied, which is what a linearizable read sees. */
+    public Ledger getLedger() {
+        return consensus.ledger;
+    }
+
+    public void addObserver(ClusterObserver observer) {
+        observers.add(observer);
+    }
+
+    /** Adds a node with an empty disk, and starts its process. */
+    public SimulatedNode addNode(Role role, String hostId) {
+        List<SimulatedNode> peers = listNodes(role);
+        var node = new SimulatedNode(role, role.name().toLowerCase(Locale.ROOT) + "-" + peers.size(), hostId);
+        nodesByName.put(node.getName(), node);
+        nodesByRole.put(role, Stream.concat(peers.stream(), Stream.of(node)).toList());
+        startNode(node);
+        return node;
+    }
+
+    /** Starts a new incarnation, unless the node is up. */
+    public void startNode(SimulatedNode node) {
+        if (!node.isUp()) {
+            node.process = switch (node.getRole()) {
+                case WALLET -> new WalletProcess(this, node);
+                case GATEWAY -> new GatewayProcess(this, node);
+                case BIDDER -> new BidderProcess(this, node);
+            };
+            node.getProcess().start();
+        }
+    }
+
+    public SimulatedNode getNode(String name) {
+        return Objects.requireNonNull(nodesByName.get(name), name);
+    }
+
+    public List<SimulatedNode> listNodes() {
+        return List.copyOf(nodesByName.values());
+    }
+
+    public List<SimulatedNode> listNodes(Role role) {
+        return nodesByRole.getOrDefault(role, List.of());
+    }
+
+    /** Proposes to create or replace the campaigns. New campaigns get their indexes in list order. */
+    public void putCampaigns(List<Campaign> campaigns) {
+        List<CampaignChange> changes = campaigns.stream()
+                .map(campaign -> CampaignChange.of(campaign, CampaignChange.ANY_VERSION))
+                .toList();
+        consensus.proposeCommand(new PutCampaigns(0, 0, changes, "simulator", scheduler.getEpochMillis()));
+    }
+
+    /** Delivers a bid request now. {@code caller} gets no answer if the gateway is down or crashes first. */
+    public void sendRequest(SimulatedNode gateway, byte[] body, Caller caller) {
+        if (gateway.process instanceof GatewayProcess process) {
+            process.submitRequest(body, caller);
+        }
+    }
+
+    <T> T transcodeValue(Codec<T> codec, T value) {
+        return config.encodesMessages() ? codec.decode(codec.encode(value)) : value;
+    }
+
+    private void checkPings() {
+        for (SimulatedNode node : listNodes()) {
+            if (node.isResponsive()) {
+                node.getProcess().listConnections().forEach(SimulatedConnection::checkPing);
+            }
+        }
+    }
+}

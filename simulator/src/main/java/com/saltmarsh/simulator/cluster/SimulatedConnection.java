@@ -1,0 +1,154 @@
+package com.saltmarsh.simulator.cluster;
+
+import com.saltmarsh.protocol.Connection;
+import com.saltmarsh.protocol.message.Message;
+import com.saltmarsh.protocol.message.MessageCodec;
+import com.saltmarsh.protocol.model.NodeInfo.Role;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/** One end of a TCP connection. Packets arrive in order, wait out a partition, and are lost only as a suffix. */
+public final class SimulatedConnection implements Connection {
+    static final Duration PING_INTERVAL = Duration.ofMillis(500);
+    private static final int MAX_MISSED_PINGS = 4;
+    private static final long MAX_RETRANSMISSION_DELAY_NANOS = 400_000_000;
+
+    private final SimulatedCluster cluster;
+    private final SimulatedNode localNode;
+    private final SimulatedConnection peer;
+
+    /** What each packet in flight does when it arrives. */
+    private final ArrayDeque<Runnable> packets = new ArrayDeque<>();
+
+    /** Null before the connection is accepted, and after this end is closed. */
+    private @Nullable SimulatedProcess owner;
+
+    private long lastArrivalNanos;
+    private int blockedPacketCount;
+    private int missedPingCount;
+
+    private SimulatedConnection(SimulatedProcess client, SimulatedNode server) {
+        cluster = client.cluster;
+        localNode = client.node;
+        peer = new SimulatedConnection(cluster, server, this);
+    }
+
+    private SimulatedConnection(SimulatedCluster cluster, SimulatedNode localNode, SimulatedConnection peer) {
+        this.cluster = cluster;
+        this.localNode = localNode;
+        this.peer = peer;
+    }
+
+    static SimulatedConnection dial(SimulatedProcess client, SimulatedNode server) {
+        var connection = new SimulatedConnection(client, server);
+        connection.owner = client;
+        client.connections.add(connection);
+        client.queueOutput(connection, () -> connection.transmitPacket(connection.peer::acceptConnection));
+        return connection;
+    }
+
+    public SimulatedNode getRemoteNode() {
+        return peer.localNode;
+    }
+
+    @Override
+    public void send(Message message) {
+        SimulatedProcess sender = owner;
+        if (sender != null) {
+            cluster.observers.forEach(observer -> observer.onMessageSent(sender, message));
+            Message copy = cluster.transcodeValue(MessageCodec.INSTANCE, message);
+            sender.queueOutput(this, () -> {
+                if (owner != null) {
+                    transmitPacket(() -> peer.receiveMessage(copy));
+                }
+            });
+        }
+    }
+
+    @Override
+    public void close() {
+        if (owner != null) {
+            owner.queueOutput(this, () -> abandon(true));
+        }
+    }
+
+    /** Closes this end at once, as a reset does. The peer finds out only if {@code notifiesPeer}, or by a timeout. */
+    public void abandon(boolean notifiesPeer) {
+        SimulatedProcess process = owner;
+        if (process == null) {
+            return;
+        }
+        owner = null;
+        process.connections.remove(this);
+        if (notifiesPeer) {
+            transmitPacket(() -> peer.abandon(false));
+        } else {
+            for (int lostCount = cluster.getScheduler().getRandom().nextInt(packets.size() + 1);
+                    lostCount > 0;
+                    lostCount--) {
+                packets.removeLast();
+            }
+        }
+        process.submitInput(() -> process.onClosed(this));
+    }
+
+    /** Models the transport's pings, which the protocol relies on for wallet connections only. */
+    void checkPing() {
+        if (localNode.getRole() == Role.WALLET || peer.localNode.getRole() == Role.WALLET) {
+            boolean received = peer.owner != null
+                    && !peer.owner.isPaused()
+                    && cluster.getNetwork().isReachable(peer.localNode, localNode);
+            missedPingCount = received ? 0 : missedPingCount + 1;
+            if (missedPingCount > MAX_MISSED_PINGS) {
+                abandon(true);
+            }
+        }
+    }
+
+    private void acceptConnection() {
+        SimulatedProcess server = localNode.process;
+        if (server == null || !cluster.getNetwork().isReachable(localNode, peer.localNode)) {
+            transmitPacket(() -> peer.abandon(false));
+            return;
+        }
+        owner = server;
+        server.connections.add(this);
+        server.submitInput(() -> server.onAccepted(this));
+    }
+
+    private void receiveMessage(Message message) {
+        SimulatedProcess receiver = owner;
+        if (receiver != null) {
+            receiver.submitInput(() -> {
+                cluster.observers.forEach(observer -> observer.onMessageReceived(receiver, message));
+                receiver.getProtocol().onMessage(this, message);
+            });
+        }
+    }
+
+    private void transmitPacket(Runnable arrival) {
+        Scheduler scheduler = cluster.getScheduler();
+        packets.add(arrival);
+        lastArrivalNanos = Math.max(
+                lastArrivalNanos,
+                scheduler.getNanos() + cluster.getNetwork().sampleDelayNanos(localNode, peer.localNode));
+        scheduler.scheduleAfter(lastArrivalNanos - scheduler.getNanos(), () -> {
+            if (blockedPacketCount++ == 0) {
+                deliverPackets();
+            }
+        });
+    }
+
+    private void deliverPackets() {
+        if (!cluster.getNetwork().isReachable(localNode, peer.localNode)) {
+            Scheduler scheduler = cluster.getScheduler();
+            scheduler.scheduleAfter(
+                    scheduler.getRandom().nextLong(MAX_RETRANSMISSION_DELAY_NANOS), this::deliverPackets);
+            return;
+        }
+        for (; blockedPacketCount > 0 && !packets.isEmpty(); blockedPacketCount--) {
+            packets.remove().run();
+        }
+    }
+}

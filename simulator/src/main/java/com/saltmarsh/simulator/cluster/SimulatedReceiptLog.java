@@ -1,0 +1,196 @@
+package com.saltmarsh.simulator.cluster;
+
+import com.saltmarsh.protocol.cell.ReceiptLog;
+import com.saltmarsh.protocol.message.CellMessage.LogOrigin;
+import com.saltmarsh.protocol.message.CellMessage.LogReport;
+import com.saltmarsh.protocol.model.NodeInfo;
+import com.saltmarsh.protocol.model.Receipt;
+import com.saltmarsh.protocol.model.RecoveredReceipt;
+import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** A gateway's log writer and backup shipper. Each has one operation in flight for each log. */
+final class SimulatedReceiptLog implements ReceiptLog {
+    private static final long BACKUP_TIMEOUT_NANOS = 1_000_000_000;
+    private static final long BACKUP_INTERVAL_NANOS = 20_000_000;
+
+    private static final class Writer {
+        final long leaseId;
+        final List<LogFile.Entry> records = new ArrayList<>();
+        final Map<BidId, Receipt> undecidedReceipts = new HashMap<>();
+        long requestedPosition;
+        long syncedPosition;
+        long backedUpPosition;
+        boolean syncing;
+        boolean shipping;
+
+        Writer(long leaseId) {
+            this.leaseId = leaseId;
+        }
+
+        long getAppendedPosition() {
+            return records.size() + 1L;
+        }
+    }
+
+    private final GatewayProcess gateway;
+    private final SimulatedCluster cluster;
+    private final Scheduler scheduler;
+    private final SimulatedDisk disk;
+    private final List<Writer> writers = new ArrayList<>();
+    private List<SimulatedNode> stores = List.of();
+    private int storeIndex;
+    private boolean failed;
+
+    SimulatedReceiptLog(GatewayProcess gateway) {
+        this.gateway = gateway;
+        this.cluster = gateway.cluster;
+        this.scheduler = gateway.scheduler;
+        this.disk = gateway.node.getDisk();
+    }
+
+    @Override
+    public void openLog(long leaseId) {
+        writers.add(new Writer(leaseId));
+    }
+
+    @Override
+    public long appendReceipt(Receipt receipt) {
+        Writer writer = writers.getLast();
+        writer.undecidedReceipts.put(BidId.of(receipt), receipt);
+        writer.records.add(new LogFile.Entry(LogFile.EntryType.RECEIPT, receipt));
+        return writer.getAppendedPosition();
+    }
+
+    @Override
+    public long appendOutcome(long streamId, long sequence, boolean sent) {
+        Writer writer = writers.getLast();
+        Receipt receipt = Objects.requireNonNull(writer.undecidedReceipts.remove(new BidId(streamId, sequence)));
+        writer.records.add(new LogFile.Entry(sent ? LogFile.EntryType.SENT : LogFile.EntryType.VOID, receipt));
+        return writer.getAppendedPosition();
+    }
+
+    @Override
+    public void requestSync() {
+        Writer writer = writers.getLast();
+        writer.requestedPosition = writer.getAppendedPosition();
+        startSync(writer);
+    }
+
+    @Override
+    public void closeLog() {
+        requestSync();
+    }
+
+    @Override
+    public void assignBackups(List<NodeInfo> assigned) {
+        stores = assigned.stream().map(store -> cluster.getNode(store.name())).toList();
+        storeIndex = 0;
+        writers.forEach(this::startBackup);
+    }
+
+    @Override
+    public void readLog(long leaseId, long replayPosition) {
+        LogFile log = disk.getLog(leaseId);
+        Map<BidId, RecoveredReceipt> receipts = new LinkedHashMap<>();
+        for (LogFile.Entry entry : log.listRecordsAfter(replayPosition)) {
+            BidId id = BidId.of(entry.receipt());
+            switch (entry.type()) {
+                case RECEIPT -> receipts.put(id, new RecoveredReceipt(Kind.PRESUMED, entry.receipt()));
+                case SENT -> receipts.replace(id, new RecoveredReceipt(Kind.CONFIRMED, entry.receipt()));
+                case VOID -> receipts.remove(id);
+            }
+        }
+        long backupPosition = stores.stream()
+                .filter(store -> cluster.getNetwork().canCall(gateway.node, store))
+                .mapToLong(store -> store.getDisk().getLog(leaseId).position())
+                .max()
+                .orElse(0);
+        LogOrigin origin =
+                log.position() == 0 ? LogOrigin.UNUSABLE : log.original() ? LogOrigin.ORIGINAL : LogOrigin.COPY;
+        var report = new LogReport(leaseId, origin, log.position(), backupPosition, List.copyOf(receipts.values()));
+        scheduler.scheduleAfter(
+                sampleSyncNanos(disk),
+                () -> gateway.submitInput(() -> gateway.getProtocol().onLogRead(report)));
+    }
+
+    void failWrites() {
+        failed = true;
+        gateway.submitInput(gateway.getProtocol()::onLogFailed);
+    }
+
+    boolean hasFailed() {
+        return failed;
+    }
+
+    /** A crash keeps a random prefix of the records that were not synced. */
+    void truncateUnsyncedRecords() {
+        for (Writer writer : writers) {
+            long position = scheduler.getRandom().nextLong(writer.syncedPosition, writer.getAppendedPosition() + 1);
+            disk.writeLog(writer.leaseId, new LogFile(writer.records, position, true));
+        }
+    }
+
+    private void startSync(Writer writer) {
+        long position = writer.requestedPosition;
+        if (writer.syncing || position == writer.syncedPosition) {
+            return;
+        }
+        writer.syncing = true;
+        scheduler.scheduleAfter(
+                sampleSyncNanos(disk),
+                () -> gateway.submitInput(() -> {
+                    if (!failed) {
+                        disk.writeLog(writer.leaseId, new LogFile(writer.records, position, true));
+                        writer.syncing = false;
+                        writer.syncedPosition = position;
+                        gateway.getProtocol().onLogSynced(writer.leaseId, position);
+                        startSync(writer);
+                        startBackup(writer);
+                    }
+                }));
+    }
+
+    private void startBackup(Writer writer) {
+        long position = writer.syncedPosition;
+        if (writer.shipping || stores.isEmpty() || position == writer.backedUpPosition) {
+            return;
+        }
+        writer.shipping = true;
+        SimulatedNode store = stores.get(storeIndex % stores.size());
+        long delayNanos = scheduler.getRandom().nextLong(BACKUP_INTERVAL_NANOS)
+                + cluster.getNetwork().sampleDelayNanos(gateway.node, store)
+                + sampleSyncNanos(store.getDisk());
+        scheduler.scheduleAfter(delayNanos, () -> storeBackup(writer, position, store));
+    }
+
+    private void storeBackup(Writer writer, long position, SimulatedNode store) {
+        boolean stored = gateway.isAlive() && cluster.getNetwork().canCall(gateway.node, store);
+        if (stored) {
+            store.getDisk().writeLog(writer.leaseId, new LogFile(writer.records, position, false));
+        }
+        long delayNanos = stored ? cluster.getNetwork().sampleDelayNanos(store, gateway.node) : BACKUP_TIMEOUT_NANOS;
+        scheduler.scheduleAfter(
+                delayNanos,
+                () -> gateway.submitInput(() -> {
+                    writer.shipping = false;
+                    if (stored) {
+                        writer.backedUpPosition = position;
+                        gateway.getProtocol().onLogBackedUp(writer.leaseId, position);
+                    } else {
+                        storeIndex = stores.indexOf(store) + 1;
+                    }
+                    startBackup(writer);
+                }));
+    }
+
+    private long sampleSyncNanos(SimulatedDisk target) {
+        return cluster.getConfig().latencies().sync().sampleNanos(scheduler.getRandom())
+                + target.sampleExtraDelayNanos(scheduler.getRandom());
+    }
+}

@@ -1,0 +1,122 @@
+package com.saltmarsh.simulator.cluster;
+
+import com.saltmarsh.protocol.ledger.LedgerSnapshot;
+import com.saltmarsh.protocol.wallet.WalletReplica;
+import java.util.Arrays;
+import java.util.List;
+
+/** Runs the production {@link WalletReplica}, from the snapshot on its disk if there is one. */
+public final class WalletProcess extends SimulatedProcess {
+    private final WalletReplica replica;
+    private final Consensus consensus;
+
+    /** The last log index that was passed to the event loop. */
+    private long deliveredIndex;
+
+    /** The term in which this replica believes that it leads; 0 on a follower. */
+    private long leaderTerm;
+
+    WalletProcess(SimulatedCluster cluster, SimulatedNode node) {
+        super(cluster, node);
+        consensus = cluster.getConsensus();
+        replica = new WalletReplica(
+                cluster.getConfig().timeouts(),
+                clock,
+                (term, command) -> queueOutput(consensus, () -> consensus.appendCommand(term, command)),
+                this::publishEvent);
+        byte[] snapshot = node.getDisk().ledgerSnapshot;
+        if (snapshot != null) {
+            replica.restoreSnapshot(LedgerSnapshot.CODEC.decode(snapshot));
+            deliveredIndex = replica.getLedger().getAppliedIndex();
+        }
+    }
+
+    @Override
+    public WalletReplica getProtocol() {
+        return replica;
+    }
+
+    @Override
+    public boolean isReady() {
+        return !isPaused();
+    }
+
+    @Override
+    public void startDrain() {
+        super.startDrain();
+        if (consensus.isLeader(node)) {
+            consensus.electLeader();
+        }
+    }
+
+    @Override
+    boolean isDrained() {
+        return true;
+    }
+
+    @Override
+    void start() {
+        submitInput(() -> {});
+    }
+
+    @Override
+    void onAccepted(SimulatedConnection connection) {
+        replica.onConnected(connection);
+    }
+
+    /** Catches up, checks that this replica agrees with the committed ledger, and saves a snapshot. */
+    public void saveSnapshot() {
+        deliverEntries();
+        byte[] expected = LedgerSnapshot.CODEC.encode(cluster.getLedger().captureSnapshot());
+        submitInput(() -> {
+            LedgerSnapshot snapshot = replica.getLedger().captureSnapshot();
+            // The real encoder runs on another thread while the ledger changes.
+            scheduler.scheduleAfter(50_000_000, () -> {
+                byte[] encoded = LedgerSnapshot.CODEC.encode(snapshot);
+                if (!Arrays.equals(encoded, expected)) {
+                    throw new CheckFailure("agreement: %s differs at appliedIndex=%d", node, snapshot.appliedIndex());
+                }
+                node.getDisk().ledgerSnapshot = encoded;
+            });
+        });
+    }
+
+    /** Replaces a follower's state with a snapshot of the committed ledger. */
+    public void installSnapshot() {
+        if (leaderTerm == 0) {
+            byte[] snapshot = LedgerSnapshot.CODEC.encode(cluster.getLedger().captureSnapshot());
+            deliveredIndex = cluster.getLedger().getAppliedIndex();
+            submitInput(() -> replica.restoreSnapshot(LedgerSnapshot.CODEC.decode(snapshot)));
+        }
+    }
+
+    void deliverEntries() {
+        List<Consensus.Entry> entries = consensus.listEntriesAfter(deliveredIndex);
+        if (entries.isEmpty()) {
+            return;
+        }
+        long firstIndex = deliveredIndex + 1;
+        deliveredIndex += entries.size();
+        observeTerm(entries.getLast().term());
+        submitInput(() -> {
+            long index = firstIndex;
+            for (Consensus.Entry entry : entries) {
+                replica.applyCommand(index++, entry.term(), entry.command());
+            }
+        });
+    }
+
+    void startLeading(long term) {
+        observeTerm(term);
+        deliverEntries();
+        leaderTerm = term;
+        submitInput(() -> replica.onLeaderStart(term));
+    }
+
+    void observeTerm(long term) {
+        if (leaderTerm != 0 && leaderTerm < term) {
+            leaderTerm = 0;
+            submitInput(replica::onLeaderStop);
+        }
+    }
+}

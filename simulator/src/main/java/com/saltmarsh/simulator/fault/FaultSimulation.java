@@ -1,0 +1,202 @@
+package com.saltmarsh.simulator.fault;
+
+import com.saltmarsh.protocol.Timeouts;
+import com.saltmarsh.protocol.ledger.AdminCommand.ConfirmLog;
+import com.saltmarsh.protocol.ledger.AdminCommand.WriteOffLease;
+import com.saltmarsh.protocol.ledger.CellLease;
+import com.saltmarsh.protocol.ledger.Command;
+import com.saltmarsh.protocol.ledger.CommandResult;
+import com.saltmarsh.protocol.ledger.LeaderCommand.FenceLease;
+import com.saltmarsh.protocol.model.LeaseTerms.Durability;
+import com.saltmarsh.protocol.model.LeaseTerms.GrantMode;
+import com.saltmarsh.protocol.model.NodeInfo.Role;
+import com.saltmarsh.simulator.check.LeaseChecker;
+import com.saltmarsh.simulator.check.MoneyChecker;
+import com.saltmarsh.simulator.check.ReceiptChecker;
+import com.saltmarsh.simulator.cluster.BidderProcess;
+import com.saltmarsh.simulator.cluster.CheckFailure;
+import com.saltmarsh.simulator.cluster.ClusterConfig;
+import com.saltmarsh.simulator.cluster.ClusterObserver;
+import com.saltmarsh.simulator.cluster.GatewayProcess;
+import com.saltmarsh.simulator.cluster.Latencies;
+import com.saltmarsh.simulator.cluster.Scheduler;
+import com.saltmarsh.simulator.cluster.SimulatedCluster;
+import com.saltmarsh.simulator.cluster.SimulatedDisk;
+import com.saltmarsh.simulator.cluster.SimulatedNode;
+import com.saltmarsh.simulator.cluster.SimulatedProcess;
+import com.saltmarsh.simulator.cluster.WalletProcess;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One seed: a random small cluster runs through faults under all checks, and must then recover and spend its budgets. */
+public final class FaultSimulation {
+    private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(30);
+
+    /** With a short lease, more faults outlast it for the same simulated time. */
+    private static final Timeouts SHORT_LEASE =
+            new Timeouts(Duration.ofSeconds(3), Timeouts.DEFAULT.fenceTimeout(), Timeouts.DEFAULT.streamTimeout());
+
+    private final Scheduler scheduler;
+    private final RandomGenerator random;
+    private final SimulatedCluster cluster;
+    private final MoneyChecker moneyChecker;
+    private final ReceiptChecker receiptChecker;
+    private final RandomWorkload workload;
+    private final FaultInjector injector;
+
+    /** Prepares the run of {@code seed}. Each line of its trace goes to {@code traceOutput}, if there is one. */
+    public FaultSimulation(long seed, @Nullable Consumer<String> traceOutput) {
+        scheduler = new Scheduler(seed);
+        random = scheduler.getRandom();
+        var config = new ClusterConfig(
+                random.nextInt(8) == 0 ? 5 : 3,
+                random.nextInt(3) == 0 ? Durability.QUORUM : Durability.LOCAL,
+                scheduler.pickElement(List.of(GrantMode.values())),
+                Duration.ofMillis(scheduler.pickElement(List.of(10, 10, 100, 1000))),
+                random.nextInt(4) == 0 ? Timeouts.DEFAULT : SHORT_LEASE,
+                Latencies.DEFAULT,
+                _ -> new SyntheticMatcher(),
+                random.nextInt(8) == 0);
+        cluster = new SimulatedCluster(scheduler, config);
+        Consumer<String> trace = _ -> {};
+        if (traceOutput != null) {
+            trace = line -> traceOutput.accept("%9d us %s".formatted(scheduler.getNanos() / 1000, line));
+            trace.accept("durability=%s grantMode=%s deadline=%s %s"
+                    .formatted(config.durability(), config.grantMode(), config.deadline(), config.timeouts()));
+            cluster.addObserver(new Tracer(trace));
+        }
+        moneyChecker = new MoneyChecker(cluster);
+        receiptChecker = new ReceiptChecker(cluster);
+        List.of(moneyChecker, receiptChecker, new LeaseChecker(config.timeouts()))
+                .forEach(cluster::addObserver);
+        workload = new RandomWorkload(cluster);
+        injector = new FaultInjector(cluster, trace);
+    }
+
+    /** Runs the seed, and returns counts that show what it exercised. It throws if a check fails. */
+    public Map<String, Long> runSeed() {
+        startCluster();
+        runFaults();
+        requireProgress();
+        Map<String, Long> counts = new TreeMap<>();
+        counts.put("events", scheduler.getEventCount());
+        counts.put("simulated seconds", scheduler.getNanos() / 1_000_000_000);
+        counts.put("bids", (long) moneyChecker.getBidCount());
+        cluster.getLedger()
+                .getLeaseTable()
+                .getClosedStreams()
+                .forEach(stream -> counts.merge("streams closed by " + stream.closer(), 1L, Long::sum));
+        cluster.getLedger()
+                .getRecoveredReceipts()
+                .forEach(receipt -> counts.merge("recovered receipts " + receipt.kind(), 1L, Long::sum));
+        return counts;
+    }
+
+    private void startCluster() {
+        workload.createCampaigns();
+        int gatewayCount = random.nextInt(1, 4);
+        for (int index = 0; index < gatewayCount; index++) {
+            cluster.addNode(Role.GATEWAY, "host-" + index);
+        }
+        for (int remaining = gatewayCount + random.nextInt(random.nextInt(16) == 0 ? 10 : 4);
+                remaining > 0;
+                remaining--) {
+            cluster.addNode(Role.BIDDER, "host-" + random.nextInt(6));
+        }
+        scheduler.runUntil(
+                "the campaigns exist",
+                PROGRESS_TIMEOUT,
+                () -> cluster.getLedger().getCampaigns().size() > 0);
+        workload.startTraffic();
+    }
+
+    private void runFaults() {
+        switch (random.nextInt(12)) {
+            case 0 -> runSingleFault(cluster.getConsensus().getLeaderNode());
+            case 1 -> runSingleFault(scheduler.pickElement(cluster.listNodes(Role.GATEWAY)));
+            case 2 -> runSingleFault(scheduler.pickElement(cluster.listNodes()));
+            case 3 -> runBidderFaults();
+            default -> new MixedFaults(cluster, injector, workload).runOnAllNodes();
+        }
+        scheduler.runUntil("all faults have ended", PROGRESS_TIMEOUT, injector::haveFaultsEnded);
+    }
+
+    private void runSingleFault(SimulatedNode node) {
+        scheduler.runFor(Duration.ofMillis(random.nextLong(1500, 2000)));
+        scheduler.runUntil("every node is ready", PROGRESS_TIMEOUT, this::areAllNodesReady);
+        workload.sendBurst(Duration.ofMillis(5));
+        scheduler.runFor(Duration.ofMillis(4));
+        new SingleFault(cluster, node).runFault(injector);
+    }
+
+    private void runBidderFaults() {
+        cluster.addObserver(new ClusterObserver() {
+            @Override
+            public void onCommit(Command command, CommandResult result) {
+                if (command instanceof FenceLease
+                        || !cluster.getLedger().getRecoveredReceipts().isEmpty()) {
+                    throw new CheckFailure("presumed: only bidders failed, but the wallet committed %s", command);
+                }
+            }
+        });
+        new MixedFaults(cluster, injector, workload).runOnBidders();
+    }
+
+    private void requireProgress() {
+        scheduler.scheduleEvery(Duration.ofSeconds(1), this::resolveDamagedLogs);
+        scheduler.runUntil("no money is in doubt", PROGRESS_TIMEOUT, this::areAllLeasesOpen);
+        scheduler.runUntil("every node is ready", PROGRESS_TIMEOUT, this::areAllNodesReady);
+        workload.limitBudgets();
+        scheduler.scheduleEvery(Duration.ofSeconds(1), workload::limitBudgets);
+        workload.setMeanInterval(Duration.ofMillis(5));
+        scheduler.runUntil("every budget is spent to within one price", PROGRESS_TIMEOUT, workload::areBudgetsSpent);
+        workload.stopTraffic();
+        scheduler.runUntil(
+                "every request is answered",
+                PROGRESS_TIMEOUT,
+                () -> streamProcesses(GatewayProcess.class).allMatch(gateway -> gateway.getUnansweredCount() == 0));
+        scheduler.runUntil("every bid is charged", PROGRESS_TIMEOUT, moneyChecker::areAllBidsCharged);
+        scheduler.runUntil(
+                "no bidder retains an offer",
+                PROGRESS_TIMEOUT,
+                () -> streamProcesses(BidderProcess.class)
+                        .allMatch(bidder -> bidder.getProtocol().getRetainedOfferCount() == 0));
+        streamProcesses(WalletProcess.class).forEach(WalletProcess::saveSnapshot);
+        scheduler.runFor(Duration.ofMillis(100));
+        receiptChecker.reconcileReceipts();
+    }
+
+    /** Acts as the operator, but only for a lease whose log is damaged. All others must settle by themselves. */
+    private void resolveDamagedLogs() {
+        for (CellLease lease : cluster.getLedger().getLeaseTable().getLeases()) {
+            SimulatedDisk disk =
+                    cluster.getNode(lease.getTerms().gateway().name()).getDisk();
+            if (disk.hasLostRecords(lease.getId())) {
+                cluster.getConsensus().proposeCommand(new WriteOffLease(lease.getId()));
+            } else if (!lease.isOpen() && !disk.getLog(lease.getId()).original()) {
+                cluster.getConsensus().proposeCommand(new ConfirmLog(lease.getId()));
+            }
+        }
+    }
+
+    private boolean areAllLeasesOpen() {
+        return cluster.getLedger().getLeaseTable().getLeases().stream().allMatch(CellLease::isOpen);
+    }
+
+    private boolean areAllNodesReady() {
+        return streamProcesses(SimulatedProcess.class).allMatch(SimulatedProcess::isReady);
+    }
+
+    private <T> Stream<T> streamProcesses(Class<T> type) {
+        return cluster.listNodes().stream()
+                .map(SimulatedNode::getProcess)
+                .filter(type::isInstance)
+                .map(type::cast);
+    }
+}

@@ -1,0 +1,129 @@
+package com.saltmarsh.simulator.fault;
+
+import com.saltmarsh.campaign.Campaign;
+import com.saltmarsh.protocol.cell.Caller;
+import com.saltmarsh.protocol.ledger.Accounts.Field;
+import com.saltmarsh.protocol.ledger.CampaignTable;
+import com.saltmarsh.protocol.model.NoBidReason;
+import com.saltmarsh.protocol.model.NodeInfo.Role;
+import com.saltmarsh.simulator.cluster.Scheduler;
+import com.saltmarsh.simulator.cluster.SimulatedCluster;
+import com.saltmarsh.simulator.cluster.SimulatedNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/** The campaigns, edits and requests of a fault simulation. Budgets are small, so that faults meet their last micros. */
+final class RandomWorkload {
+    private static final int MAX_CAMPAIGN_COUNT = 6;
+    private static final List<Integer> BUDGETS_IN_PRICES = List.of(8, 38, 38, 100, 300, 1000, 5000, 1_000_000);
+
+    /** The checkers see every answer as observers. */
+    private static final class IgnoringCaller implements Caller {
+        @Override
+        public void sendBids(String requestId, List<Bid> bids) {}
+
+        @Override
+        public void sendNoBid(NoBidReason reason) {}
+
+        @Override
+        public void sendRejection(String error) {}
+    }
+
+    private final SimulatedCluster cluster;
+    private final Scheduler scheduler;
+    private final RandomGenerator random;
+    private final CampaignTable campaigns;
+    private long meanIntervalNanos = 25_000_000;
+    private boolean stopped;
+
+    RandomWorkload(SimulatedCluster cluster) {
+        this.cluster = cluster;
+        this.scheduler = cluster.getScheduler();
+        this.random = scheduler.getRandom();
+        this.campaigns = cluster.getLedger().getCampaigns();
+    }
+
+    void createCampaigns() {
+        cluster.putCampaigns(IntStream.range(0, random.nextInt(1, MAX_CAMPAIGN_COUNT))
+                .mapToObj(this::createCampaign)
+                .toList());
+    }
+
+    void startTraffic() {
+        if (!stopped) {
+            sendRequest(scheduler.pickElement(cluster.listNodes(Role.GATEWAY)));
+            scheduler.scheduleAfter(random.nextLong(2 * meanIntervalNanos), this::startTraffic);
+        }
+    }
+
+    void setMeanInterval(Duration interval) {
+        meanIntervalNanos = interval.toNanos();
+    }
+
+    void stopTraffic() {
+        stopped = true;
+    }
+
+    /** Sends requests at random times within {@code window}, so that a fault finds some at every stage. */
+    void sendBurst(Duration window) {
+        for (SimulatedNode gateway : cluster.listNodes(Role.GATEWAY)) {
+            for (int remaining = random.nextInt(8); remaining > 0; remaining--) {
+                scheduler.scheduleAfter(random.nextLong(window.toNanos()), () -> sendRequest(gateway));
+            }
+        }
+    }
+
+    /** Pauses, resumes, reprices or adds a campaign, or moves a budget to somewhere near its spend. */
+    void editCampaign() {
+        int index = random.nextInt(campaigns.size());
+        Campaign campaign = campaigns.getCampaign(index);
+        long nearSpendMicros = Math.max(1, getSpentMicros(index) + random.nextLong(-2000, 40_000));
+        cluster.putCampaigns(List.of(
+                switch (random.nextInt(5)) {
+                    case 0 -> campaign.withStatus(Campaign.Status.PAUSED);
+                    case 1 -> campaign.withStatus(Campaign.Status.ACTIVE);
+                    case 2 -> createCampaign(random.nextInt(Math.min(campaigns.size() + 1, MAX_CAMPAIGN_COUNT)));
+                    default -> campaign.withBudgetMicros(nearSpendMicros);
+                }));
+    }
+
+    /** Resumes every campaign, and lowers each budget that would take long to spend. */
+    void limitBudgets() {
+        for (int index = 0; index < campaigns.size(); index++) {
+            Campaign campaign = campaigns.getCampaign(index).withStatus(Campaign.Status.ACTIVE);
+            long limitMicros = getSpentMicros(index) + 60 * campaign.maxBidPriceMicros();
+            cluster.putCampaigns(List.of(campaign.withBudgetMicros(Math.min(campaign.budgetMicros(), limitMicros))));
+        }
+    }
+
+    boolean areBudgetsSpent() {
+        return IntStream.range(0, campaigns.size())
+                .allMatch(index -> cluster.getLedger().isChangeBound(index)
+                        && campaigns.getAccounts().get(index, Field.BUDGET) - getSpentMicros(index)
+                                < campaigns.getDefinition(index).bidPriceMicros());
+    }
+
+    private long getSpentMicros(int campaignIndex) {
+        return campaigns.getAccounts().get(campaignIndex, Field.SPENT);
+    }
+
+    private Campaign createCampaign(int campaignIndex) {
+        long priceMicros = random.nextLong(500, 2000);
+        long maxPriceMicros = random.nextBoolean() ? priceMicros : random.nextLong(priceMicros, 2 * priceMicros);
+        long budgetMicros = scheduler.pickElement(BUDGETS_IN_PRICES) * maxPriceMicros + random.nextLong(priceMicros);
+        return SyntheticMatcher.createCampaign(campaignIndex, budgetMicros, priceMicros, maxPriceMicros);
+    }
+
+    private void sendRequest(SimulatedNode gateway) {
+        byte[] body = random.nextInt(100) == 0
+                ? SyntheticMatcher.MALFORMED_BODY
+                : SyntheticMatcher.createRequest(
+                        random.nextInt(),
+                        random.nextBoolean() ? 0 : random.nextInt(101),
+                        random.nextInt(4) == 0 ? random.nextInt(2, 5) : 1,
+                        random.nextInt(10) == 0 ? random.nextInt(1, 15) : 0);
+        cluster.sendRequest(gateway, body, new IgnoringCaller());
+    }
+}

@@ -1,0 +1,120 @@
+package com.saltmarsh.simulator.fault;
+
+import com.saltmarsh.campaign.Campaign;
+import com.saltmarsh.campaign.Creative;
+import com.saltmarsh.campaign.Targeting;
+import com.saltmarsh.openrtb.BidRequest;
+import com.saltmarsh.openrtb.BidRequestParser;
+import com.saltmarsh.openrtb.Impression;
+import com.saltmarsh.openrtb.InvalidRequestException;
+import com.saltmarsh.protocol.bidder.Matcher;
+import com.saltmarsh.protocol.model.CampaignDefinition;
+import com.saltmarsh.protocol.model.Candidate;
+import com.saltmarsh.protocol.model.CatalogEntry;
+import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** A cheap matcher for up to 32 campaigns, whose requests list the campaigns that they match. */
+public final class SyntheticMatcher implements Matcher {
+    /** A request body that the bidder rejects. */
+    static final byte[] MALFORMED_BODY = {};
+
+    private final Map<Integer, CatalogEntry> entries = new TreeMap<>();
+    private final BitSet exhaustedCampaigns = new BitSet();
+    private final PriorityQueue<Candidate> candidates =
+            new PriorityQueue<>(Comparator.comparingLong(Candidate::priceMicros).reversed());
+    private int campaignMask;
+    private int pricePercent;
+    private boolean exhaustedMatch;
+
+    /**
+     * Encodes a request.
+     *
+     * @param campaignMask has the bit of each campaign index that matches
+     * @param pricePercent 0 for each campaign's bid price, and 100 for its maximum price
+     */
+    public static byte[] createRequest(int campaignMask, int pricePercent, int impressionCount, int tmaxMillis) {
+        return ByteBuffer.allocate(4 * Integer.BYTES)
+                .putInt(campaignMask)
+                .putInt(pricePercent)
+                .putInt(impressionCount)
+                .putInt(tmaxMillis)
+                .array();
+    }
+
+    public static Campaign createCampaign(int campaignIndex, long budgetMicros, long priceMicros, long maxPriceMicros) {
+        var creative =
+                new Creative("banner", Creative.Format.BANNER, 300, 250, 0, "", "<img>", "example.com", List.of());
+        return new Campaign(
+                "campaign-" + campaignIndex,
+                "advertiser",
+                Campaign.Status.ACTIVE,
+                budgetMicros,
+                priceMicros,
+                maxPriceMicros,
+                null,
+                null,
+                Targeting.ANY,
+                List.of(creative));
+    }
+
+    @Override
+    public void putCampaign(CatalogEntry entry) {
+        entries.put(entry.campaignIndex(), entry);
+    }
+
+    @Override
+    public void setExhausted(int campaignIndex, boolean exhausted) {
+        exhaustedCampaigns.set(campaignIndex, exhausted);
+    }
+
+    @Override
+    public BidRequest parseRequest(byte[] body) throws InvalidRequestException {
+        if (body.length == 0) {
+            return new BidRequestParser().parse(body, 0, 0); // Throws.
+        }
+        ByteBuffer input = ByteBuffer.wrap(body);
+        campaignMask = input.getInt();
+        pricePercent = input.getInt();
+        List<Impression> impressions =
+                Collections.nCopies(input.getInt(), new Impression("1", 0, List.of(), null, false, List.of()));
+        return new BidRequest(
+                "request", input.getInt(), false, true, impressions, List.of(), "", 0, List.of(), List.of(), List.of());
+    }
+
+    @Override
+    public void startMatch(BidRequest request, int impressionIndex, long epochMillis) {
+        candidates.clear();
+        exhaustedMatch = false;
+        for (CatalogEntry entry : entries.values()) {
+            CampaignDefinition definition = entry.definition();
+            if ((campaignMask & (1 << entry.campaignIndex())) == 0 || epochMillis > definition.activeUntilMillis()) {
+                continue;
+            }
+            if (exhaustedCampaigns.get(entry.campaignIndex())) {
+                exhaustedMatch = true;
+            } else {
+                long priceMicros = definition.bidPriceMicros()
+                        + (definition.maxPriceMicros() - definition.bidPriceMicros()) * pricePercent / 100;
+                candidates.add(new Candidate(entry.campaignIndex(), entry.revision(), 0, priceMicros, ""));
+            }
+        }
+    }
+
+    @Override
+    public @Nullable Candidate nextCandidate() {
+        return candidates.poll();
+    }
+
+    @Override
+    public boolean hasExhaustedMatch() {
+        return exhaustedMatch;
+    }
+}
