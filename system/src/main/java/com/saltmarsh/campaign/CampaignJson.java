@@ -9,8 +9,11 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 
 /**
  * The public JSON form of a campaign. Reading validates, and throws {@link InvalidCampaignException}. An unknown or
@@ -45,6 +48,19 @@ public final class CampaignJson {
 
     public static Campaign fromTree(JsonNode tree) {
         return CampaignValidator.requireValid(JsonFields.readRoot(tree, CampaignJson::readCampaign));
+    }
+
+    /** Returns the first error of every invalid field. Unlike {@link #fromTree}, it validates despite type errors. */
+    public static List<FieldError> listErrors(JsonNode tree) {
+        List<FieldError> errors = new ArrayList<>();
+        try {
+            JsonFields.readRoot(tree, fields -> errors.addAll(CampaignValidator.validate(readCampaign(fields))));
+        } catch (InvalidCampaignException e) {
+            errors.addAll(0, e.errors());
+        }
+        Set<String> paths = new HashSet<>();
+        errors.removeIf(error -> !paths.add(error.path()));
+        return errors;
     }
 
     /** Returns the campaign as one line of JSON. */

@@ -88,8 +88,8 @@ public final class CampaignCsvReader {
         }
         try {
             batch.addCampaign(rows.getFirst().number(), CampaignJson.fromTree(campaign));
-        } catch (InvalidCampaignException exception) {
-            exception.errors().forEach(error -> addFieldError(rows, error));
+        } catch (InvalidCampaignException _) {
+            CampaignJson.listErrors(campaign).forEach(error -> addFieldError(rows, error));
         }
     }
 

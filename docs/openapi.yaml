@@ -1,0 +1,534 @@
+openapi: 3.1.0
+info:
+  title: Saltmarsh
+  version: 0.1.0
+  description: >-
+    Gateways serve /openrtb2/bid, wallet replicas serve /v1, and every node serves the health endpoints.
+    Amounts are integers in micros: 1 USD is 1,000,000 micros.
+  license: {name: Apache-2.0, identifier: Apache-2.0}
+servers:
+  - {url: "http://127.0.0.1:7400", description: The first wallet replica of a local cluster}
+security:
+  - adminToken: []
+  - readOnlyToken: []
+paths:
+  /openrtb2/bid:
+    servers:
+      - {url: "http://127.0.0.1:7409", description: The first gateway of a local cluster}
+    post:
+      operationId: requestBid
+      tags: [bidding]
+      summary: Run an auction. Every bid in the response is charged, whether or not it wins.
+      security: [{bidToken: []}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [id, imp], description: An OpenRTB 2.5 or 2.6 bid request}
+      responses:
+        "200":
+          description: At most one bid for each impression
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/BidResponse"}
+        "204":
+          description: No bid
+          headers:
+            X-No-Bid-Reason:
+              schema: {enum: [no-match, budget, timeout, overload, unavailable, test]}
+        "400": {$ref: "#/components/responses/RefusedBid"}
+        "401": {$ref: "#/components/responses/RefusedBid"}
+        "413": {$ref: "#/components/responses/RefusedBid"}
+        "415": {$ref: "#/components/responses/RefusedBid"}
+  /v1/campaigns:
+    get:
+      operationId: listCampaigns
+      tags: [campaigns]
+      summary: List campaigns in order of creation
+      parameters:
+        - $ref: "#/components/parameters/AdvertiserId"
+        - $ref: "#/components/parameters/Status"
+        - $ref: "#/components/parameters/PageSize"
+        - $ref: "#/components/parameters/PageToken"
+      responses:
+        "200":
+          description: One page. The last page has no next_page_token.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [campaigns]
+                properties:
+                  campaigns: {type: array, items: {$ref: "#/components/schemas/Campaign"}}
+                  next_page_token: {type: string}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/campaigns/{id}:
+    parameters: [{$ref: "#/components/parameters/CampaignId"}]
+    get:
+      operationId: getCampaign
+      tags: [campaigns]
+      summary: Get a campaign
+      responses:
+        "200": {$ref: "#/components/responses/Campaign"}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: putCampaign
+      tags: [campaigns]
+      summary: Create or replace a campaign. A pause or a lower budget is acknowledged once it binds.
+      security: [{adminToken: []}]
+      parameters:
+        - $ref: "#/components/parameters/IfMatch"
+        - {name: If-None-Match, in: header, schema: {type: string}, description: "* refuses an existing campaign"}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Campaign"}
+      responses:
+        "200": {$ref: "#/components/responses/Campaign"}
+        "201": {$ref: "#/components/responses/Campaign"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/campaigns/{id}:pause:
+    post:
+      operationId: pauseCampaign
+      tags: [campaigns]
+      summary: Pause a campaign. No request sent after the response gets its bid.
+      security: [{adminToken: []}]
+      parameters: [{$ref: "#/components/parameters/CampaignId"}, {$ref: "#/components/parameters/IfMatch"}]
+      responses:
+        "200": {$ref: "#/components/responses/Campaign"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/campaigns/{id}:resume:
+    post:
+      operationId: resumeCampaign
+      tags: [campaigns]
+      summary: Let a paused campaign bid again
+      security: [{adminToken: []}]
+      parameters: [{$ref: "#/components/parameters/CampaignId"}, {$ref: "#/components/parameters/IfMatch"}]
+      responses:
+        "200": {$ref: "#/components/responses/Campaign"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/campaigns/{id}/explain:
+    get:
+      operationId: explainCampaign
+      tags: [campaigns]
+      summary: Say why a campaign is not spending
+      parameters: [{$ref: "#/components/parameters/CampaignId"}]
+      responses:
+        "200":
+          description: The reasons, of which there are none if the campaign can spend
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Explanation"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/campaigns:import:
+    post:
+      operationId: importCampaigns
+      tags: [campaigns]
+      summary: Create and update many campaigns, all or none
+      security: [{adminToken: []}]
+      parameters:
+        - {name: dry_run, in: query, schema: {type: boolean, default: false}}
+      requestBody:
+        required: true
+        description: At most 128 MiB
+        content:
+          application/x-ndjson:
+            schema: {$ref: "#/components/schemas/Campaign"}
+          text/csv:
+            schema: {type: string}
+      responses:
+        "200":
+          description: The counts and, for a dry run, the differences
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [dry_run, created, updated, unchanged]
+                properties:
+                  dry_run: {type: boolean}
+                  created: {type: integer}
+                  updated: {type: integer}
+                  unchanged: {type: integer}
+                  differences: {type: array, items: {$ref: "#/components/schemas/Difference"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/campaigns:export:
+    get:
+      operationId: exportCampaigns
+      tags: [campaigns]
+      summary: Get campaigns in the form that an import accepts
+      parameters:
+        - {name: format, in: query, schema: {enum: [ndjson, csv], default: ndjson}}
+        - $ref: "#/components/parameters/AdvertiserId"
+        - $ref: "#/components/parameters/Status"
+      responses:
+        "200":
+          description: One line per campaign, or one CSV row per creative
+          content:
+            application/x-ndjson:
+              schema: {$ref: "#/components/schemas/Campaign"}
+            text/csv:
+              schema: {type: string}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/audit:
+    get:
+      operationId: listAuditEntries
+      tags: [campaigns]
+      summary: List campaign changes, newest first
+      parameters:
+        - {name: campaign_id, in: query, schema: {type: string}}
+        - $ref: "#/components/parameters/PageSize"
+        - $ref: "#/components/parameters/PageToken"
+      responses:
+        "200":
+          description: One page. The last page has no next_page_token.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [entries]
+                properties:
+                  entries: {type: array, items: {$ref: "#/components/schemas/AuditEntry"}}
+                  next_page_token: {type: string}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/campaigns/{id}/spend:
+    get:
+      operationId: getSpendReport
+      tags: [spend]
+      summary: Get a campaign's spend. A report more than 2 s old is refused with 503.
+      parameters: [{$ref: "#/components/parameters/CampaignId"}, {$ref: "#/components/parameters/AllowStale"}]
+      responses:
+        "200":
+          description: The report
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/SpendReport"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/spend:
+    get:
+      operationId: listSpendReports
+      tags: [spend]
+      summary: Get every campaign's spend
+      parameters: [{$ref: "#/components/parameters/AllowStale"}]
+      responses:
+        "200":
+          description: One line per campaign. Without allow_stale, a stale line has no figures.
+          content:
+            application/x-ndjson:
+              schema:
+                anyOf:
+                  - $ref: "#/components/schemas/SpendReport"
+                  - type: object
+                    required: [campaign_id, stale]
+                    properties:
+                      campaign_id: {type: string}
+                      stale: {const: true}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/cluster:
+    get:
+      operationId: getCluster
+      tags: [cluster]
+      summary: List nodes and cell leases
+      responses:
+        "200": {$ref: "#/components/responses/Cluster"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/leases/{id}:write-off:
+    post:
+      operationId: writeOffLease
+      tags: [cluster]
+      summary: Charge all that an in-doubt lease holds as presumed spend. This cannot be undone.
+      security: [{adminToken: []}]
+      parameters: [{$ref: "#/components/parameters/LeaseId"}]
+      responses:
+        "200": {$ref: "#/components/responses/Cluster"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/leases/{id}:confirm-log:
+    post:
+      operationId: confirmLog
+      tags: [cluster]
+      summary: State that a lease's copied or restored receipt log is complete, and that its writer has stopped
+      security: [{adminToken: []}]
+      parameters: [{$ref: "#/components/parameters/LeaseId"}]
+      responses:
+        "200": {$ref: "#/components/responses/Cluster"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/nodes/{name}:
+    delete:
+      operationId: removeNode
+      tags: [cluster]
+      summary: Remove a gateway or wallet replica that will not return from the list of nodes
+      security: [{adminToken: []}]
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/Cluster"}
+        default: {$ref: "#/components/responses/Problem"}
+  /healthz:
+    get:
+      operationId: getHealth
+      tags: [health]
+      summary: Check that the process runs. It does not depend on other nodes.
+      security: []
+      responses:
+        "200": {description: The process runs, content: {text/plain: {}}}
+  /readyz:
+    get:
+      operationId: getReadiness
+      tags: [health]
+      summary: Check that the node can serve
+      security: []
+      responses:
+        "200": {description: Ready, content: {text/plain: {}}}
+        "503": {description: "Starting, draining or disconnected", content: {text/plain: {}}}
+  /metrics:
+    get:
+      operationId: getMetrics
+      tags: [health]
+      summary: Get Prometheus metrics
+      security: []
+      responses:
+        "200": {description: The text exposition format, content: {text/plain: {}}}
+components:
+  securitySchemes:
+    adminToken: {type: http, scheme: bearer}
+    readOnlyToken: {type: http, scheme: bearer}
+    bidToken: {type: http, scheme: bearer}
+  parameters:
+    CampaignId: {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
+    LeaseId: {name: id, in: path, required: true, schema: {type: integer}}
+    AdvertiserId: {name: advertiser_id, in: query, schema: {type: string}}
+    Status: {name: status, in: query, schema: {enum: [active, paused]}}
+    PageSize: {name: page_size, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+    PageToken: {name: page_token, in: query, schema: {type: string}, description: An earlier next_page_token}
+    AllowStale: {name: allow_stale, in: query, schema: {type: boolean, default: false}}
+    IfMatch: {name: If-Match, in: header, schema: {type: string}, description: The ETag that the campaign must have}
+  responses:
+    Campaign:
+      description: The campaign
+      headers:
+        ETag:
+          description: The version of the campaign's latest audit entry
+          schema: {type: string, pattern: '^"[0-9]+"$'}
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Campaign"}
+    Cluster:
+      description: The current nodes and leases
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Cluster"}
+    RefusedBid:
+      description: The request is malformed (400), unauthenticated (401), too large (413) or not JSON (415)
+      headers:
+        X-Error:
+          schema: {type: string, minLength: 1}
+    Problem:
+      description: >-
+        400 invalid input; 401 no valid token; 403 read-only token; 404 not found; 409 budget below spend, or lease in
+        another state; 412 failed precondition; 413 body too large; 415 wrong media type; 503 no quorum, stale report,
+        or change still pending.
+      content:
+        application/problem+json:
+          schema: {$ref: "#/components/schemas/Problem"}
+  schemas:
+    Id: {type: string, minLength: 1, maxLength: 128}
+    Micros: {type: integer, format: int64, minimum: 0}
+    Price: {type: integer, format: int64, minimum: 1, maximum: 1000000000000, description: Micros per impression}
+    Time: {type: string, format: date-time}
+    Values: {type: array, maxItems: 10000, items: {type: string, minLength: 1, maxLength: 256}}
+    Campaign:
+      type: object
+      additionalProperties: false
+      required: [id, advertiser_id, budget_micros, bid_price_micros, creatives]
+      properties:
+        id: {$ref: "#/components/schemas/Id"}
+        advertiser_id: {$ref: "#/components/schemas/Id"}
+        status: {enum: [active, paused], default: active}
+        budget_micros: {type: integer, format: int64, minimum: 1}
+        bid_price_micros: {$ref: "#/components/schemas/Price"}
+        max_bid_price_micros: {$ref: "#/components/schemas/Price", description: Defaults to bid_price_micros}
+        start_time: {$ref: "#/components/schemas/Time"}
+        end_time: {$ref: "#/components/schemas/Time"}
+        targeting:
+          type: object
+          additionalProperties: false
+          description: An empty or absent list matches every request
+          properties:
+            deal_ids: {$ref: "#/components/schemas/Values"}
+            countries: {$ref: "#/components/schemas/Values"}
+            domains: {$ref: "#/components/schemas/Values"}
+            device_types: {type: array, maxItems: 10000, items: {type: integer, minimum: 1}}
+            segments: {$ref: "#/components/schemas/Values"}
+        creatives: {type: array, minItems: 1, maxItems: 64, items: {$ref: "#/components/schemas/Creative"}}
+    Creative:
+      type: object
+      additionalProperties: false
+      description: A banner needs width and height. A video needs duration_seconds and mime_type.
+      required: [id, markup]
+      properties:
+        id: {$ref: "#/components/schemas/Id"}
+        format: {enum: [banner, video], default: banner}
+        width: {type: integer}
+        height: {type: integer}
+        duration_seconds: {type: integer}
+        mime_type: {type: string}
+        markup: {type: string, minLength: 1}
+        advertiser_domain: {type: string}
+        categories: {type: array, maxItems: 64, items: {type: string}}
+    SpendReport:
+      type: object
+      description: spent + leased + in_doubt + available = budget, and presumed is a part of spent
+      required:
+        [campaign_id, budget_micros, spent_micros, leased_micros, in_doubt_micros, available_micros, presumed_micros,
+         as_of, stale]
+      properties:
+        campaign_id: {type: string}
+        budget_micros: {$ref: "#/components/schemas/Micros"}
+        spent_micros: {$ref: "#/components/schemas/Micros"}
+        leased_micros: {$ref: "#/components/schemas/Micros"}
+        in_doubt_micros: {$ref: "#/components/schemas/Micros"}
+        available_micros: {$ref: "#/components/schemas/Micros"}
+        presumed_micros: {$ref: "#/components/schemas/Micros"}
+        as_of: {$ref: "#/components/schemas/Time"}
+        stale: {type: boolean}
+    Changes:
+      type: array
+      items:
+        type: object
+        required: [field, old, new]
+        properties:
+          field: {type: string}
+          old: {description: The previous value or null}
+          new: {description: The new value or null}
+    Difference:
+      type: object
+      required: [campaign_id, action, changes]
+      properties:
+        campaign_id: {type: string}
+        action: {enum: [create, update]}
+        changes: {$ref: "#/components/schemas/Changes"}
+    AuditEntry:
+      type: object
+      required: [version, time, token_name, campaign_id, action, changes]
+      properties:
+        version: {type: integer}
+        time: {$ref: "#/components/schemas/Time"}
+        token_name: {type: string}
+        campaign_id: {type: string}
+        action: {enum: [create, update]}
+        changes: {$ref: "#/components/schemas/Changes"}
+    Explanation:
+      type: object
+      required: [campaign_id, reasons, budget_micros, spent_micros, in_doubt_micros, stale, sample]
+      properties:
+        campaign_id: {type: string}
+        reasons:
+          type: array
+          items:
+            type: object
+            required: [code, message]
+            properties:
+              code:
+                enum: [paused, not_started, ended, exhausted, in_doubt, no_traffic, no_matching_requests, below_floor,
+                       outbid]
+              message: {type: string}
+        budget_micros: {$ref: "#/components/schemas/Micros"}
+        spent_micros: {$ref: "#/components/schemas/Micros"}
+        in_doubt_micros: {$ref: "#/components/schemas/Micros"}
+        stale: {type: boolean}
+        sample:
+          type: object
+          description: A replay of recent requests, in which matching = below_floor + outbid + winning
+          required: [requests, impressions, matching, below_floor, outbid, winning]
+          properties:
+            requests: {type: integer}
+            impressions: {type: integer}
+            matching: {type: integer}
+            below_floor: {type: integer}
+            outbid: {type: integer}
+            winning: {type: integer, description: Ties included}
+            lowest_price_micros: {type: [integer, "null"], description: The campaign's lowest price}
+            lowest_floor_micros: {type: [integer, "null"], description: The lowest floor above its maximum price}
+            lowest_winning_price_micros: {type: [integer, "null"], description: The lowest price that outbid it}
+    Cluster:
+      type: object
+      required: [leader, lease_ttl_ms, campaign_count, catalog_version, nodes, leases]
+      properties:
+        leader: {type: [string, "null"]}
+        lease_ttl_ms: {type: integer}
+        campaign_count: {type: integer}
+        catalog_version: {type: integer}
+        nodes:
+          type: array
+          items:
+            type: object
+            required: [name, role, host_id, zone, http_url]
+            properties:
+              name: {type: string}
+              role: {enum: [wallet, gateway, bidder]}
+              host_id: {type: string}
+              zone: {type: string}
+              http_url: {type: string}
+        leases:
+          type: array
+          items:
+            type: object
+            required: [id, gateway, state, receipt_durability, held_micros, catalog_version, as_of, bidders]
+            properties:
+              id: {type: integer}
+              gateway: {type: string}
+              state: {enum: [open, fenced, in_doubt]}
+              receipt_durability: {enum: [local, quorum]}
+              held_micros: {$ref: "#/components/schemas/Micros"}
+              catalog_version: {type: integer}
+              as_of: {$ref: "#/components/schemas/Time"}
+              bidders: {type: array, items: {type: string}}
+    BidResponse:
+      type: object
+      required: [id, seatbid]
+      properties:
+        id: {type: string}
+        cur: {const: USD}
+        seatbid:
+          type: array
+          items:
+            type: object
+            required: [bid]
+            properties:
+              bid: {type: array, minItems: 1, items: {$ref: "#/components/schemas/Bid"}}
+    Bid:
+      type: object
+      required: [id, impid, price, cid, crid, adm]
+      properties:
+        id: {type: string, description: Unique across nodes and restarts}
+        impid: {type: string}
+        price: {type: number, description: "CPM in USD, with at most three decimals"}
+        cid: {type: string}
+        crid: {type: string}
+        adm: {type: string}
+        adomain: {type: array, items: {type: string}}
+        dealid: {type: string}
+        cat: {type: array, items: {type: string}}
+        mtype: {type: integer}
+        w: {type: integer}
+        h: {type: integer}
+        dur: {type: integer}
+    Problem:
+      type: object
+      description: RFC 9457
+      required: [type, title, status, detail]
+      properties:
+        type: {type: string}
+        title: {type: string}
+        status: {type: integer}
+        detail: {type: string}
+        campaign_ids: {type: array, items: {type: string}, description: The changes that are pending or refused}
+        errors:
+          type: array
+          items:
+            type: object
+            required: [field, message]
+            properties:
+              line: {type: integer, description: "In an import, the NDJSON line or the CSV row"}
+              field: {type: string, description: The JSON path or the CSV column}
+              message: {type: string}

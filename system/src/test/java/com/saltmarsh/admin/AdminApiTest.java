@@ -1,0 +1,282 @@
+package com.saltmarsh.admin;
+
+import static com.saltmarsh.admin.ApiCaller.formatBidRequest;
+import static com.saltmarsh.admin.ApiCaller.formatCampaign;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.saltmarsh.admin.ApiCaller.Reply;
+import com.saltmarsh.admin.client.AdminClient;
+import com.saltmarsh.http.HttpBinding;
+import com.saltmarsh.http.HttpServer;
+import com.saltmarsh.http.Router;
+import com.saltmarsh.protocol.Timeouts;
+import com.saltmarsh.protocol.ledger.LeaderCommand;
+import com.saltmarsh.security.Scope;
+import com.saltmarsh.security.SecretsDirectory;
+import com.saltmarsh.security.TokenFile;
+import com.saltmarsh.security.TokenStore;
+import com.saltmarsh.transport.Address;
+import com.saltmarsh.transport.EventLoops;
+import io.netty.channel.EventLoopGroup;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class AdminApiTest {
+    private static final String DOMAIN = "news.example";
+
+    private final EventLoopGroup group = EventLoops.createGroup("admin-test", 1);
+    private final InMemoryWallet wallet = new InMemoryWallet();
+    private final Router router = new Router();
+    private TokenStore tokens;
+    private ApiCaller admin;
+    private ApiCaller reader;
+
+    @BeforeEach
+    void startServer(@TempDir Path directory) throws Exception {
+        SecretsDirectory.initialize(directory);
+        String adminToken =
+                new TokenFile(directory).addToken("ad-operations", Scope.ADMIN).secret();
+        String readOnlyToken =
+                new TokenFile(directory).addToken("dashboard", Scope.READ_ONLY).secret();
+        tokens = TokenStore.open(directory);
+        new AdminApi(wallet, wallet, Timeouts.DEFAULT).addRoutes(router);
+        int port = HttpServer.start(group, new HttpBinding(new Address("127.0.0.1", 0), null), router, tokens)
+                .getPort();
+        admin = new ApiCaller("http://127.0.0.1:" + port, adminToken);
+        reader = new ApiCaller(admin.baseUrl(), readOnlyToken);
+        putBudget(1_000_000).expectStatus(201);
+    }
+
+    @AfterEach
+    void stopServer() {
+        tokens.close();
+        group.shutdownGracefully();
+    }
+
+    @Test
+    void describesEveryRouteAndItsScopeInOpenApi() {
+        List<String> describedRoutes = OpenApiDescription.INSTANCE.getOperations().entrySet().stream()
+                .filter(operation -> operation.getValue().at("/tags/0").asText().matches("campaigns|spend|cluster"))
+                .map(operation -> operation.getKey() + (operation.getValue().has("security") ? " ADMIN" : " READ_ONLY"))
+                .toList();
+        assertThat(router.getRoutes())
+                .map(route -> route.method() + " " + route.pathTemplate() + " " + route.scope())
+                .containsExactlyInAnyOrderElementsOf(describedRoutes);
+    }
+
+    @Test
+    void allowsOnlyReadsWithReadOnlyToken() {
+        for (Router.Route route : router.getRoutes()) {
+            reader.sendRequest(route.method(), route.pathTemplate().replaceAll("\\{\\w+}", "sale"), "")
+                    .expectStatus(route.method().equals("GET") ? 200 : 403);
+        }
+    }
+
+    @Test
+    void preventsLostUpdatesWithEntityTags() {
+        String entityTag = reader.sendGet("/v1/campaigns/sale").getHeader("ETag");
+        assertThat(putBudget(1_000_000).getHeader("ETag")).isEqualTo(entityTag);
+        putBudget(2_000_000, "If-Match", entityTag).expectStatus(200);
+        putBudget(3_000_000, "If-Match", entityTag).expectStatus(412);
+        putBudget(3_000_000, "If-None-Match", "*").expectStatus(412);
+        admin.sendRequest("POST", "/v1/campaigns/sale:pause", "", "If-Match", entityTag)
+                .expectStatus(412);
+        admin.putCampaign("absent", DOMAIN, 1, 1, "If-Match", "*").expectStatus(412);
+        assertThat(reader.getJson("/v1/campaigns/sale").path("budget_micros").asLong())
+                .isEqualTo(2_000_000);
+    }
+
+    @Test
+    void namesInvalidFieldsAndAcceptsAnyPrintableId() {
+        assertThat(putBudget(0).expectStatus(400).findValuesAsText("field")).containsExactly("budget_micros");
+        String campaign = formatCampaign("a/b c+é?", DOMAIN, 1, 1);
+        admin.sendRequest("PUT", "/v1/campaigns/other", campaign).expectStatus(400);
+        reader.sendGet("/v1/campaigns/other").expectStatus(404);
+        admin.sendRequest("PUT", "/v1/campaigns/" + AdminClient.encodeComponent("a/b c+é?"), campaign)
+                .expectStatus(201);
+    }
+
+    @Test
+    void acknowledgesPauseOnlyAfterTheCellConfirmsIt() {
+        wallet.openCell(40_000);
+        admin.sendRequest("POST", "/v1/campaigns/sale:pause", "").expectStatus(503);
+        admin.sendRequest("POST", "/v1/campaigns/sale:pause", "").expectStatus(503);
+        importFile("", reader.sendGet("/v1/campaigns:export").getBody(), "application/x-ndjson")
+                .expectStatus(503);
+        wallet.applyReport(0, 0, 0);
+        admin.sendRequest("POST", "/v1/campaigns/sale:pause", "").expectStatus(200);
+    }
+
+    @Test
+    void acknowledgesLowerBudgetOnlyAfterItBinds() {
+        wallet.openCell(40_000);
+        wallet.applyReport(10_000, 0, 0);
+        putBudget(9_999).expectStatus(409);
+        putBudget(20_000).expectStatus(503);
+        putBudget(20_000).expectStatus(503);
+        recallSlice(0, 30_000);
+        putBudget(20_000).expectStatus(200);
+        assertThat(getSpend("available_micros")).isEqualTo(10_000);
+    }
+
+    @Test
+    void restoresBudgetWhenSpendPassesPendingDecrease() {
+        wallet.openCell(40_000);
+        wallet.afterNextProposal = () -> recallSlice(30_000, 10_000);
+        putBudget(20_000).expectStatus(409);
+        assertThat(getSpend("available_micros")).isEqualTo(970_000);
+    }
+
+    @Test
+    void neverPresentsStaleReportAsCurrent() {
+        wallet.openCell(40_000);
+        wallet.applyReport(5_000, 0, 0);
+        long reportMillis = wallet.epochMillis;
+        wallet.epochMillis = reportMillis + 2_000;
+        assertThat(getSpend("spent_micros")).isEqualTo(5_000);
+        wallet.epochMillis = reportMillis + 2_001;
+        reader.sendGet("/v1/campaigns/sale/spend").expectStatus(503);
+        assertThat(reader.sendGet("/v1/spend").getBody()).isEqualTo("{\"campaign_id\":\"sale\",\"stale\":true}\n");
+        for (String path : List.of("/v1/spend", "/v1/campaigns/sale/spend")) {
+            assertThat(reader.sendGet(path + "?allow_stale=true").getBody())
+                    .contains("\"spent_micros\":5000,", "\"stale\":true");
+        }
+    }
+
+    @Test
+    void refusesReadsAndWritesWithoutQuorum() {
+        wallet.hasQuorum = false;
+        putBudget(2_000_000).expectStatus(503);
+        reader.sendGet("/v1/campaigns/sale").expectStatus(503);
+        reader.sendGet("/v1/spend?allow_stale=true").expectStatus(503);
+    }
+
+    @Test
+    void writesOffOnlyAnInDoubtLease() {
+        long leaseId = wallet.openCell(40_000);
+        String writeOffPath = "/v1/leases/" + leaseId + ":write-off";
+        admin.sendRequest("POST", writeOffPath, "").expectStatus(409);
+        wallet.applyCommand(new LeaderCommand.FenceLease(leaseId));
+        wallet.applyCommand(new LeaderCommand.MarkInDoubt(leaseId));
+        assertThat(reader.getJson("/v1/cluster").at("/leases/0/held_micros").asLong())
+                .isEqualTo(40_000);
+        assertThat(explainCampaign("sale").findValuesAsText("code")).containsExactly("in_doubt", "no_traffic");
+        putBudget(39_999).expectStatus(409);
+        assertThat(admin.sendRequest("POST", writeOffPath, "").expectStatus(200).path("leases"))
+                .isEmpty();
+        assertThat(getSpend("presumed_micros")).isEqualTo(40_000);
+    }
+
+    @Test
+    void importsAllOrNothingAndNamesEveryInvalidLine() {
+        String validLines = IntStream.range(0, 10_000)
+                .mapToObj(index -> formatCampaign("bulk-" + index, DOMAIN, 5_000_000, 2_000))
+                .collect(joining());
+        String invalidLines = "\r\n{\n" + formatCampaign("bulk-7", DOMAIN, 1, 1) + formatCampaign("free", DOMAIN, 1, 0);
+        JsonNode problem = importFile("", validLines + invalidLines, "application/x-ndjson")
+                .expectStatus(400);
+        assertThat(problem.findValuesAsText("line")).containsExactly("10002", "10003", "10004");
+        importFile("?dryrun=true", validLines, "application/x-ndjson").expectStatus(400);
+        importFile("", validLines, "application/xml").expectStatus(415);
+        assertThat(reader.sendGet("/v1/spend").getBody()).hasLineCount(1);
+        importFile("", validLines, "application/x-ndjson").expectStatus(200);
+        assertThat(reader.sendGet("/v1/spend").getBody()).hasLineCount(10_001);
+    }
+
+    @Test
+    void previewsAndAppliesCsvWithoutResettingSpend() {
+        wallet.openCell(40_000);
+        wallet.applyReport(30_000, 0, 0);
+        String exported = reader.sendGet("/v1/campaigns:export?format=csv").getBody();
+        assertThat(importFile("", exported, "text/csv")
+                        .expectStatus(200)
+                        .path("unchanged")
+                        .asInt())
+                .isEqualTo(1);
+        assertThat(importFile("?dry_run=true", "id,budget_usd\nsale,7.50", "text/csv")
+                        .expectStatus(200)
+                        .at("/differences/0/changes"))
+                .hasToString("[{\"field\":\"budget_micros\",\"old\":1000000,\"new\":7500000}]");
+        assertThat(importFile("?dry_run=true", "id,budget_usd\nsale,0.02", "text/csv")
+                        .expectStatus(409)
+                        .findValuesAsText("line"))
+                .containsExactly("2");
+        assertThat(getSpend("budget_micros")).isEqualTo(1_000_000);
+        importFile("", "id,budget_usd\nsale,7.50", "text/csv").expectStatus(200);
+        assertThat(getSpend("budget_micros")).isEqualTo(7_500_000);
+        assertThat(getSpend("spent_micros")).isEqualTo(30_000);
+    }
+
+    @Test
+    void paginatesCampaignsAndAuditEntries() {
+        admin.putCampaign("second", DOMAIN, 1, 1).expectStatus(201);
+        admin.putCampaign("third", DOMAIN, 1, 1).expectStatus(201);
+        admin.sendRequest("POST", "/v1/campaigns/second:pause", "").expectStatus(200);
+        String listTarget = "/v1/campaigns?status=active&page_size=1";
+        JsonNode lastPage = reader.getJson(listTarget + "&page_token="
+                + reader.getJson(listTarget).path("next_page_token").asText());
+        assertThat(lastPage.at("/campaigns/0/id").asText()).isEqualTo("third");
+        assertThat(lastPage.has("next_page_token")).isFalse();
+        reader.sendGet("/v1/campaigns?page_size=0").expectStatus(400);
+
+        String auditTarget = "/v1/audit?campaign_id=second&page_size=1";
+        JsonNode auditPage = reader.getJson(auditTarget);
+        assertThat(auditPage.at("/entries/0")).hasToString("""
+                {"version":4,"time":"2027-01-15T08:00:00Z","token_name":"ad-operations","campaign_id":"second",\
+                "action":"update","changes":[{"field":"status","old":"active","new":"paused"}]}""");
+        assertThat(reader.getJson(auditTarget + "&page_token="
+                                + auditPage.path("next_page_token").asText())
+                        .findValuesAsText("action"))
+                .containsExactly("create");
+    }
+
+    @Test
+    void explainsEachReasonWithNumbers() {
+        for (String body : List.of(formatBidRequest(DOMAIN, "1.5"), formatBidRequest(DOMAIN, "2"), "{")) {
+            wallet.requestSamples.add(body.getBytes(UTF_8));
+        }
+        admin.putCampaign("unmatched", "other.example", 1_000_000, 9_000).expectStatus(201);
+        admin.putCampaign("cheap", DOMAIN, 1_000_000, 1_800).expectStatus(201);
+        admin.putCampaign("empty", DOMAIN, 8_999, 9_000).expectStatus(201);
+        assertThat(explainCampaign("sale").path("reasons")).isEmpty();
+        assertThat(explainCampaign("unmatched").findValuesAsText("code")).containsExactly("no_matching_requests");
+        assertThat(explainCampaign("empty").findValuesAsText("code")).containsExactly("exhausted");
+        assertThat(explainCampaign("cheap").findValuesAsText("message"))
+                .containsExactly(
+                        "1 of 2 matching impressions have a floor above its maximum of $1.80 CPM; the lowest is $2.00 CPM.",
+                        "1 of 2 matching impressions go to a price above its $1.80 CPM; the lowest is $2.50 CPM.");
+        importFile("", "id,status,start_time,end_time\nsale,paused,,2027-01-01\ncheap,active,2028-01-01,", "text/csv")
+                .expectStatus(200);
+        assertThat(explainCampaign("sale").findValuesAsText("code")).containsExactly("paused", "ended");
+        assertThat(explainCampaign("cheap").findValuesAsText("code")).containsExactly("not_started");
+    }
+
+    private Reply putBudget(long budgetMicros, String... headers) {
+        return admin.putCampaign("sale", DOMAIN, budgetMicros, 2_500, headers);
+    }
+
+    private Reply importFile(String query, String content, String contentType) {
+        return admin.sendRequest("POST", "/v1/campaigns:import" + query, content, "Content-Type", contentType);
+    }
+
+    private JsonNode explainCampaign(String id) {
+        return reader.getJson("/v1/campaigns/" + id + "/explain");
+    }
+
+    private long getSpend(String field) {
+        return reader.getJson("/v1/campaigns/sale/spend").required(field).asLong();
+    }
+
+    private void recallSlice(long spentMicros, long returnedMicros) {
+        wallet.applyReport(spentMicros, returnedMicros, 0);
+        wallet.applyCommand(new LeaderCommand.LowerBudgets(InMemoryWallet.createAmounts(1_000_000)));
+    }
+}

@@ -1,0 +1,116 @@
+package com.saltmarsh.admin;
+
+import com.saltmarsh.protocol.Clock;
+import com.saltmarsh.protocol.ledger.AdminCommand;
+import com.saltmarsh.protocol.ledger.Command;
+import com.saltmarsh.protocol.ledger.CommandResult;
+import com.saltmarsh.protocol.ledger.LeaderCommand;
+import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerSnapshot;
+import com.saltmarsh.protocol.message.CellMessage;
+import com.saltmarsh.protocol.model.Amounts;
+import com.saltmarsh.protocol.model.LeaseTerms;
+import com.saltmarsh.protocol.model.NodeInfo;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** A real ledger without Raft. The test acts as the leader and as one cell, which deals in campaign index 0. */
+final class InMemoryWallet implements WalletAccess, Clock {
+    final List<byte[]> requestSamples = new ArrayList<>();
+    volatile long epochMillis = 1_800_000_000_000L;
+    volatile boolean hasQuorum = true;
+    /** Runs once, after the next admin command is applied. */
+    volatile Runnable afterNextProposal = () -> {};
+
+    private final Ledger ledger = new Ledger(LedgerSnapshot.createEmpty());
+    private long nanos;
+    private long leaseId;
+    private long streamId;
+    private long reportCount;
+
+    static Amounts createAmounts(long micros) {
+        var amounts = new Amounts();
+        amounts.add(0, micros);
+        return amounts;
+    }
+
+    synchronized CommandResult applyCommand(Command command) {
+        return ledger.applyCommand(ledger.getAppliedIndex() + 1, 1, command);
+    }
+
+    synchronized long openCell(long sliceMicros) {
+        var gateway = new NodeInfo(NodeInfo.Role.GATEWAY, "gateway-0", 1, "host-0", "", "", "");
+        var bidder = new NodeInfo(NodeInfo.Role.BIDDER, "bidder-0", 1, "host-1", "", "", "");
+        var terms = new LeaseTerms(gateway, LeaseTerms.Durability.LOCAL, LeaseTerms.GrantMode.COMMITTED);
+        leaseId = ((CommandResult.Opened) applyCommand(new LeaderCommand.OpenLease(terms, epochMillis))).id();
+        streamId = ((CommandResult.Opened) applyCommand(new LeaderCommand.OpenStream(leaseId, bidder))).id();
+        applyReport(0, 0, sliceMicros);
+        return leaseId;
+    }
+
+    /** Applies a report that confirms the current catalog. */
+    synchronized void applyReport(long spentMicros, long returnedMicros, long refillMicros) {
+        var range = new CellMessage.StreamRange(
+                streamId, reportCount, reportCount + 1, createAmounts(spentMicros), new Amounts(), false);
+        var progress = new CellMessage.CellProgress(
+                ++reportCount, epochMillis, ledger.getCampaigns().getCatalog().getVersion(), 0, 0);
+        var report = new CellMessage.CellReport(
+                leaseId,
+                progress,
+                CellMessage.CellPhase.SERVING,
+                List.of(range),
+                createAmounts(returnedMicros),
+                new Amounts(),
+                0,
+                List.of());
+        applyCommand(new LeaderCommand.ApplyReport(report, createAmounts(refillMicros)));
+    }
+
+    @Override
+    public synchronized CompletableFuture<CommandResult> proposeCommand(AdminCommand command, Duration timeout) {
+        return requestReadBarrier(timeout).thenApply(_ -> {
+            CommandResult result = applyCommand(command);
+            afterNextProposal.run();
+            afterNextProposal = () -> {};
+            return result;
+        });
+    }
+
+    @Override
+    public CompletableFuture<Void> requestReadBarrier(Duration timeout) {
+        return hasQuorum
+                ? CompletableFuture.completedFuture(null)
+                : CompletableFuture.failedFuture(new IllegalStateException("no quorum"));
+    }
+
+    @Override
+    public synchronized <T> CompletableFuture<T> readLedger(Function<Ledger, T> reader) {
+        return CompletableFuture.completedFuture(reader.apply(ledger));
+    }
+
+    @Override
+    public CompletableFuture<List<byte[]>> requestSamples() {
+        return CompletableFuture.completedFuture(requestSamples);
+    }
+
+    @Override
+    public Optional<String> findLeaderName() {
+        return Optional.of("wallet-0");
+    }
+
+    /** Advances by one second per call, so that timeouts expire without waiting. */
+    @Override
+    public synchronized long getNanos() {
+        nanos += 1_000_000_000;
+        return nanos;
+    }
+
+    @Override
+    public long getEpochMillis() {
+        return epochMillis;
+    }
+}

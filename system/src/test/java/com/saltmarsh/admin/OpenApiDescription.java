@@ -1,0 +1,109 @@
+package com.saltmarsh.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import com.networknt.schema.Schema;
+import com.networknt.schema.SchemaRegistry;
+import com.networknt.schema.SpecificationVersion;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Checks responses against docs/openapi.yaml. A property that it does not describe is an error. */
+public final class OpenApiDescription {
+    public static final OpenApiDescription INSTANCE = new OpenApiDescription();
+    private static final ObjectMapper JSON = new ObjectMapper();
+
+    private final JsonNode document;
+    private final Map<String, JsonNode> operations = new LinkedHashMap<>();
+    private final Map<JsonNode, Schema> schemas = new ConcurrentHashMap<>();
+
+    private OpenApiDescription() {
+        try {
+            String text = Files.readString(Path.of("../docs/openapi.yaml"));
+            document = new YAMLMapper().readTree(text.replace("#/components/schemas/", "#/$defs/"));
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+        forbidAdditionalProperties(document);
+        document.path("paths")
+                .forEachEntry((path, item) -> item.forEachEntry((method, operation) -> {
+                    if (operation.has("responses")) {
+                        operations.put(method.toUpperCase(Locale.ROOT) + " " + path, operation);
+                    }
+                }));
+    }
+
+    /** Returns the operations by "METHOD /path/{template}". */
+    public Map<String, JsonNode> getOperations() {
+        return operations;
+    }
+
+    public void checkResponse(HttpResponse<String> response) throws IOException {
+        String request = response.request().method() + " " + response.uri().getRawPath();
+        JsonNode responses = operations.entrySet().stream()
+                .filter(operation -> request.matches(operation.getKey().replaceAll("\\{\\w+}", "[^/]+")))
+                .findFirst()
+                .orElseThrow(() -> new AssertionError(request + " is not described"))
+                .getValue()
+                .path("responses");
+        String status = Integer.toString(response.statusCode());
+        JsonNode described = responses.path(responses.has(status) || response.statusCode() < 400 ? status : "default");
+        assertThat(described.isObject())
+                .as("%s describes status %s", request, status)
+                .isTrue();
+        if (described.has("$ref")) {
+            described = document.requiredAt(described.path("$ref").asText().substring(1));
+        }
+        described
+                .path("headers")
+                .forEachEntry((name, header) -> checkValue(
+                        request,
+                        header.path("schema"),
+                        TextNode.valueOf(response.headers().firstValue(name).orElse(""))));
+        if (!described.has("content")) {
+            assertThat(response.body()).isEmpty();
+            return;
+        }
+        String mediaType =
+                response.headers().firstValue("Content-Type").orElseThrow().split(";", 2)[0];
+        JsonNode schema = described.path("content").required(mediaType).path("schema");
+        if (mediaType.endsWith("json")) {
+            for (JsonNode value : JSON.readerFor(JsonNode.class)
+                    .<JsonNode>readValues(JSON.createParser(response.body()))
+                    .readAll()) {
+                checkValue(request, schema, value);
+            }
+        }
+    }
+
+    private void checkValue(String request, JsonNode schema, JsonNode value) {
+        Schema compiled = schemas.computeIfAbsent(schema, _ -> {
+            ObjectNode root = schema.deepCopy();
+            root.set("$defs", document.at("/components/schemas"));
+            return SchemaRegistry.withDefaultDialect(SpecificationVersion.DRAFT_2020_12)
+                    .getSchema(root);
+        });
+        assertThat(compiled.validate(value))
+                .as("%s returned %s", request, value)
+                .isEmpty();
+    }
+
+    private static void forbidAdditionalProperties(JsonNode node) {
+        if (node instanceof ObjectNode schema && schema.has("properties")) {
+            schema.put("additionalProperties", false);
+        }
+        node.forEach(OpenApiDescription::forbidAdditionalProperties);
+    }
+}

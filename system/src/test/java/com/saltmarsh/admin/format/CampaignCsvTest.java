@@ -1,0 +1,148 @@
+package com.saltmarsh.admin.format;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.saltmarsh.campaign.Campaign;
+import com.saltmarsh.campaign.Creative;
+import com.saltmarsh.campaign.Targeting;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.time.Instant;
+import java.util.List;
+import net.jqwik.api.Arbitraries;
+import net.jqwik.api.Arbitrary;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.Provide;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVParser;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CampaignCsvTest {
+    @Provide
+    Arbitrary<String> generateTexts() {
+        return Arbitraries.of(
+                        "=", "+", "-", "@", "'", "\"", "[", "|", ";", ",", " ", "\u00a0", "\u2028", "\\", "#", "0", "7",
+                        "E+", "a", "é", "true", "mar")
+                .list()
+                .ofMinSize(1)
+                .ofMaxSize(4)
+                .map(parts -> String.join("", parts))
+                .filter(text -> !text.isBlank());
+    }
+
+    @Property(seed = "1", tries = 2000)
+    void roundTripsAnyTextWithoutFormulas(@ForAll("generateTexts") String id, @ForAll("generateTexts") String text)
+            throws IOException {
+        Campaign campaign = createCampaign(id, text);
+        var csv = new StringWriter();
+        new CampaignCsvWriter(csv).writeCampaign(campaign);
+        CampaignBatch batch = CampaignCsvReader.readCampaigns(csv.toString(), _ -> null);
+        assertThat(batch.getErrors()).isEmpty();
+        assertThat(batch.getEntries()).containsExactly(new CampaignBatch.Entry(2, campaign));
+        assertThat(CSVParser.parse(csv.toString(), CSVFormat.EXCEL).stream().flatMap(row -> row.stream()))
+                .noneMatch(cell -> cell.matches("(?s)\\s*[-=+@].*|0\\d+"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "id,budget_usd\nsale,1250.50",
+                "\uFEFFID;Budget (USD)\r\nsale;1.250,50\r\n;\r\n",
+                "Campaigns, first quarter\n\n,Budget USD , id,# notes\n,\"$1,250.50\", sale ,raised\n",
+                "sep=;\nid;budget_usd;\nsale;1\u00a0250,5 $;",
+                "id\tbudget_usd\rsale\t1'250.5000 USD"
+            })
+    void readsSpreadsheetVariantsAndKeepsAbsentColumns(String csv) {
+        assertThat(readCampaign(csv)).isEqualTo(createCampaign("sale", "x").withBudgetMicros(1_250_500_000));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            2027-01-31 | 2027-01-31T00:00:00Z
+            2027-01-31T18:30:00.5+01:00 | 2027-01-31T17:30:00.5Z
+            2027/01/31 18:30 UTC | 2027-01-31T18:30:00Z
+            31.01.2027 08:30:15 | 2027-01-31T08:30:15Z
+            1/31/27 6:30 PM | 2027-01-31T18:30:00Z
+            31/01/2027 | 2027-01-31T00:00:00Z
+            31-Jan-27 | 2027-01-31T00:00:00Z
+            January 31, 2027 | 2027-01-31T00:00:00Z
+            """)
+    void readsTimeSpellings(String cell, Instant expected) {
+        assertThat(readCampaign("id;end_time\nsale;" + cell).endTime()).isEqualTo(expected);
+    }
+
+    @Test
+    void resolvesAmbiguityFromTheFileOrNamesIt() {
+        String csv = "id;budget_usd;end_time\nsale;1.250;01/02/2027\n";
+        assertThat(readBatch(csv).getErrors())
+                .map(CampaignBatch.LineError::message)
+                .containsExactly(
+                        "value=1.250 can mean 1.250 or 1250; format the column with 2 or 4 decimals",
+                        "value=01/02/2027 can mean 2027-01-02T00:00:00Z or 2027-02-01T00:00:00Z; write it as year-month-day");
+        Campaign campaign = readCampaign(csv + "other;2,5;13/02/2027");
+        assertThat(campaign.budgetMicros()).isEqualTo(1_250_000_000);
+        assertThat(campaign.endTime()).isEqualTo("2027-02-01T00:00:00Z");
+    }
+
+    @Test
+    void listsEveryErrorByRowAndColumn() {
+        String csv = """
+                id,advertiser_id,status,budget_usd,bid_cpm_usd,countries,creative_id,width,height,markup,contries
+                a,acme,live,ten,2.5001,Atlantis,c1,300,250,"two
+                lines"
+                a,other,,,,,c1,0,tall,
+                1.23457E+11,acme,,5,2.50,,c1,300,250,x,,extra
+                ,acme
+                b,"unclosed
+                """;
+        assertThat(CampaignCsvReader.readCampaigns(csv, _ -> null).getErrors())
+                .map(error -> error.line() + " " + error.field())
+                .containsExactlyInAnyOrder(
+                        "1 column 11",
+                        "2 status",
+                        "2 budget_usd",
+                        "2 bid_cpm_usd",
+                        "2 countries",
+                        "3 advertiser_id",
+                        "3 creative_id",
+                        "3 width",
+                        "3 height",
+                        "3 markup",
+                        "4 id",
+                        "4 column 12",
+                        "5 id",
+                        "6 row");
+    }
+
+    private static CampaignBatch readBatch(String csv) {
+        return CampaignCsvReader.readCampaigns(csv, id -> createCampaign(id, "x"));
+    }
+
+    private static Campaign readCampaign(String csv) {
+        CampaignBatch batch = readBatch(csv);
+        assertThat(batch.getErrors()).isEmpty();
+        return batch.getEntries().getFirst().campaign();
+    }
+
+    private static Campaign createCampaign(String id, String text) {
+        return new Campaign(
+                id,
+                text,
+                Campaign.Status.PAUSED,
+                Long.MAX_VALUE,
+                1_234,
+                999_999,
+                Instant.parse("2027-01-01T00:00:00.000000001Z"),
+                null,
+                new Targeting(List.of(text), List.of("us", "CAN"), List.of(text, id), List.of(1, 2), List.of(id, text)),
+                List.of(
+                        new Creative(
+                                text, Creative.Format.BANNER, 300, 250, 0, "", text + "\n" + id, text, List.of(text)),
+                        new Creative(
+                                "video", Creative.Format.VIDEO, 0, 0, 15, text, "\t" + id + "\r\n", "", List.of())));
+    }
+}
