@@ -22,6 +22,7 @@ public final class Main {
         NodeCommand.class,
         InitCommand.class,
         TokenCommand.class,
+        WalletCommand.class,
     };
 
     private Main() {}
@@ -36,6 +37,7 @@ public final class Main {
                 .getCommandSpec()
                 .version("saltmarsh " + Main.class.getPackage().getImplementationVersion());
         selectSubcommands(arguments).forEach(commandLine::addSubcommand);
+        removeParentRequirements(commandLine, arguments);
         return commandLine
                 .addSubcommand(CommandLine.HelpCommand.class)
                 .registerConverter(Address.class, Main::parseAddress)
@@ -43,6 +45,14 @@ public final class Main {
                 .setExpandAtFiles(false)
                 .setParameterExceptionHandler((exception, _) -> ErrorPrinter.printUsageError(exception))
                 .setExecutionExceptionHandler((exception, command, _) -> ErrorPrinter.printFailure(exception, command));
+    }
+
+    /** Picocli would require the options of {@code wallet} for {@code wallet format} too. */
+    private static void removeParentRequirements(CommandLine root, String[] arguments) {
+        CommandLine parent = arguments.length < 2 ? null : root.getSubcommands().get(arguments[0]);
+        if (parent != null && parent.getSubcommands().containsKey(arguments[1])) {
+            List.copyOf(parent.getCommandSpec().requiredArgs()).forEach(parent.getCommandSpec()::remove);
+        }
     }
 
     /** Building the model of every command by reflection is slow, so only the one that runs is built. */

@@ -17,6 +17,7 @@ import java.util.concurrent.TimeUnit;
 /** Probes and administers a Raft group through its Raft ports. Every method blocks. */
 public final class RaftClient {
     private static final long CHANGE_TIMEOUT_MILLIS = 300_000;
+    private static final long POLL_INTERVAL_MILLIS = 50;
 
     private final RaftTransport transport;
     private final long timeoutMillis;
@@ -57,10 +58,26 @@ public final class RaftClient {
         sendCommand(findLeader(replicas), RequestType.CHANGE_MEMBERS, writer.toByteArray(), CHANGE_TIMEOUT_MILLIS);
     }
 
-    /** Starts a leadership transfer to {@code target}, or if that is empty, to any live follower. */
-    public void transferLeadership(Collection<String> replicas, String target) {
-        byte[] body = (target.isEmpty() ? "" : RaftAddresses.normalize(target)).getBytes(StandardCharsets.UTF_8);
-        sendCommand(findLeader(replicas), RequestType.TRANSFER_LEADERSHIP, body, timeoutMillis);
+    /** Transfers the leadership to {@code target}, or if that is empty, to any live follower. Returns the new leader. */
+    public ReplicaStatus transferLeadership(Collection<String> replicas, String target) throws InterruptedException {
+        String address = target.isEmpty() ? "" : RaftAddresses.normalize(target);
+        ReplicaStatus oldLeader = findLeader(replicas);
+        sendCommand(
+                oldLeader, RequestType.TRANSFER_LEADERSHIP, address.getBytes(StandardCharsets.UTF_8), timeoutMillis);
+        long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(2 * timeoutMillis);
+        while (System.nanoTime() - deadlineNanos < 0) {
+            Thread.sleep(POLL_INTERVAL_MILLIS);
+            for (ReplicaStatus status : probeReplicas(replicas)) {
+                boolean isExpected = address.isEmpty()
+                        ? !status.address().equals(oldLeader.address())
+                        : status.address().equals(address);
+                if (status.isLeader() && isExpected) {
+                    return status;
+                }
+            }
+        }
+        throw new RaftRequestException(
+                RaftError.ETIMEDOUT, "the transfer from leader=%s did not complete".formatted(oldLeader.address()));
     }
 
     /** Lets a replica participate without the peers that it waits for. See {@link VoteFilter#override}. */
@@ -88,7 +105,7 @@ public final class RaftClient {
                 throw new RaftRequestException(
                         RaftError.ETIMEDOUT, "replica=%s still waits for peers=%s".formatted(address, awaitedPeers));
             }
-            Thread.sleep(50);
+            Thread.sleep(POLL_INTERVAL_MILLIS);
         }
     }
 

@@ -61,6 +61,7 @@ final class VoteFilter {
 
     /** Opens the filter on the given replies alone. Commits that only the silent peers hold can be lost. */
     synchronized void override(ReplicaStatus local, List<ReplicaStatus> replies) {
+        // An open filter is overridden too: its minimum can be an entry that only a lost peer had.
         peerStatuses.clear();
         recordStatuses(local, replies);
         open(listStatuses(local));

@@ -184,7 +184,10 @@ class RaftLogTest {
             group.members.forEach(Member::readEntries);
             Member leader = group.awaitLeader();
             FileUtils.deleteDirectory(leader.dataDirectory.resolve("raft/meta").toFile());
-            group.client.transferLeadership(group.listAddresses(), "");
+            assertThat(group.client
+                            .transferLeadership(group.listAddresses(), "")
+                            .name())
+                    .isNotEqualTo(leader.name);
             assertThat(leader.failure.get(30, TimeUnit.SECONDS))
                     .hasMessageContainingAll(leader.dataDirectory.toString(), "usableBytes=", "Fail to save raft meta");
         }

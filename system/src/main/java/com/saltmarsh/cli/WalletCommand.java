@@ -1,0 +1,79 @@
+package com.saltmarsh.cli;
+
+import com.saltmarsh.node.NodeOptions;
+import com.saltmarsh.node.NodeProcess;
+import com.saltmarsh.node.TimeoutOptions;
+import com.saltmarsh.node.wallet.WalletNode;
+import com.saltmarsh.raft.RaftConfig;
+import com.saltmarsh.transport.Address;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Runs one wallet replica. Its subcommands administer the group of replicas. */
+@Command(
+        name = "wallet",
+        description = "Run a wallet replica in the foreground, or administer the replicas.",
+        footerHeading = "%nExample (format one replica, once; then run all three):%n",
+        footer = {
+            "  export SALTMARSH_REPLICAS=127.0.0.1:7402,127.0.0.1:7405,127.0.0.1:7408",
+            "  saltmarsh wallet format --data-dir wallet-0",
+            "  saltmarsh wallet --name wallet-0 --data-dir wallet-0 --secrets-dir secrets \\",
+            "    --http-port 7400 --peer-port 7401 --raft-port 7402"
+        },
+        subcommands = {
+            ReplicaCommands.Format.class,
+            ReplicaCommands.Status.class,
+            ReplicaCommands.ChangeReplicas.class,
+            ReplicaCommands.TransferLeadership.class,
+            ReplicaCommands.OverrideVoteFilter.class
+        })
+final class WalletCommand implements Callable<Integer> {
+    @Mixin
+    private NodeOptions nodeOptions;
+
+    @Mixin
+    private ReplicaCommands.ReplicasOption replicas;
+
+    @Mixin
+    private TimeoutOptions timeoutOptions;
+
+    @Option(
+            names = "--raft-port",
+            required = true,
+            paramLabel = "PORT",
+            description = "The port on which other replicas connect. --replicas must list it with --advertise-host.")
+    private int raftPort;
+
+    @Option(
+            names = "--election-timeout-ms",
+            paramLabel = "MS",
+            defaultValue = "250",
+            description = "The leader's silence after which a replica starts an election. Default: ${DEFAULT-VALUE}.")
+    private int electionTimeoutMillis;
+
+    @Option(
+            names = "--snapshot-interval-seconds",
+            paramLabel = "SECONDS",
+            defaultValue = "30",
+            description = "The interval of ledger snapshots, which bound the log. Default: ${DEFAULT-VALUE}.")
+    private int snapshotIntervalSeconds;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        NodeProcess process = NodeProcess.start(nodeOptions);
+        var raftConfig = new RaftConfig(
+                nodeOptions.getName(),
+                new Address(nodeOptions.getAdvertiseHost(), raftPort).toString(),
+                nodeOptions.getAdvertisedPeerAddress().toString(),
+                replicas.listAddresses(),
+                nodeOptions.getDataDirectory().toAbsolutePath(),
+                electionTimeoutMillis,
+                snapshotIntervalSeconds);
+        WalletNode node = WalletNode.start(process, raftConfig, timeoutOptions.toTimeouts());
+        process.runUntilSigterm(node::drain);
+        return 0;
+    }
+}

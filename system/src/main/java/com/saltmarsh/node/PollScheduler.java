@@ -1,0 +1,53 @@
+package com.saltmarsh.node;
+
+import com.saltmarsh.protocol.ProtocolNode;
+import com.saltmarsh.transport.EventLoops;
+import io.netty.channel.EventLoop;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Calls {@link ProtocolNode#poll} after each batch of events, and when its delay ends. Confined to the event loop. */
+public final class PollScheduler {
+    /** The timer is kept unless the new deadline is earlier by more than this. */
+    private static final long TIMER_SLACK_NANOS = 50_000;
+
+    private final EventLoop loop;
+    private final ProtocolNode node;
+    private final Runnable pollTask = Halt.guardTask(this::pollNode);
+    private boolean isPollRequested;
+    private @Nullable Future<?> timer;
+    private long timerDeadlineNanos;
+
+    public PollScheduler(EventLoop loop, ProtocolNode node) {
+        this.loop = loop;
+        this.node = node;
+    }
+
+    /** Polls at the end of this loop iteration, before the flush of any frame that is sent after this call. */
+    public void requestPoll() {
+        if (!isPollRequested) {
+            isPollRequested = true;
+            EventLoops.runAfterIteration(loop, pollTask);
+        }
+    }
+
+    private void pollNode() {
+        isPollRequested = false;
+        long delayNanos = node.poll();
+        long deadlineNanos = System.nanoTime() + delayNanos;
+        if (timer != null) {
+            if (timerDeadlineNanos - deadlineNanos <= TIMER_SLACK_NANOS) {
+                return;
+            }
+            timer.cancel(false);
+        }
+        timerDeadlineNanos = deadlineNanos;
+        timer = loop.schedule(this::expireTimer, delayNanos, TimeUnit.NANOSECONDS);
+    }
+
+    private void expireTimer() {
+        timer = null;
+        requestPoll();
+    }
+}

@@ -1,0 +1,203 @@
+package com.saltmarsh.node.wallet;
+
+import com.saltmarsh.admin.WalletAccess;
+import com.saltmarsh.node.EventRecorder;
+import com.saltmarsh.node.Halt;
+import com.saltmarsh.node.PollScheduler;
+import com.saltmarsh.node.WalletLink;
+import com.saltmarsh.protocol.Clock;
+import com.saltmarsh.protocol.Timeouts;
+import com.saltmarsh.protocol.ledger.AdminCommand;
+import com.saltmarsh.protocol.ledger.CommandResult;
+import com.saltmarsh.protocol.ledger.LeaderCommand;
+import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerSnapshot;
+import com.saltmarsh.protocol.message.Message;
+import com.saltmarsh.protocol.wallet.WalletReplica;
+import com.saltmarsh.raft.RaftConfig;
+import com.saltmarsh.raft.RaftLog;
+import com.saltmarsh.raft.RaftTransport;
+import com.saltmarsh.raft.ReplicaStatus;
+import com.saltmarsh.raft.StateMachine;
+import com.saltmarsh.transport.ConnectionListener;
+import com.saltmarsh.transport.EventLoops;
+import io.netty.channel.EventLoop;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * A {@link WalletReplica} on the Raft log. The replica is confined to one event loop, which has no sockets and does no
+ * decoding: Raft, the peer connections and the admin API pass it decoded values.
+ */
+final class ReplicatedWallet implements WalletAccess {
+    private final EventLoop loop = EventLoops.createLoop("wallet");
+    private final SecureRandom random = new SecureRandom();
+    private final Map<Long, CompletableFuture<CommandResult>> pendingProposals = new ConcurrentHashMap<>();
+    private final WalletReplica replica;
+    private final RaftLog log;
+    private final PollScheduler pollScheduler;
+    private final WalletMetrics metrics;
+
+    ReplicatedWallet(
+            RaftConfig config, RaftTransport transport, Timeouts timeouts, Clock clock, PrometheusRegistry registry) {
+        replica = new WalletReplica(timeouts, clock, this::appendCommand, new EventRecorder(registry));
+        log = new RaftLog(config, transport, new LedgerStateMachine(), this::runOnLoop, Halt::halt);
+        pollScheduler = new PollScheduler(loop, replica);
+        metrics = new WalletMetrics(registry, log);
+        var _ = loop.scheduleWithFixedDelay(
+                () -> runOnLoop(() -> metrics.sampleLedger(replica.getLedger(), clock.getEpochMillis())),
+                0,
+                WalletMetrics.SAMPLE_INTERVAL_MILLIS,
+                TimeUnit.MILLISECONDS);
+    }
+
+    RaftLog getLog() {
+        return log;
+    }
+
+    ConnectionListener createPeerListener() {
+        return new WalletLink(this::runOnLoop, new PeerHandler());
+    }
+
+    @Override
+    public CompletableFuture<CommandResult> proposeCommand(AdminCommand command, Duration timeout) {
+        long proposalId = random.nextLong(1, Long.MAX_VALUE);
+        byte[] entry = StorageFormat.ENTRY_CODEC.encode(new LogEntry(proposalId, command));
+        var result = new CompletableFuture<CommandResult>();
+        pendingProposals.put(proposalId, result);
+        Future<?> timeoutTask = loop.schedule(
+                () -> result.completeExceptionally(new TimeoutException(
+                        "no quorum of wallet replicas answered within timeoutMillis=" + timeout.toMillis())),
+                timeout.toNanos(),
+                TimeUnit.NANOSECONDS);
+        // The barrier makes a follower learn of the commit now, rather than from the next heartbeat.
+        var _ = log.proposeEntry(entry, timeout)
+                .thenCompose(_ ->
+                        result.isDone() ? CompletableFuture.completedFuture(null) : log.requestReadBarrier(timeout))
+                .whenComplete((_, failure) -> {
+                    if (failure != null) {
+                        result.completeExceptionally(failure);
+                    }
+                });
+        return result.whenComplete((_, _) -> {
+            pendingProposals.remove(proposalId, result);
+            timeoutTask.cancel(false);
+        });
+    }
+
+    @Override
+    public CompletableFuture<Void> requestReadBarrier(Duration timeout) {
+        return log.requestReadBarrier(timeout);
+    }
+
+    @Override
+    public <T> CompletableFuture<T> readLedger(Function<Ledger, T> reader) {
+        return CompletableFuture.supplyAsync(() -> reader.apply(replica.getLedger()), loop);
+    }
+
+    @Override
+    public CompletableFuture<List<byte[]>> requestSamples() {
+        var samples = new CompletableFuture<List<byte[]>>();
+        runOnLoop(() -> replica.requestSamples(samples::complete));
+        return samples;
+    }
+
+    @Override
+    public Optional<String> findLeaderName() {
+        return log.findLeader().map(ReplicaStatus::name);
+    }
+
+    private void appendCommand(long term, LeaderCommand command) {
+        log.appendEntry(term, StorageFormat.ENTRY_CODEC.encode(new LogEntry(0, command)));
+    }
+
+    private void runOnLoop(Runnable task) {
+        loop.execute(Halt.guardTask(() -> {
+            pollScheduler.requestPoll();
+            task.run();
+        }));
+    }
+
+    private final class PeerHandler implements WalletLink.Handler {
+        @Override
+        public void onConnected(WalletLink link) {
+            metrics.peerConnections.inc();
+            replica.onConnected(link);
+        }
+
+        @Override
+        public void onMessage(WalletLink link, Message message) {
+            metrics.countMessage(message);
+            replica.onMessage(link, message);
+        }
+
+        @Override
+        public void onClosed(WalletLink link) {
+            metrics.peerConnections.dec();
+            replica.onClosed(link);
+        }
+    }
+
+    private final class LedgerStateMachine implements StateMachine<LogEntry, LedgerSnapshot> {
+        @Override
+        public LogEntry decodeEntry(byte[] entry) {
+            metrics.entries.inc();
+            metrics.entryBytes.inc(entry.length);
+            return StorageFormat.ENTRY_CODEC.decode(entry);
+        }
+
+        @Override
+        public LedgerSnapshot decodeSnapshot(byte[] snapshot) {
+            return StorageFormat.SNAPSHOT_CODEC.decode(snapshot);
+        }
+
+        @Override
+        public void applyEntry(long index, long term, LogEntry entry) {
+            CommandResult result = replica.applyCommand(index, term, entry.command());
+            CompletableFuture<CommandResult> proposal = pendingProposals.get(entry.proposalId());
+            if (proposal != null) {
+                proposal.complete(result);
+            }
+        }
+
+        @Override
+        public void startLeading(long term) {
+            metrics.isLeader.set(1);
+            metrics.electionsWon.inc();
+            replica.onLeaderStart(term);
+        }
+
+        @Override
+        public void stopLeading() {
+            metrics.isLeader.set(0);
+            replica.onLeaderStop();
+        }
+
+        @Override
+        public Supplier<byte[]> captureSnapshot() {
+            LedgerSnapshot snapshot = replica.getLedger().captureSnapshot();
+            return () -> {
+                byte[] encoded = StorageFormat.SNAPSHOT_CODEC.encode(snapshot);
+                metrics.snapshots.inc();
+                metrics.snapshotBytes.set(encoded.length);
+                return encoded;
+            };
+        }
+
+        @Override
+        public void restoreSnapshot(LedgerSnapshot snapshot) {
+            replica.restoreSnapshot(snapshot);
+        }
+    }
+}

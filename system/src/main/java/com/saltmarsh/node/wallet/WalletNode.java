@@ -1,0 +1,112 @@
+package com.saltmarsh.node.wallet;
+
+import com.saltmarsh.admin.AdminApi;
+import com.saltmarsh.http.HealthEndpoints;
+import com.saltmarsh.http.HttpServer;
+import com.saltmarsh.http.Router;
+import com.saltmarsh.node.NodeOptions;
+import com.saltmarsh.node.NodeProcess;
+import com.saltmarsh.node.SystemClock;
+import com.saltmarsh.node.WalletLink;
+import com.saltmarsh.protocol.Timeouts;
+import com.saltmarsh.protocol.ledger.AdminCommand;
+import com.saltmarsh.protocol.model.NodeInfo;
+import com.saltmarsh.raft.RaftConfig;
+import com.saltmarsh.raft.RaftTransport;
+import com.saltmarsh.receipt.ReceiptNode;
+import com.saltmarsh.transport.Address;
+import com.saltmarsh.transport.EventLoops;
+import com.saltmarsh.transport.Transport;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A wallet process: the replicated ledger and a receipt store, behind a Raft port, a peer port and an HTTP port. */
+public final class WalletNode {
+    private static final Logger LOG = LoggerFactory.getLogger(WalletNode.class);
+    private static final Duration REGISTRATION_TIMEOUT = Duration.ofSeconds(2);
+    private static final long REGISTRATION_RETRY_MILLIS = 50;
+    private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(3);
+    /** Lets admin requests that are in progress finish before the process exits. */
+    private static final Duration DRAIN_DELAY = Duration.ofMillis(250);
+
+    private final ReplicatedWallet wallet;
+    private final ReceiptNode receipts;
+    private volatile boolean isRegistered;
+    private volatile boolean isDraining;
+
+    private WalletNode(ReplicatedWallet wallet, ReceiptNode receipts) {
+        this.wallet = wallet;
+        this.receipts = receipts;
+    }
+
+    /** Returns once the ports are open. The node is ready later, when it has caught up with a leader. */
+    public static WalletNode start(NodeProcess process, RaftConfig raftConfig, Timeouts timeouts) throws IOException {
+        NodeOptions options = process.getOptions();
+        var clock = new SystemClock();
+        var wallet = new ReplicatedWallet(
+                raftConfig, new RaftTransport(process.getTls()), timeouts, clock, process.getRegistry());
+        var receipts = ReceiptNode.open(options.getDataDirectory(), process.getTls(), process.getRegistry());
+        var node = new WalletNode(wallet, receipts);
+
+        Address peerAddress = options.getPeerListenAddress();
+        wallet.getLog()
+                .start(new Address(
+                        peerAddress.host(), Address.parse(raftConfig.address()).port()));
+        int peerThreadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 3, 1, 4);
+        new Transport(EventLoops.createGroup("peer-io", peerThreadCount), process.getTls())
+                .listen(
+                        peerAddress,
+                        Map.of(
+                                WalletLink.SERVICE,
+                                wallet::createPeerListener,
+                                ReceiptNode.SERVICE,
+                                receipts::createListener));
+
+        var router = new Router();
+        new HealthEndpoints(process.getRegistry(), node::isReady).addRoutes(router);
+        new AdminApi(wallet, clock, timeouts).addRoutes(router);
+        HttpServer.start(EventLoops.createGroup("http", 1), process.getHttpBinding(), router, process.getTokens());
+
+        node.registerNode(new NodeInfo(
+                NodeInfo.Role.WALLET,
+                options.getName(),
+                new SecureRandom().nextLong(),
+                options.getHostId(),
+                options.getZone(),
+                options.getAdvertisedPeerAddress().toString(),
+                options.getHttpUrl()));
+        return node;
+    }
+
+    /** Prepares the exit. The log needs no closing, because it acknowledges nothing before it is synced. */
+    public void drain() throws InterruptedException {
+        isDraining = true;
+        wallet.getLog().transferLeadership(TRANSFER_TIMEOUT);
+        Thread.sleep(DRAIN_DELAY);
+        receipts.close();
+    }
+
+    private boolean isReady() {
+        return isRegistered && !isDraining && wallet.getLog().findLeader().isPresent();
+    }
+
+    /** Publishes this replica's addresses. Applying that entry also proves that the replica has caught up. */
+    private void registerNode(NodeInfo nodeInfo) {
+        var _ = wallet.proposeCommand(new AdminCommand.RegisterNode(nodeInfo), REGISTRATION_TIMEOUT)
+                .whenComplete((_, failure) -> {
+                    if (failure == null) {
+                        LOG.info("This replica has caught up and is ready");
+                        isRegistered = true;
+                    } else {
+                        CompletableFuture.delayedExecutor(REGISTRATION_RETRY_MILLIS, TimeUnit.MILLISECONDS)
+                                .execute(() -> registerNode(nodeInfo));
+                    }
+                });
+    }
+}
