@@ -20,6 +20,8 @@ public final class Main {
         SpendCommand.class,
         LeaseCommand.class,
         NodeCommand.class,
+        LoadCommand.class,
+        VerifyCommand.class,
         InitCommand.class,
         TokenCommand.class,
         WalletCommand.class,

@@ -1,5 +1,6 @@
 package com.saltmarsh.load.workload;
 
+import java.util.HexFormat;
 import java.util.List;
 
 /**
@@ -9,4 +10,9 @@ import java.util.List;
  */
 public record GeneratedRequest(long id, Placement placement, String country, int deviceType, List<String> segments) {
     public static final String IMPRESSION_ID = "1";
+
+    /** Returns the OpenRTB request id. */
+    public String formatId() {
+        return HexFormat.of().toHexDigits(id);
+    }
 }

@@ -7,7 +7,6 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.saltmarsh.wire.WireWriter;
 import java.math.BigDecimal;
-import java.util.HexFormat;
 import java.util.List;
 
 /**
@@ -35,7 +34,7 @@ final class RequestJsonWriter {
     void writeRequest(GeneratedRequest request, WireWriter output) {
         byte[] prefix = placementPrefixes[request.placement().index()];
         output.writeRaw(prefix, 0, prefix.length);
-        String id = HexFormat.of().toHexDigits(request.id());
+        String id = request.formatId();
         writeText(
                 ",\"id\":\"" + id + "\",\"source\":{\"fd\":1,\"tid\":\"t-" + id + "\"},\"device\":{\"ua\":\""
                         + USER_AGENTS.get(Market.DEVICE_TYPES.indexOf(request.deviceType()))

@@ -5,7 +5,9 @@ import com.saltmarsh.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 
 /**
@@ -22,6 +24,7 @@ public final class Workload {
     private final Market market;
     private final PhaseInventory[] phases;
     private final List<Campaign> campaigns;
+    private final Map<String, Integer> campaignIndexes = new HashMap<>();
     private final RequestJsonWriter jsonWriter;
 
     public Workload(WorkloadSpec spec) {
@@ -36,6 +39,7 @@ public final class Workload {
             placements.addAll(phases[index].placements);
         }
         campaigns = List.copyOf(allCampaigns);
+        campaigns.forEach(campaign -> campaignIndexes.put(campaign.id(), campaignIndexes.size()));
         jsonWriter = new RequestJsonWriter(placements);
     }
 
@@ -46,6 +50,11 @@ public final class Workload {
     /** Returns the campaigns as they are before any edit: those under Zipf demand, then those of each phase. */
     public List<Campaign> getCampaigns() {
         return campaigns;
+    }
+
+    /** Returns an index into {@link #getCampaigns}, or -1 if no campaign has {@code campaignId}. */
+    public int findCampaignIndex(String campaignId) {
+        return campaignIndexes.getOrDefault(campaignId, -1);
     }
 
     /** Returns the edits in the order in which they are due. */

@@ -125,7 +125,7 @@ public record WorkloadSpec(
                 List.of(newPhases));
     }
 
-    static void requireRange(String name, Number value, long minimum, long maximum) {
+    public static void requireRange(String name, Number value, long minimum, long maximum) {
         if (!(value.doubleValue() >= minimum && value.doubleValue() <= maximum)) {
             throw new IllegalArgumentException("%s=%s must be from %d to %d".formatted(name, value, minimum, maximum));
         }

@@ -1,0 +1,95 @@
+package com.saltmarsh.cli;
+
+import com.saltmarsh.verify.FaultEvent;
+import com.saltmarsh.verify.VerificationReport;
+import com.saltmarsh.verify.Verifier;
+import com.saltmarsh.verify.VerifyOptions;
+import java.io.IOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code saltmarsh verify}. */
+@Command(
+        name = "verify",
+        description = "Judge the five promises and every answer from the records of 'saltmarsh load'.",
+        footer = {
+            "",
+            "The exit status is " + VerifyCommand.VIOLATION_STATUS + " if a check is violated.",
+            "",
+            "Examples:",
+            "  saltmarsh verify run.record",
+            "  saltmarsh verify --events faults.ndjson --timeline run.csv records/*.record"
+        })
+final class VerifyCommand implements Callable<Integer> {
+    static final int VIOLATION_STATUS = 3;
+
+    @Parameters(arity = "1..*", paramLabel = "RECORD", description = "The record of each generator of one run.")
+    private List<Path> recordFiles;
+
+    @Option(
+            names = "--events",
+            paramLabel = "FILE",
+            description = {
+                "Faults as NDJSON, with time, kind, node and gateway_url.",
+                "Kinds: kill, pause, partition, cut-off, degrade, clock-jump, restart, resume, heal."
+            })
+    private @Nullable Path eventsFile;
+
+    @Option(names = "--timeline", paramLabel = "FILE", description = "Write each second's figures as CSV.")
+    private @Nullable Path timelineFile;
+
+    @Option(
+            names = "--clock-skew-ms",
+            paramLabel = "MS",
+            description = "The most by which the machines' clocks differ. Default: ${DEFAULT-VALUE}.")
+    private long clockSkewMillis = VerifyOptions.DEFAULTS.clockSkew().toMillis();
+
+    @Option(
+            names = "--max-miss-percent",
+            paramLabel = "PERCENT",
+            description = "P5's limit on the misses of all campaigns together. Default: ${DEFAULT-VALUE}.")
+    private double maxMissPercent = 100 * VerifyOptions.DEFAULTS.maxMissShare();
+
+    @Option(
+            names = "--max-report-refusal-ms",
+            paramLabel = "MS",
+            description = "P4's limit on refused reports after one node fails. Default: ${DEFAULT-VALUE}.")
+    private long maxReportRefusalMillis =
+            VerifyOptions.DEFAULTS.maxReportRefusal().toMillis();
+
+    @Option(
+            names = "--latency-limit-ms",
+            paramLabel = "MS",
+            description = "The latency up to which a correct answer is goodput. Default: ${DEFAULT-VALUE}.")
+    private long latencyLimitMillis = VerifyOptions.DEFAULTS.latencyLimit().toMillis();
+
+    @Option(names = "--json", description = "Print the report as JSON.")
+    private boolean isJson;
+
+    @Override
+    public Integer call() throws IOException {
+        VerifyOptions options = new VerifyOptions(
+                eventsFile == null ? List.of() : FaultEvent.readFile(eventsFile),
+                Duration.ofMillis(clockSkewMillis),
+                maxMissPercent / 100,
+                Duration.ofMillis(maxReportRefusalMillis),
+                Duration.ofMillis(latencyLimitMillis));
+        System.err.println("Judging " + recordFiles);
+        VerificationReport report = Verifier.verifyRecords(recordFiles, options);
+        System.out.println(isJson ? JsonOutput.formatJson(report) : report.formatText());
+        if (timelineFile != null) {
+            try (Writer writer = Files.newBufferedWriter(timelineFile)) {
+                report.timeline().writeCsv(writer);
+            }
+        }
+        return report.isValid() ? 0 : VIOLATION_STATUS;
+    }
+}

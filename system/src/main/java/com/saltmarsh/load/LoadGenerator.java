@@ -1,0 +1,193 @@
+package com.saltmarsh.load;
+
+import com.saltmarsh.load.record.RecordWriter;
+import com.saltmarsh.load.record.RunHeader;
+import com.saltmarsh.load.workload.Phase;
+import com.saltmarsh.load.workload.Workload;
+import com.saltmarsh.load.workload.WorkloadSpec;
+import com.saltmarsh.transport.EventLoops;
+import com.saltmarsh.transport.ServerSocket;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Runs one generator's part of a workload against the public HTTP interface, open loop, and records it. */
+public final class LoadGenerator {
+    private static final int REQUESTS_PER_SECOND_PER_THREAD = 45_000;
+    private static final int MAX_WARM_UP_RATE = 20_000;
+    private static final int MAX_WARM_UP_SECONDS = 4;
+    /** Compiled code outlives a run, so later runs in the same JVM skip the warm-up. */
+    private static final AtomicInteger HIGHEST_WARM_UP_RATE = new AtomicInteger();
+
+    private final Workload workload;
+    private final WorkloadSpec spec;
+    private final LoadTarget target;
+    private final LoadOptions options;
+    private final LoadListener listener;
+    private final JdkSslContext tlsContext;
+    private final int requestsPerSecond;
+    private final boolean usesWallet;
+
+    public LoadGenerator(Workload workload, LoadTarget target, LoadOptions options, LoadListener listener)
+            throws IOException {
+        this.workload = workload;
+        this.target = target;
+        this.options = options;
+        this.listener = listener;
+        spec = workload.getSpec();
+        WorkloadSpec.requireRange("generatorIndex", options.generatorIndex(), 0, spec.generatorCount() - 1);
+        WorkloadSpec.requireRange("warmupSeconds", options.warmupSeconds(), 0, spec.durationSeconds() - 1);
+        if (spec.generatorCount() > 1 && options.startTime() == null) {
+            throw new IllegalArgumentException(
+                    "generatorCount=%d needs a common start time".formatted(spec.generatorCount()));
+        }
+        requestsPerSecond = workload.getRequestsPerSecond(options.generatorIndex());
+        usesWallet = options.generatorIndex() == 0 && !target.walletUrls().isEmpty();
+        Path caCertificate = target.caCertificate();
+        tlsContext = (JdkSslContext) SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(caCertificate == null ? null : caCertificate.toFile())
+                .build();
+    }
+
+    /**
+     * Imports the campaigns, sends the traffic, and waits for the final spend reports.
+     *
+     * @param recordFile must not exist yet; null keeps no record
+     */
+    public LoadSummary runLoad(@Nullable Path recordFile) throws IOException, InterruptedException {
+        int threadCount = options.threadCount() > 0
+                ? options.threadCount()
+                : Math.min(
+                        Math.ceilDiv(requestsPerSecond, REQUESTS_PER_SECOND_PER_THREAD),
+                        Runtime.getRuntime().availableProcessors());
+        EventLoopGroup group = EventLoops.createGroup("load", threadCount);
+        try (BlockingHttpClient httpClient = new BlockingHttpClient(tlsContext);
+                GatewayMonitor monitor = new GatewayMonitor(target, httpClient)) {
+            monitor.startMonitoring();
+            try (OutputStream output = recordFile == null
+                    ? OutputStream.nullOutputStream()
+                    : new BufferedOutputStream(Files.newOutputStream(recordFile, StandardOpenOption.CREATE_NEW))) {
+                List<EventLoop> loops =
+                        Stream.generate(group::next).limit(threadCount).toList();
+                return recordRun(loops, monitor, new WalletClient(httpClient, target), output);
+            }
+        } finally {
+            shutDownGroup(group);
+        }
+    }
+
+    private LoadSummary recordRun(
+            List<EventLoop> loops, GatewayMonitor monitor, WalletClient wallet, OutputStream output)
+            throws IOException, InterruptedException {
+        long leaseTtlMillis = usesWallet ? wallet.fetchLeaseTtlMillis() : 0;
+        Instant biddingTime = usesWallet ? importCampaigns(wallet) : Instant.now();
+        warmUp(loops);
+        RunClock clock = new RunClock(chooseStartTime(biddingTime));
+        RecordWriter writer = new RecordWriter(
+                output,
+                workload,
+                new RunHeader(
+                        spec,
+                        options.generatorIndex(),
+                        clock.startTime.toEpochMilli(),
+                        options.warmupSeconds(),
+                        options.gatewaySkew(),
+                        leaseTtlMillis));
+        listener.onProgress("Sending %d requests/s for %d s from %s"
+                .formatted(requestsPerSecond, spec.durationSeconds(), clock.startTime));
+        listener.onStart(clock.startTime);
+
+        TrafficDriver driver = new TrafficDriver(workload, options, clock, loops, tlsContext);
+        BatchRecorder recorder = new BatchRecorder(writer, options.warmupSeconds());
+        SpendPoller poller = new SpendPoller(wallet, workload, clock, writer);
+        CpuMeter targetCpu = new CpuMeter(target.processRoles());
+        CpuMeter generatorCpu = new CpuMeter(() -> Map.of(ProcessHandle.current(), "generator"));
+        try (TaskGroup tasks = new TaskGroup()) {
+            for (CpuMeter meter : List.of(targetCpu, generatorCpu)) {
+                tasks.startTask(() -> meter.measureInterval(clock, options.warmupSeconds(), spec.durationSeconds()));
+            }
+            tasks.startTask(() -> reportProgress(clock, driver.statistics));
+            if (usesWallet) {
+                poller.startPolling(tasks, driver.statistics::getRecentWinnerId);
+                new CampaignEditor(wallet, workload, clock, writer).startEditing(tasks);
+            }
+            driver.sendTraffic(monitor::getGateways, recorder);
+            tasks.awaitTasks();
+        }
+        if (usesWallet) {
+            listener.onProgress("Reading the final spend");
+            poller.pollUntilSettled(options.settleTimeout());
+        }
+        writer.writeEnd();
+        return recorder.createSummary(targetCpu, generatorCpu, driver.statistics.drainSendLags());
+    }
+
+    /** Returns the time by which the campaigns must bid: 2 s after a small import, 5 s after one of 40,000. */
+    private Instant importCampaigns(WalletClient wallet) throws IOException, InterruptedException {
+        int campaignCount = workload.getCampaigns().size();
+        listener.onProgress("Importing %d campaigns with the id prefix %s".formatted(campaignCount, spec.idPrefix()));
+        wallet.importNewCampaigns(workload.getCampaigns());
+        return Instant.now().plusMillis(2_000 + 3_000L * campaignCount / 40_000);
+    }
+
+    private void warmUp(List<EventLoop> loops) throws IOException, InterruptedException {
+        int rate = Math.min(2 * requestsPerSecond, MAX_WARM_UP_RATE);
+        if (HIGHEST_WARM_UP_RATE.getAndAccumulate(rate, Math::max) >= rate) {
+            return;
+        }
+        listener.onProgress("Warming up the generator");
+        int seconds = Math.ceilDiv(MAX_WARM_UP_SECONDS * rate, MAX_WARM_UP_RATE);
+        WorkloadSpec warmUpSpec =
+                WorkloadSpec.createZipf(0, 1_000, rate, seconds).withPhases(Phase.createFlashCrowd(0, 1, 1));
+        Workload warmUpWorkload = new Workload(warmUpSpec);
+        RecordWriter writer = new RecordWriter(
+                OutputStream.nullOutputStream(), warmUpWorkload, new RunHeader(warmUpSpec, 0, 0, 0, 0, 0));
+        EventLoopGroup serverGroup = EventLoops.createGroup("warm-up", 1);
+        try (ServerSocket server = WarmUpServer.startServer(serverGroup)) {
+            List<Gateway> gateways = List.of(new Gateway("http://127.0.0.1:" + server.getPort(), "warm-up"));
+            new TrafficDriver(warmUpWorkload, LoadOptions.DEFAULTS, new RunClock(Instant.now()), loops, tlsContext)
+                    .sendTraffic(() -> gateways, new BatchRecorder(writer, 0));
+        } finally {
+            shutDownGroup(serverGroup);
+        }
+    }
+
+    private Instant chooseStartTime(Instant biddingTime) throws IOException {
+        Instant readyTime = Collections.max(List.of(biddingTime, Instant.now().plus(TrafficDriver.LEAD_TIME)));
+        Instant startTime = options.startTime();
+        if (startTime != null && startTime.isBefore(readyTime)) {
+            throw new IOException(
+                    "startTime=%s is too early: this generator is ready at %s".formatted(startTime, readyTime));
+        }
+        return startTime == null ? readyTime : startTime;
+    }
+
+    private void reportProgress(RunClock clock, LiveStatistics statistics) throws InterruptedException {
+        for (int second = 1; second <= spec.durationSeconds(); second++) {
+            clock.sleepUntil(Duration.ofSeconds(second));
+            listener.onProgress("%4d/%d s  %s".formatted(second, spec.durationSeconds(), statistics.drainProgress()));
+        }
+    }
+
+    private static void shutDownGroup(EventLoopGroup group) {
+        group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+}

@@ -1,0 +1,133 @@
+package com.saltmarsh.load;
+
+import static com.saltmarsh.load.workload.WorkloadSpec.requireRange;
+
+import java.time.Duration;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How one generator sends its part of a workload.
+ *
+ * @param generatorIndex generator 0 also imports the campaigns, applies the edits and polls spend
+ * @param startTime common to all generators of a run; null starts a single generator as soon as it is ready
+ * @param warmupSeconds the first seconds, which are recorded and verified but left out of the summary
+ * @param threadCount the number of event loops; 0 derives it from the rate
+ * @param maxConnections over all gateways and threads; 0 derives it from the rate
+ * @param gatewaySkew see {@link com.saltmarsh.load.workload.GatewayWeights}
+ * @param failover whether traffic moves off a gateway that fails
+ * @param responseTimeout long by default, because the bid of a gateway that resumes after a pause is still charged
+ * @param settleTimeout how long the final poll waits for reports that are current and show no money in doubt
+ */
+public record LoadOptions(
+        int generatorIndex,
+        @Nullable Instant startTime,
+        int warmupSeconds,
+        int threadCount,
+        int maxConnections,
+        double gatewaySkew,
+        boolean failover,
+        Duration responseTimeout,
+        Duration settleTimeout) {
+
+    public static final LoadOptions DEFAULTS =
+            new LoadOptions(0, null, 0, 0, 0, 0, true, Duration.ofSeconds(30), Duration.ofSeconds(15));
+
+    public LoadOptions {
+        requireRange("threadCount", threadCount, 0, 256);
+        requireRange("maxConnections", maxConnections, 0, 1_000_000);
+        requireRange("gatewaySkew", gatewaySkew, 0, 10);
+        requireRange("responseTimeoutMillis", responseTimeout.toMillis(), 10, 300_000);
+    }
+
+    public LoadOptions withGeneratorIndex(int newGeneratorIndex) {
+        return new LoadOptions(
+                newGeneratorIndex,
+                startTime,
+                warmupSeconds,
+                threadCount,
+                maxConnections,
+                gatewaySkew,
+                failover,
+                responseTimeout,
+                settleTimeout);
+    }
+
+    public LoadOptions withStartTime(Instant newStartTime) {
+        return new LoadOptions(
+                generatorIndex,
+                newStartTime,
+                warmupSeconds,
+                threadCount,
+                maxConnections,
+                gatewaySkew,
+                failover,
+                responseTimeout,
+                settleTimeout);
+    }
+
+    public LoadOptions withWarmupSeconds(int newWarmupSeconds) {
+        return new LoadOptions(
+                generatorIndex,
+                startTime,
+                newWarmupSeconds,
+                threadCount,
+                maxConnections,
+                gatewaySkew,
+                failover,
+                responseTimeout,
+                settleTimeout);
+    }
+
+    public LoadOptions withThreadCount(int newThreadCount) {
+        return new LoadOptions(
+                generatorIndex,
+                startTime,
+                warmupSeconds,
+                newThreadCount,
+                maxConnections,
+                gatewaySkew,
+                failover,
+                responseTimeout,
+                settleTimeout);
+    }
+
+    public LoadOptions withGatewaySkew(double newGatewaySkew) {
+        return new LoadOptions(
+                generatorIndex,
+                startTime,
+                warmupSeconds,
+                threadCount,
+                maxConnections,
+                newGatewaySkew,
+                failover,
+                responseTimeout,
+                settleTimeout);
+    }
+
+    public LoadOptions withFailover(boolean newFailover) {
+        return new LoadOptions(
+                generatorIndex,
+                startTime,
+                warmupSeconds,
+                threadCount,
+                maxConnections,
+                gatewaySkew,
+                newFailover,
+                responseTimeout,
+                settleTimeout);
+    }
+
+    public LoadOptions withResponseTimeout(Duration newResponseTimeout) {
+        return new LoadOptions(
+                generatorIndex,
+                startTime,
+                warmupSeconds,
+                threadCount,
+                maxConnections,
+                gatewaySkew,
+                failover,
+                newResponseTimeout,
+                settleTimeout);
+    }
+}

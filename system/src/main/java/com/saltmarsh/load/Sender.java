@@ -1,0 +1,213 @@
+package com.saltmarsh.load;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.saltmarsh.load.RequestBatch.PendingRequest;
+import com.saltmarsh.load.record.Answer;
+import com.saltmarsh.load.record.Bid;
+import com.saltmarsh.load.record.LatencyScale;
+import com.saltmarsh.load.record.Outcome;
+import com.saltmarsh.load.workload.Workload;
+import com.saltmarsh.wire.WireWriter;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.EventLoop;
+import io.netty.handler.ssl.SslContext;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Sends every {@code senderCount}th request when it is due, whatever became of earlier ones. Runs on one event loop. */
+final class Sender {
+    /** Requests that are due within one tick share a timer wake-up. The delay counts as latency. */
+    private static final long TICK_NANOS = MICROSECONDS.toNanos(100);
+    /** A request that could not be sent for this long is dropped, as its auction would be over. */
+    private static final long SEND_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
+
+    private static final long PROGRESS_CHECK_NANOS = MILLISECONDS.toNanos(10);
+    private static final long TIMEOUT_CHECK_NANOS = MILLISECONDS.toNanos(250);
+    /** Lets the loop read responses while it catches up. */
+    private static final int MAX_BURST_SIZE = 64;
+    /** A gateway that answers {@code unavailable} keeps one request in this many, to show that it does not bid. */
+    private static final int TRICKLE_PERIOD = 128;
+
+    /** What the senders of a generator share. The connection counts are for one sender, over all gateways. */
+    record Context(
+            Workload workload,
+            LoadOptions options,
+            RunClock clock,
+            SslContext tlsContext,
+            LiveStatistics statistics,
+            Consumer<Exception> failureHandler,
+            int senderCount,
+            int initialConnections,
+            int maxConnections) {}
+
+    private final Context context;
+    private final EventLoop loop;
+    private final int senderIndex;
+    private final List<ConnectionPool> pools = new ArrayList<>();
+    private final Queue<RequestBatch> batches = new ArrayDeque<>();
+    private final WireWriter json = new WireWriter(2_048);
+    private int nextIndex;
+    private boolean isClosed;
+
+    Sender(Context context, EventLoop loop, int senderIndex) {
+        this.context = context;
+        this.loop = loop;
+        this.senderIndex = senderIndex;
+        nextIndex = senderIndex;
+    }
+
+    /** Thread-safe. */
+    void addBatch(RequestBatch batch) {
+        loop.execute(() -> {
+            batches.add(batch);
+            if (batches.size() == 1) {
+                scheduleTask(this::sendDueRequests, 0);
+            }
+            if (pools.isEmpty()) {
+                scheduleTask(this::checkProgress, PROGRESS_CHECK_NANOS);
+                scheduleTask(this::checkTimeouts, TIMEOUT_CHECK_NANOS);
+            }
+            addPools(batch.gateways);
+        });
+    }
+
+    /** Thread-safe. */
+    void close() {
+        loop.execute(() -> {
+            isClosed = true;
+            pools.forEach(ConnectionPool::closeConnections);
+        });
+    }
+
+    static boolean isExpired(PendingRequest pending, long nowNanos) {
+        return nowNanos - pending.getDueNanos() > SEND_TIMEOUT_NANOS;
+    }
+
+    int getMaxConnectionsPerGateway() {
+        return Math.ceilDiv(context.maxConnections(), pools.size());
+    }
+
+    void routeRequest(PendingRequest pending, long nowNanos) {
+        int gatewayIndex = selectGateway(pending);
+        if (isExpired(pending, nowNanos)) {
+            recordAnswer(pending, gatewayIndex, Outcome.NOT_SENT, null);
+        } else {
+            pools.get(gatewayIndex).submitRequest(pending, nowNanos);
+        }
+    }
+
+    ByteBuf encodeRequest(PendingRequest pending, Gateway gateway) {
+        json.clear();
+        context.workload().writeJson(pending.request(), json);
+        String headEnd = json.size() + "\r\n\r\n";
+        ByteBuf buffer =
+                ByteBufAllocator.DEFAULT.directBuffer(gateway.requestHead.length + headEnd.length() + json.size());
+        ByteBufUtil.writeAscii(buffer.writeBytes(gateway.requestHead), headEnd);
+        return buffer.writeBytes(json.array(), 0, json.size());
+    }
+
+    void recordAnswer(PendingRequest pending, int gatewayIndex, Outcome outcome, @Nullable Bid bid) {
+        long latencyNanos = outcome.isAnswered()
+                ? context.clock().getNanos() - pending.getDueNanos()
+                : context.options().responseTimeout().toNanos();
+        Answer answer = new Answer(
+                outcome, bid, Math.clamp(Math.ceilDiv(latencyNanos, 1_000), 0, LatencyScale.MAX_MICROS), gatewayIndex);
+        if (senderIndex == 0) {
+            context.statistics().recordAnswer(answer);
+        }
+        pending.batch().setAnswer(pending.index(), answer);
+    }
+
+    private void addPools(List<Gateway> gateways) {
+        while (pools.size() < gateways.size()) {
+            ConnectionPool pool =
+                    new ConnectionPool(this, loop, context.tlsContext(), gateways.get(pools.size()), pools.size());
+            pools.add(pool);
+            for (int count = Math.ceilDiv(context.initialConnections(), gateways.size()); count > 0; count--) {
+                scheduleTask(pool::openConnection, MILLISECONDS.toNanos(count));
+            }
+        }
+    }
+
+    private void sendDueRequests() {
+        long nowNanos = context.clock().getNanos();
+        int sentCount = 0;
+        for (RequestBatch batch = batches.peek(); batch != null; batch = batches.peek()) {
+            if (nextIndex >= batch.dueNanos.length) {
+                batches.remove();
+                nextIndex = senderIndex;
+                continue;
+            }
+            long dueNanos = batch.dueNanos[nextIndex];
+            if (dueNanos > nowNanos || sentCount++ == MAX_BURST_SIZE) {
+                scheduleTask(
+                        this::sendDueRequests,
+                        Math.max(dueNanos, nowNanos + TICK_NANOS)
+                                - context.clock().getNanos());
+                return;
+            }
+            if (senderIndex == 0 && batch.second >= context.options().warmupSeconds()) {
+                context.statistics().recordSendLag(nowNanos - dueNanos);
+            }
+            routeRequest(batch.createRequest(nextIndex), nowNanos);
+            nextIndex += context.senderCount();
+        }
+    }
+
+    /** Spreads a failed gateway's requests evenly over the healthy ones. With none healthy, nothing moves. */
+    private int selectGateway(PendingRequest pending) {
+        List<Gateway> gateways = pending.batch().gateways;
+        int preferredIndex = pending.batch().weights.selectGatewayIndex(pending.request());
+        Gateway preferred = gateways.get(preferredIndex);
+        int randomBits = (int) pending.request().id() >>> 1;
+        if (preferred.isHealthy
+                || !context.options().failover()
+                || (preferred.isRefusing && randomBits % TRICKLE_PERIOD == 0)) {
+            return preferredIndex;
+        }
+        int[] healthyIndexes = new int[gateways.size()];
+        int healthyCount = 0;
+        for (int index = 0; index < healthyIndexes.length; index++) {
+            if (gateways.get(index).isHealthy) {
+                healthyIndexes[healthyCount++] = index;
+            }
+        }
+        return healthyCount == 0 ? preferredIndex : healthyIndexes[randomBits / TRICKLE_PERIOD % healthyCount];
+    }
+
+    private void checkProgress() {
+        scheduleTask(this::checkProgress, PROGRESS_CHECK_NANOS);
+        long nowNanos = context.clock().getNanos();
+        pools.forEach(pool -> pool.checkProgress(nowNanos));
+    }
+
+    private void checkTimeouts() {
+        scheduleTask(this::checkTimeouts, TIMEOUT_CHECK_NANOS);
+        long limitNanos =
+                context.clock().getNanos() - context.options().responseTimeout().toNanos();
+        pools.forEach(pool -> pool.abandonRequestsDueBefore(limitNanos));
+    }
+
+    private void scheduleTask(Runnable task, long delayNanos) {
+        loop.schedule(() -> runTask(task), delayNanos, NANOSECONDS);
+    }
+
+    private void runTask(Runnable task) {
+        try {
+            if (!isClosed) {
+                task.run();
+            }
+        } catch (RuntimeException exception) {
+            context.failureHandler().accept(exception);
+        }
+    }
+}

@@ -1,0 +1,65 @@
+package com.saltmarsh.load.record;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.saltmarsh.load.workload.Workload;
+import com.saltmarsh.wire.WireReader;
+import com.saltmarsh.wire.WireWriter;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/** A record file is {@link #VERSION_LINE} followed by entries. Each column is a Zstandard frame with a checksum. */
+record RecordEntry(EntryType type, List<byte[]> compressedColumns) {
+    static final String VERSION_LINE = "saltmarsh-load-record 1\n";
+    private static final int COMPRESSION_LEVEL = 1;
+
+    enum EntryType {
+        /** Columns: {@link RunHeader} as JSON, and the workload's fingerprint. */
+        HEADER,
+        /** Columns: gateway URLs, sampled bid id hashes, the latency histogram, and those of {@link AnswerCodec}. */
+        SECOND,
+        POLL,
+        EDIT,
+        END
+    }
+
+    static RecordEntry compressColumns(EntryType type, List<byte[]> columns) {
+        try (ZstdCompressCtx context =
+                new ZstdCompressCtx().setLevel(COMPRESSION_LEVEL).setChecksum(true)) {
+            return new RecordEntry(type, columns.stream().map(context::compress).toList());
+        }
+    }
+
+    static RecordEntry readFrom(WireReader reader) {
+        return new RecordEntry(reader.readEnum(EntryType.values()), reader.readList(WireReader::readBytes));
+    }
+
+    /** Detects a record whose writer derived other campaigns or requests from the same spec. */
+    static byte[] computeFingerprint(Workload workload) {
+        CRC32C checksum = new CRC32C();
+        int campaignCount = workload.getCampaigns().size();
+        long requestCount =
+                (long) workload.getRequestsPerSecond(0) * workload.getSpec().durationSeconds();
+        for (int percent = 0; percent <= 100; percent++) {
+            checksum.update(workload.getCampaigns()
+                    .get((campaignCount - 1) * percent / 100)
+                    .toString()
+                    .getBytes(UTF_8));
+            checksum.update(workload.createRequestJson(0, requestCount * percent / 100));
+        }
+        return Long.toHexString(checksum.getValue()).getBytes(UTF_8);
+    }
+
+    byte[] toByteArray() {
+        WireWriter writer = new WireWriter();
+        writer.writeEnum(type);
+        writer.writeList(compressedColumns, (column, output) -> output.writeBytes(column));
+        return writer.toByteArray();
+    }
+
+    byte[] decompressColumn(int index) {
+        return Zstd.decompress(compressedColumns.get(index));
+    }
+}

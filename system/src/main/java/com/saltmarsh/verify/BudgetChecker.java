@@ -1,0 +1,138 @@
+package com.saltmarsh.verify;
+
+import static com.saltmarsh.verify.Violations.formatSeconds;
+
+import com.saltmarsh.load.record.History;
+import com.saltmarsh.load.record.SpendPoll;
+import com.saltmarsh.verify.StallTracker.Stall;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.LongStream;
+
+/**
+ * Checks that no more and no less than each budget could be spent. A lost slice still shows as leased, and a campaign
+ * with other money bids on, so stranded money is visible only in campaigns that run to exhaustion after the fault.
+ */
+final class BudgetChecker {
+    private static final long RETURN_LIMIT_MICROS = 30_000_000;
+    /** How long a healthy cluster may take to recall the last slices of a campaign. */
+    private static final long RECALL_LIMIT_MICROS = 2_000_000;
+
+    private final History history;
+    private final List<CampaignHistory> campaigns;
+    private final List<CampaignHistory> exhaustedCampaigns;
+    private final FaultSchedule schedule;
+    private final List<Stall> stalls;
+    private final List<SpendPoll> pollsInDoubt;
+
+    BudgetChecker(History history, List<CampaignHistory> campaigns, FaultSchedule schedule, List<Stall> stalls) {
+        this.history = history;
+        this.campaigns = campaigns;
+        this.schedule = schedule;
+        this.stalls = stalls;
+        exhaustedCampaigns =
+                campaigns.stream().filter(CampaignHistory::endsExhausted).toList();
+        pollsInDoubt = history.getPolls().stream()
+                .filter(poll -> poll.sumInDoubtMicros() > 0)
+                .toList();
+    }
+
+    Check checkNoOverspend() {
+        Violations violations = new Violations(Check.Name.P1);
+        for (CampaignHistory entry : campaigns) {
+            long overspendMicros = entry.computeOverspendMicros();
+            if (overspendMicros > 0) {
+                violations.addViolation(
+                        "%s exceeded its budget by %d micros".formatted(entry.campaign.id(), overspendMicros));
+            }
+        }
+        return violations.toCheck(
+                !exhaustedCampaigns.isEmpty(),
+                "%d campaigns bid, and %d reached their budget"
+                        .formatted(
+                                campaigns.stream()
+                                        .filter(entry -> entry.spend.getTotalMicros() > 0)
+                                        .count(),
+                                exhaustedCampaigns.size()));
+    }
+
+    Check checkExhaustion() {
+        Violations violations = new Violations(Check.Name.EXHAUSTION);
+        for (Stall stall : stalls) {
+            long recallStartMicros = stall.endMicros() - RECALL_LIMIT_MICROS;
+            if (stall.isFinal()
+                    && stall.startMicros() <= recallStartMicros
+                    && schedule.isHealthy(recallStartMicros, stall.endMicros())) {
+                violations.addViolation(stall.describeStall());
+            }
+        }
+        return violations.toCheck(
+                !exhaustedCampaigns.isEmpty(),
+                "%d campaigns ended within one price of their budget".formatted(exhaustedCampaigns.size()));
+    }
+
+    Check checkReturn() {
+        Violations violations = new Violations(Check.Name.P3);
+        int provenCount = 0;
+        for (Incident incident : schedule.incidents) {
+            long deadlineMicros = Math.max(
+                    incident.faults().getLast().startMicros() + history.getLeaseTtlMicros() + RETURN_LIMIT_MICROS,
+                    incident.exceedsFaultModel() ? incident.computeWindowEndMicros() : 0);
+            findStalls(incident).stream()
+                    .filter(stall -> stall.endMicros() > deadlineMicros)
+                    .forEach(stall -> violations.addViolation(
+                            "after %s, %s".formatted(incident.describeFaults(), stall.describeStall())));
+            findPollsInDoubt(incident).stream()
+                    .filter(poll -> poll.sentMicros() > deadlineMicros)
+                    .forEach(poll -> violations.addViolation("after %s, %d micros were still in doubt at %s"
+                            .formatted(
+                                    incident.describeFaults(),
+                                    poll.sumInDoubtMicros(),
+                                    formatSeconds(poll.sentMicros()))));
+            provenCount += findReturnMicros(incident).isPresent() ? 1 : 0;
+        }
+        return violations.toCheck(
+                provenCount > 0,
+                schedule.incidents.isEmpty()
+                        ? "no fault"
+                        : "whole budgets were spent, and none stayed stranded, after %d of %d faults"
+                                .formatted(provenCount, schedule.incidents.size()));
+    }
+
+    /**
+     * Returns the time by which a budget had been spent to the end after the fault, the last stall had ended, and no
+     * money was in doubt. It is empty if the run ended before that.
+     */
+    OptionalLong findReturnMicros(Incident incident) {
+        List<Stall> incidentStalls = findStalls(incident);
+        List<SpendPoll> polls = findPollsInDoubt(incident);
+        OptionalLong firstExhaustionMicros = exhaustedCampaigns.stream()
+                .mapToLong(entry -> entry.spend.getLastBidMicros())
+                .filter(timeMicros -> timeMicros > incident.faults().getLast().startMicros())
+                .min();
+        boolean endsInDoubt = history.findFinalPoll().filter(polls::contains).isPresent();
+        if (firstExhaustionMicros.isEmpty()
+                || endsInDoubt
+                || incidentStalls.stream().anyMatch(Stall::isFinal)) {
+            return OptionalLong.empty();
+        }
+        return LongStream.concat(
+                        firstExhaustionMicros.stream(),
+                        LongStream.concat(
+                                incidentStalls.stream().mapToLong(Stall::endMicros),
+                                polls.stream().mapToLong(SpendPoll::receivedMicros)))
+                .max();
+    }
+
+    private List<Stall> findStalls(Incident incident) {
+        return stalls.stream()
+                .filter(stall -> schedule.isLatestIncident(incident, stall.startMicros()))
+                .toList();
+    }
+
+    private List<SpendPoll> findPollsInDoubt(Incident incident) {
+        return pollsInDoubt.stream()
+                .filter(poll -> schedule.isLatestIncident(incident, poll.receivedMicros()))
+                .toList();
+    }
+}

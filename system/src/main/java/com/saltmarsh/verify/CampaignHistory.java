@@ -1,0 +1,162 @@
+package com.saltmarsh.verify;
+
+import static com.saltmarsh.verify.Incident.NEVER;
+
+import com.saltmarsh.campaign.Campaign;
+import com.saltmarsh.load.record.EditResult;
+import com.saltmarsh.load.record.Exchange;
+import com.saltmarsh.load.record.History;
+import com.saltmarsh.load.record.SpendPoll;
+import com.saltmarsh.load.workload.CampaignEdit;
+import com.saltmarsh.load.workload.Workload;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * What callers know about one campaign's budget, status and spend over time. While an edit takes effect, a bid is
+ * allowed if either version allows it, and none is required.
+ */
+final class CampaignHistory {
+    /** How long after its acknowledgement an edit that does not bind at once may take to reach every bidder. */
+    private static final long PROPAGATION_MICROS = 2_000_000;
+
+    /**
+     * May be in force from {@code earliestMicros}, rules out earlier versions from {@code bindingMicros}, and must bid
+     * from {@code certainMicros}.
+     */
+    private record Version(
+            long budgetMicros, boolean isActive, long earliestMicros, long bindingMicros, long certainMicros) {}
+
+    final int index;
+    final Campaign campaign;
+    final SpendSeries spend = new SpendSeries();
+
+    private final List<Version> versions = new ArrayList<>(1);
+    /** Spend that the wallet reported at the end and no caller saw. {@link AccountingChecker} bounds it. */
+    private long unseenMicros;
+
+    private CampaignHistory(int index, Campaign campaign) {
+        this.index = index;
+        this.campaign = campaign;
+        versions.add(new Version(campaign.budgetMicros(), true, -NEVER, -NEVER, -NEVER));
+    }
+
+    /** Returns the history of each of the workload's campaigns. */
+    static List<CampaignHistory> buildHistories(History history, long clockSkewMicros) {
+        Workload workload = history.getWorkload();
+        List<CampaignHistory> campaigns = IntStream.range(
+                        0, workload.getCampaigns().size())
+                .mapToObj(index ->
+                        new CampaignHistory(index, workload.getCampaigns().get(index)))
+                .toList();
+        history.forEachSecond((exchanges, _) -> {
+            int[] winnerIndexes = exchanges.parallelStream()
+                    .mapToInt(exchange ->
+                            workload.findCampaignIndex(exchange.answer().getWinnerId()))
+                    .toArray();
+            for (int index = 0; index < winnerIndexes.length; index++) {
+                Exchange exchange = exchanges.get(index);
+                if (winnerIndexes[index] >= 0) {
+                    campaigns
+                            .get(winnerIndexes[index])
+                            .spend
+                            .addBid(exchange.receivedMicros(), exchange.answer().getSpentMicros());
+                }
+            }
+        });
+        campaigns.parallelStream().forEach(campaign -> campaign.spend.accumulateBids());
+        List<CampaignEdit> edits = workload.getEdits();
+        for (EditResult result : history.getEditResults()) {
+            CampaignEdit edit = edits.get(result.editIndex());
+            campaigns.get(edit.campaignIndex()).addVersion(edit, result, clockSkewMicros);
+        }
+        for (SpendPoll.Report report :
+                history.findFinalPoll().map(SpendPoll::reports).orElse(List.of())) {
+            CampaignHistory campaign = campaigns.get(report.campaignIndex());
+            campaign.unseenMicros = Math.max(0, report.spentMicros() - campaign.spend.getTotalMicros());
+        }
+        return campaigns;
+    }
+
+    /** Whether the campaign may have been active at some time in the interval. */
+    boolean mayBeActive(long fromMicros, long toMicros) {
+        return versions.size() == 1
+                || findPossibleVersions(fromMicros, toMicros).stream().anyMatch(Version::isActive);
+    }
+
+    /** Returns the budget if the campaign was certainly active with it throughout the interval, otherwise 0. */
+    long getCertainBudgetMicros(long fromMicros, long toMicros) {
+        int versionIndex = versions.size() - 1;
+        while (versions.get(versionIndex).earliestMicros() > toMicros) {
+            versionIndex--;
+        }
+        Version version = versions.get(versionIndex);
+        return version.isActive() && version.certainMicros() <= fromMicros ? version.budgetMicros() : 0;
+    }
+
+    long getChargedMicros(long timeMicros) {
+        return spend.getSpendAt(timeMicros) + unseenMicros;
+    }
+
+    long getFinalRemainderMicros() {
+        return versions.getLast().budgetMicros() - spend.getTotalMicros() - unseenMicros;
+    }
+
+    boolean endsExhausted() {
+        return getFinalRemainderMicros() <= campaign.maxBidPriceMicros();
+    }
+
+    /** Whether received bids alone show that the campaign cannot fund any bid from {@code timeMicros} on. */
+    boolean isDepleted(long timeMicros) {
+        return versions.size() == 1
+                && spend.getLastBidMicros() <= timeMicros
+                && campaign.budgetMicros() - spend.getTotalMicros() < campaign.bidPriceMicros();
+    }
+
+    /** Returns the most by which received bids ever exceeded the budget. That is just before an edit, or at the end. */
+    long computeOverspendMicros() {
+        long overspendMicros = 0;
+        for (int next = 1; next <= versions.size(); next++) {
+            long timeMicros = (next < versions.size() ? versions.get(next).earliestMicros() : NEVER) - 1;
+            long budgetMicros = findPossibleVersions(timeMicros, timeMicros).stream()
+                    .mapToLong(Version::budgetMicros)
+                    .max()
+                    .orElseThrow();
+            overspendMicros = Math.max(overspendMicros, spend.getSpendAt(timeMicros) - budgetMicros);
+        }
+        return overspendMicros;
+    }
+
+    private List<Version> findPossibleVersions(long fromMicros, long toMicros) {
+        List<Version> possible = new ArrayList<>();
+        for (Version version : versions) {
+            if (version.bindingMicros() <= fromMicros) {
+                possible.clear();
+            }
+            if (version.earliestMicros() <= toMicros) {
+                possible.add(version);
+            }
+        }
+        return possible;
+    }
+
+    private void addVersion(CampaignEdit edit, EditResult result, long clockSkewMicros) {
+        boolean isRefused = result.status() == EditResult.Status.REFUSED;
+        Version last = versions.getLast();
+        boolean isActive = switch (edit.kind()) {
+            case RAISE_BUDGET, LOWER_BUDGET -> last.isActive();
+            case PAUSE, END -> false;
+            case RESUME -> true;
+        };
+        long decidedMicros =
+                result.status() == EditResult.Status.UNKNOWN ? NEVER : result.receivedMicros() + clockSkewMicros;
+        boolean bindsAtOnce = edit.kind() == CampaignEdit.Kind.PAUSE || edit.kind() == CampaignEdit.Kind.LOWER_BUDGET;
+        versions.add(new Version(
+                isRefused ? last.budgetMicros() : edit.budgetMicros(),
+                isRefused ? last.isActive() : isActive,
+                result.sentMicros() - clockSkewMicros,
+                decidedMicros + (bindsAtOnce ? 0 : PROPAGATION_MICROS),
+                decidedMicros + PROPAGATION_MICROS));
+    }
+}

@@ -1,0 +1,109 @@
+package com.saltmarsh.verify;
+
+import com.saltmarsh.campaign.Targeting;
+import com.saltmarsh.load.workload.GeneratedRequest;
+import com.saltmarsh.load.workload.Placement;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Narrows the campaigns that {@link Eligibility} must test. Queries may run concurrently. */
+final class CandidateIndex {
+    private static final String UNTARGETED = "";
+
+    /** An eligible campaign with its price. */
+    record Candidate(CampaignHistory campaign, long priceMicros) {}
+
+    /** By deal id, then by targeted domain or else segment, in order of falling bid price. */
+    private final Map<String, Map<String, List<CampaignHistory>>> campaignsByDeal = new HashMap<>();
+
+    CandidateIndex(List<CampaignHistory> campaigns) {
+        campaigns.stream()
+                .sorted(Comparator.comparingLong(entry -> -entry.campaign.bidPriceMicros()))
+                .forEachOrdered(this::addCampaign);
+    }
+
+    /** Returns the highest-priced candidate above {@code priceToBeatMicros} that {@code filter} accepts. */
+    @Nullable
+    Candidate findBest(GeneratedRequest request, long priceToBeatMicros, Predicate<Candidate> filter) {
+        Search search = new Search(request, priceToBeatMicros, filter);
+        search.scanDeal(Eligibility.OPEN_AUCTION);
+        for (Placement.Deal deal : request.placement().deals()) {
+            search.scanDeal(deal.id());
+        }
+        return search.best;
+    }
+
+    /** May visit a campaign once for each of the request's segments that it targets. */
+    void forEachCandidate(GeneratedRequest request, Consumer<Candidate> visitor) {
+        findBest(request, 0, candidate -> {
+            visitor.accept(candidate);
+            return false;
+        });
+    }
+
+    /** Keeps searches short in a cascade, where thousands of depleted campaigns outrank the winner. */
+    void removeDepletedCampaigns(long timeMicros) {
+        campaignsByDeal.values().parallelStream()
+                .flatMap(lists -> lists.values().stream())
+                .forEach(list -> list.removeIf(campaign -> campaign.isDepleted(timeMicros)));
+    }
+
+    private void addCampaign(CampaignHistory entry) {
+        Targeting targeting = entry.campaign.targeting();
+        List<String> keys = targeting.domains().isEmpty() ? targeting.segments() : targeting.domains();
+        for (String dealId : targeting.dealIds().isEmpty() ? List.of(Eligibility.OPEN_AUCTION) : targeting.dealIds()) {
+            for (String key : keys.isEmpty() ? List.of(UNTARGETED) : keys) {
+                campaignsByDeal
+                        .computeIfAbsent(dealId, _ -> new HashMap<>())
+                        .computeIfAbsent(key, _ -> new ArrayList<>())
+                        .add(entry);
+            }
+        }
+    }
+
+    private final class Search {
+        private final GeneratedRequest request;
+        private final Predicate<Candidate> filter;
+        private long priceToBeatMicros;
+        private @Nullable Candidate best;
+
+        Search(GeneratedRequest request, long priceToBeatMicros, Predicate<Candidate> filter) {
+            this.request = request;
+            this.priceToBeatMicros = priceToBeatMicros;
+            this.filter = filter;
+        }
+
+        void scanDeal(String dealId) {
+            Map<String, List<CampaignHistory>> lists = campaignsByDeal.get(dealId);
+            long floorMicros = Eligibility.findFloorMicros(request.placement(), dealId);
+            if (lists == null || floorMicros == Eligibility.INELIGIBLE) {
+                return;
+            }
+            scanList(lists.getOrDefault(request.placement().domain(), List.of()), dealId, floorMicros);
+            scanList(lists.getOrDefault(UNTARGETED, List.of()), dealId, floorMicros);
+            for (String segment : request.segments()) {
+                scanList(lists.getOrDefault(segment, List.of()), dealId, floorMicros);
+            }
+        }
+
+        private void scanList(List<CampaignHistory> entries, String dealId, long floorMicros) {
+            for (CampaignHistory entry : entries) {
+                if (Math.max(entry.campaign.bidPriceMicros(), floorMicros) <= priceToBeatMicros) {
+                    return;
+                }
+                Candidate candidate =
+                        new Candidate(entry, Eligibility.computePriceMicros(entry.campaign, request, dealId));
+                if (candidate.priceMicros() > priceToBeatMicros && filter.test(candidate)) {
+                    best = candidate;
+                    priceToBeatMicros = candidate.priceMicros();
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,54 @@
+package com.saltmarsh.verify;
+
+import it.unimi.dsi.fastutil.longs.LongArrays;
+
+/** A campaign's spend over time, by the time at which callers received its bids. */
+final class SpendSeries {
+    private long[] timesMicros = LongArrays.EMPTY_ARRAY;
+    /** Prices until {@link #accumulateBids}, and running totals afterwards. */
+    private long[] amountsMicros = LongArrays.EMPTY_ARRAY;
+
+    private int bidCount;
+
+    void addBid(long receivedMicros, long priceMicros) {
+        timesMicros = LongArrays.grow(timesMicros, bidCount + 1);
+        amountsMicros = LongArrays.grow(amountsMicros, bidCount + 1);
+        timesMicros[bidCount] = receivedMicros;
+        amountsMicros[bidCount++] = priceMicros;
+    }
+
+    /** Called once, between the last {@link #addBid} and the first query. */
+    void accumulateBids() {
+        LongArrays.radixSort(timesMicros, amountsMicros, 0, bidCount);
+        for (int index = 1; index < bidCount; index++) {
+            amountsMicros[index] = Math.addExact(amountsMicros[index], amountsMicros[index - 1]);
+        }
+    }
+
+    long getTotalMicros() {
+        return bidCount == 0 ? 0 : amountsMicros[bidCount - 1];
+    }
+
+    long getLastBidMicros() {
+        return bidCount == 0 ? 0 : timesMicros[bidCount - 1];
+    }
+
+    long getSpendAt(long timeMicros) {
+        int count = countBidsUntil(timeMicros);
+        return count == 0 ? 0 : amountsMicros[count - 1];
+    }
+
+    int countBidsUntil(long timeMicros) {
+        int low = 0;
+        int high = bidCount;
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (timesMicros[middle] <= timeMicros) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+}

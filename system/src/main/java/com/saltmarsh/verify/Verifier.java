@@ -1,0 +1,162 @@
+package com.saltmarsh.verify;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
+import com.saltmarsh.load.record.Exchange;
+import com.saltmarsh.load.record.History;
+import com.saltmarsh.load.record.Outcome;
+import com.saltmarsh.load.record.Percentiles;
+import com.saltmarsh.load.record.SpendPoll;
+import com.saltmarsh.verify.VerificationReport.FaultImpact;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Judges a run from what its callers saw: their answers and the spend reports that they polled. A first pass over the
+ * history builds each campaign's spend over time, and a second judges every answer against it.
+ */
+public final class Verifier {
+    private final History history;
+    private final VerifyOptions options;
+    private final FaultSchedule schedule;
+    private final List<CampaignHistory> campaigns;
+    private final AnswerJudge judge;
+    private final Timeline timeline;
+    private final MissCounter missesAtFivePercent;
+    private final MissCounter missesAtOnePercent;
+    private final CutOffChecker cutOffs;
+    private final ReportChecker reports;
+    private final AccountingChecker accounting;
+    private final StallTracker stalls = new StallTracker();
+    private final Violations wrongAnswers = new Violations(Check.Name.ANSWERS);
+    private final LongSet bidIdHashes = new LongOpenHashSet();
+
+    private Verifier(History history, VerifyOptions options) {
+        this.history = history;
+        this.options = options;
+        long clockSkewMicros = MICROSECONDS.convert(options.clockSkew());
+        schedule = new FaultSchedule(options.events(), history.getStartTime());
+        campaigns = CampaignHistory.buildHistories(history, clockSkewMicros);
+        judge = new AnswerJudge(history.getWorkload(), campaigns, clockSkewMicros);
+        timeline = new Timeline(history, MICROSECONDS.convert(options.latencyLimit()));
+        missesAtFivePercent = new MissCounter(campaigns);
+        missesAtOnePercent = new MissCounter(campaigns);
+        cutOffs = new CutOffChecker(schedule, history.getLeaseTtlMicros(), clockSkewMicros);
+        reports = new ReportChecker(history, campaigns, schedule, clockSkewMicros);
+        accounting = new AccountingChecker(campaigns);
+    }
+
+    /** Judges the records of all generators of one run. */
+    public static VerificationReport verifyRecords(List<Path> recordFiles, VerifyOptions options) throws IOException {
+        Verifier verifier = new Verifier(History.readRecords(recordFiles), options);
+        verifier.history.forEachSecond(verifier::judgeSecond);
+        return verifier.createReport();
+    }
+
+    private void judgeSecond(List<Exchange> exchanges, int second) {
+        judge.judgeSecond(exchanges, second).forEach(this::addJudgement);
+        for (long hash : history.decodeBidIdHashes(second)) {
+            if (!bidIdHashes.add(hash)) {
+                wrongAnswers.addViolation("a bid id in second=%d was used before".formatted(second));
+            }
+        }
+    }
+
+    private void addJudgement(Judgement judgement) {
+        Exchange exchange = judgement.exchange();
+        timeline.addJudgement(judgement);
+        cutOffs.checkExchange(exchange);
+        if (judgement.error() != null) {
+            wrongAnswers.addViolation(judgement.error() + ": " + exchange);
+        }
+        if (exchange.answer().outcome() == Outcome.LOST) {
+            accounting.addLostAnswer(judge.findCandidates(exchange));
+        }
+        if (judgement.refusedCampaign() != null) {
+            stalls.addRefusal(judgement.refusedCampaign(), exchange);
+        }
+        if (schedule.isHealthy(exchange.sentMicros(), exchange.receivedMicros())) {
+            missesAtFivePercent.countImpression(judgement.atFivePercent());
+            missesAtOnePercent.countImpression(judgement.atOnePercent());
+        }
+    }
+
+    private VerificationReport createReport() {
+        BudgetChecker budgets = new BudgetChecker(history, campaigns, schedule, stalls.getStalls());
+        int firstSecond = history.getWarmupSeconds();
+        int endSecond = history.getWorkload().getSpec().durationSeconds();
+        Timeline.Counts measured = timeline.sumCounts(firstSecond * 1_000_000L, Incident.NEVER);
+        Histogram latenciesMicros = new Histogram(3);
+        IntStream.range(firstSecond, endSecond).forEach(second -> latenciesMicros.add(history.decodeLatencies(second)));
+        return new VerificationReport(
+                runChecks(budgets),
+                measured.requestCount,
+                (double) measured.goodCount / (endSecond - firstSecond),
+                measured.computeGoodShare(),
+                (double) measured.byOutcome[Outcome.BID.ordinal()] / measured.requestCount,
+                Percentiles.fromHistogram(latenciesMicros),
+                missesAtFivePercent.summarizeMisses(),
+                missesAtOnePercent.summarizeMisses(),
+                schedule.incidents.stream()
+                        .map(incident -> measureImpact(incident, budgets))
+                        .toList(),
+                timeline);
+    }
+
+    private List<Check> runChecks(BudgetChecker budgets) {
+        Timeline.Counts total = timeline.sumCounts(0, Incident.NEVER);
+        long bidCount = total.byOutcome[Outcome.BID.ordinal()];
+        return List.of(
+                budgets.checkNoOverspend(),
+                cutOffs.toCheck(),
+                budgets.checkReturn(),
+                reports.checkReports(MICROSECONDS.convert(options.maxReportRefusal())),
+                missesAtFivePercent.checkNoStall(options.maxMissShare()),
+                wrongAnswers.toCheck(
+                        bidCount > 0,
+                        "%d requests with %d bids; %d bid ids sampled"
+                                .formatted(total.requestCount, bidCount, bidIdHashes.size())),
+                accounting.checkFinalReports(
+                        history.findFinalPoll().map(SpendPoll::reports).orElse(List.of()),
+                        schedule.incidents.stream().anyMatch(Incident::mayLoseGateway)),
+                budgets.checkExhaustion(),
+                reports.checkEdits());
+    }
+
+    private FaultImpact measureImpact(Incident incident, BudgetChecker budgets) {
+        long presumedBeforeMicros = 0;
+        long presumedMicros = 0;
+        long maxInDoubtMicros = 0;
+        for (SpendPoll poll : history.getPolls()) {
+            boolean coversAllCampaigns = poll.reports().size() == campaigns.size();
+            if (coversAllCampaigns && poll.receivedMicros() < incident.getWindowStartMicros()) {
+                presumedBeforeMicros = poll.sumPresumedMicros();
+            } else if (schedule.isLatestIncident(incident, poll.receivedMicros())) {
+                maxInDoubtMicros = Math.max(maxInDoubtMicros, poll.sumInDoubtMicros());
+                presumedMicros = coversAllCampaigns ? poll.sumPresumedMicros() - presumedBeforeMicros : presumedMicros;
+            }
+        }
+        Timeline.Counts counts = timeline.sumCounts(incident.getWindowStartMicros(), incident.computeWindowEndMicros());
+        return new FaultImpact(
+                incident.describeFaults(),
+                incident.getStartMicros() / 1_000,
+                counts.failedCount,
+                counts.byOutcome[Outcome.LOST.ordinal()],
+                presumedMicros,
+                maxInDoubtMicros,
+                computeDelayMillis(incident, budgets.findReturnMicros(incident)),
+                reports.computeLongestRefusalMicros(incident) / 1_000,
+                computeDelayMillis(incident, timeline.findRecoveryMicros(incident)));
+    }
+
+    private static @Nullable Long computeDelayMillis(Incident incident, OptionalLong timeMicros) {
+        return timeMicros.isPresent() ? (timeMicros.getAsLong() - incident.getStartMicros()) / 1_000 : null;
+    }
+}

@@ -1,0 +1,34 @@
+package com.saltmarsh.verify;
+
+import com.saltmarsh.load.record.LatencyScale;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+
+/**
+ * What the verifier must know beyond the records.
+ *
+ * @param events without any, the whole run is judged as healthy
+ * @param clockSkew the most by which the clocks of generators, wallets and {@code events} differ
+ * @param maxMissShare P5's limit on all campaigns' misses together; the limit for each campaign is 1%
+ * @param maxReportRefusal how long reports may be refused after a fault within the fault model
+ * @param latencyLimit the latency up to which a correct answer is goodput
+ */
+public record VerifyOptions(
+        List<FaultEvent> events,
+        Duration clockSkew,
+        double maxMissShare,
+        Duration maxReportRefusal,
+        Duration latencyLimit) {
+
+    public static final VerifyOptions DEFAULTS = new VerifyOptions(
+            List.of(),
+            Duration.ZERO,
+            0.01,
+            Duration.ofSeconds(2),
+            Duration.of(LatencyScale.GOODPUT_LIMIT_MICROS, ChronoUnit.MICROS));
+
+    public VerifyOptions withEvents(List<FaultEvent> newEvents) {
+        return new VerifyOptions(newEvents, clockSkew, maxMissShare, maxReportRefusal, latencyLimit);
+    }
+}

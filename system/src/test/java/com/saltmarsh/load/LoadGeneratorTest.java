@@ -1,0 +1,178 @@
+package com.saltmarsh.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import com.saltmarsh.load.record.Exchange;
+import com.saltmarsh.load.record.History;
+import com.saltmarsh.load.record.Outcome;
+import com.saltmarsh.load.workload.Workload;
+import com.saltmarsh.load.workload.WorkloadSpec;
+import com.saltmarsh.openrtb.BidResponseWriter;
+import com.saltmarsh.openrtb.CreativeTemplate;
+import com.saltmarsh.openrtb.InvalidRequestException;
+import com.saltmarsh.verify.Check;
+import com.saltmarsh.verify.Verifier;
+import com.saltmarsh.verify.VerifyOptions;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LoadGeneratorTest {
+    /** What a gateway does in the first three seconds of the run. */
+    private enum Behavior {
+        HEALTHY,
+        SILENT,
+        RESETTING,
+        REFUSING,
+        DRAINING
+    }
+
+    @TempDir
+    Path directory;
+
+    private final Workload workload = new Workload(WorkloadSpec.createZipf(1, 200, 300, 8));
+    private final ReferenceAuction auction = new ReferenceAuction(200);
+    private final List<HttpServer> servers = new ArrayList<>();
+    private volatile Instant startTime = Instant.now().plusSeconds(3_600);
+
+    @AfterEach
+    void stopServers() {
+        servers.forEach(server -> server.stop(0));
+    }
+
+    @Test
+    void movesTrafficOffFailedGatewaysAndBack() throws Exception {
+        for (int index = 0; index < 200; index++) {
+            auction.putCampaign(index, workload.getCampaigns().get(index));
+        }
+        List<String> urls = new ArrayList<>();
+        for (Behavior behavior : Behavior.values()) {
+            urls.add(startGateway(behavior));
+        }
+        urls.add(startGateway(Behavior.HEALTHY));
+        var target = new LoadTarget(
+                () -> urls.subList(0, getElapsedSeconds() < 3 ? 5 : 6), "token", List.of(), "", Map::of, null);
+        Path file = directory.resolve("run.record");
+        LoadListener listener = new LoadListener() {
+            @Override
+            public void onProgress(String line) {}
+
+            @Override
+            public void onStart(Instant time) {
+                startTime = time;
+            }
+        };
+
+        LoadSummary summary = new LoadGenerator(
+                        workload, target, LoadOptions.DEFAULTS.withResponseTimeout(Duration.ofSeconds(4)), listener)
+                .runLoad(file);
+
+        List<List<Exchange>> seconds = new ArrayList<>();
+        History.readRecords(List.of(file)).forEachSecond((exchanges, _) -> seconds.add(exchanges));
+        assertThat(seconds.get(2))
+                .filteredOn(exchange -> exchange.gatewayUrl().equals(urls.getFirst()))
+                .hasSizeGreaterThan(200);
+        assertThat(seconds.get(7).stream().map(Exchange::gatewayUrl).distinct()).hasSameElementsAs(urls);
+        assertThat(seconds.stream()
+                        .flatMap(List::stream)
+                        .filter(exchange -> exchange.answer().outcome() == Outcome.LOST)
+                        .map(Exchange::gatewayUrl))
+                .isSubsetOf(urls.get(Behavior.SILENT.ordinal()), urls.get(Behavior.RESETTING.ordinal()));
+        assertThat(summary.requestCount()).isEqualTo(2_400);
+        var report = Verifier.verifyRecords(List.of(file), VerifyOptions.DEFAULTS);
+        assertThat(report.bidShare()).isEqualTo(summary.bidShare());
+        assertThat(report.getCheck(Check.Name.ANSWERS).verdict()).isEqualTo(Check.Verdict.PASSED);
+        assertThat(report.getCheck(Check.Name.P5).verdict()).isEqualTo(Check.Verdict.PASSED);
+        assertThat(report.getCheck(Check.Name.P4).verdict()).isEqualTo(Check.Verdict.NOT_EXERCISED);
+        assertThat(report.getCheck(Check.Name.ACCOUNTING).verdict()).isEqualTo(Check.Verdict.NOT_EXERCISED);
+    }
+
+    @Test
+    void refusesAWrongTokenBeforeItStarts() throws Exception {
+        var target = LoadTarget.forUrls(List.of(startGateway(Behavior.HEALTHY)), "wrong", List.of(), "");
+        assertThatIOException()
+                .isThrownBy(() -> new LoadGenerator(workload, target, LoadOptions.DEFAULTS, _ -> {})
+                        .runLoad(directory.resolve("run.record")))
+                .withMessageContaining("refuses the bid token");
+        assertThat(directory).isEmptyDirectory();
+    }
+
+    private long getElapsedSeconds() {
+        return Duration.between(startTime, Instant.now()).toSeconds();
+    }
+
+    private String startGateway(Behavior behavior) throws IOException {
+        HttpServer server =
+                HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
+                    long second = getElapsedSeconds();
+                    handleExchange(exchange, second >= 0 && second < 3 ? behavior : Behavior.HEALTHY);
+                });
+        servers.add(server);
+        server.start();
+        return "http://127.0.0.1:" + server.getAddress().getPort();
+    }
+
+    private void handleExchange(HttpExchange exchange, Behavior behavior) throws IOException {
+        byte[] body = exchange.getRequestBody().readAllBytes();
+        if (behavior == Behavior.SILENT) {
+            return;
+        }
+        try (exchange) {
+            if (behavior == Behavior.RESETTING) {
+                return;
+            }
+            if (behavior == Behavior.DRAINING) {
+                exchange.getResponseHeaders().set("Connection", "close");
+            }
+            if (exchange.getRequestMethod().equals("GET")) {
+                exchange.sendResponseHeaders(behavior == Behavior.HEALTHY ? 200 : 503, -1);
+            } else if (!"Bearer token".equals(exchange.getRequestHeaders().getFirst("Authorization"))) {
+                exchange.sendResponseHeaders(401, -1);
+            } else if (behavior == Behavior.REFUSING) {
+                sendNoBid(exchange, Outcome.UNAVAILABLE);
+            } else {
+                answerRequest(exchange, body);
+            }
+        } catch (InvalidRequestException exception) {
+            throw new IOException(exception);
+        }
+    }
+
+    private synchronized void answerRequest(HttpExchange exchange, byte[] body)
+            throws IOException, InvalidRequestException {
+        var result = auction.runAuction(body, 0, _ -> 0);
+        if (result.outcome() != Outcome.BID) {
+            sendNoBid(exchange, result.outcome());
+            return;
+        }
+        var writer = new BidResponseWriter();
+        writer.begin(result.requestId());
+        writer.addBid(
+                UUID.randomUUID().toString(),
+                "1",
+                result.priceMicros(),
+                result.dealId(),
+                CreativeTemplate.of(result.campaign(), result.creativeIndex()));
+        writer.end();
+        exchange.sendResponseHeaders(200, writer.size());
+        exchange.getResponseBody().write(writer.array(), 0, writer.size());
+    }
+
+    private static void sendNoBid(HttpExchange exchange, Outcome outcome) throws IOException {
+        exchange.getResponseHeaders().set("X-No-Bid-Reason", outcome.getLabel());
+        exchange.sendResponseHeaders(204, -1);
+    }
+}

@@ -1,0 +1,102 @@
+package com.saltmarsh.verify;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import com.saltmarsh.load.record.Answer;
+import com.saltmarsh.load.record.History;
+import com.saltmarsh.load.workload.Phase;
+import com.saltmarsh.load.workload.WorkloadSpec;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class RecordedHistoryTest {
+    private static final WorkloadSpec SPEC = WorkloadSpec.createZipf(1, 200, 1_000, 3);
+
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest
+    @EnumSource
+    void bothMatchersAgreeAndThousandsOfCampaignsWin(WorkloadSpec.Traffic traffic) throws Exception {
+        var run = new SimulatedRun(WorkloadSpec.createZipf(1, 40_000, 10_000, 4)
+                .withTraffic(traffic)
+                .withPhases(Phase.createCascade(3, 4, 100)));
+        Set<String> winners = new HashSet<>();
+        run.answerFilter = (_, answer) -> {
+            winners.add(answer.bid() == null ? "" : answer.bid().campaignId());
+            return answer;
+        };
+        VerificationReport report = run.verifyRun(directory);
+        assertThat(report.goodShare()).as("%s", report.formatText()).isEqualTo(1);
+        assertThat(report.bidShare()).isBetween(0.95, 0.999);
+        assertThat(winners.size()).isGreaterThan(3_000);
+    }
+
+    @Test
+    void preservesEveryAnswerAndRoundsLatencyUp() throws Exception {
+        var run = new SimulatedRun(WorkloadSpec.createZipf(1, 10_000, 30_000, 2));
+        List<Answer> expected = new ArrayList<>();
+        run.answerFilter = (_, answer) -> {
+            expected.add(new Answer(
+                    answer.outcome(),
+                    answer.bid(),
+                    Math.ceilDiv(answer.latencyMicros(), 250) * 250,
+                    answer.gatewayIndex()));
+            return answer;
+        };
+        List<Answer> actual = new ArrayList<>();
+        History.readRecords(run.writeRecords(directory))
+                .forEachSecond((exchanges, _) -> exchanges.forEach(exchange -> actual.add(exchange.answer())));
+        assertThat(actual).isEqualTo(expected);
+    }
+
+    @Test
+    void refusesIncompleteOrMixedRuns() throws Exception {
+        List<Path> files = new SimulatedRun(SPEC.withGeneratorCount(2)).writeRecords(directory);
+        List<Path> otherFiles = new SimulatedRun(SPEC.withGeneratorCount(2).withIdPrefix("x")).writeRecords(directory);
+        assertRefused("one record of each", files.getFirst());
+        assertRefused("one record of each", files.getFirst(), files.getFirst());
+        assertRefused("different runs", files.getFirst(), otherFiles.getLast());
+    }
+
+    @Test
+    void refusesDamagedFiles() throws Exception {
+        Path file = new SimulatedRun(SPEC).writeRecords(directory).getFirst();
+        byte[] bytes = Files.readAllBytes(file);
+        assertRefused("did not finish", Files.write(file, Arrays.copyOf(bytes, bytes.length - 2)));
+        bytes[bytes.length / 2] ^= 1;
+        assertRefused("is corrupt", Files.write(file, bytes));
+        assertRefused("does not start with", Files.writeString(file, "saltmarsh-load-record 2\n"));
+    }
+
+    @Test
+    void readsFaultEventsAndNamesABadLine() throws Exception {
+        var event =
+                new FaultEvent(Instant.parse("2027-01-01T00:00:00.250Z"), FaultEvent.Kind.CLOCK_JUMP, "wallet-0", null);
+        String lines = event.formatJson()
+                + "\n\n{\"time\": 1798761600.25, \"kind\": \"clock-jump\", \"node\": \"wallet-0\"}\n";
+        Path file = Files.writeString(directory.resolve("events.ndjson"), lines);
+        assertThat(FaultEvent.readFile(file)).containsExactly(event, event);
+        Files.writeString(file, lines + "{\"time\": 1798761600, \"kind\": \"cut-off\"}\n");
+        assertThatIOException()
+                .isThrownBy(() -> FaultEvent.readFile(file))
+                .withMessageContainingAll("line 4", "requires gateway_url");
+    }
+
+    private static void assertRefused(String expectedText, Path... files) {
+        assertThatIOException()
+                .isThrownBy(() -> History.readRecords(List.of(files)))
+                .withMessageContaining(expectedText);
+    }
+}

@@ -1,0 +1,179 @@
+package com.saltmarsh.verify;
+
+import com.saltmarsh.campaign.Campaign;
+import com.saltmarsh.campaign.Creative;
+import com.saltmarsh.load.ReferenceAuction;
+import com.saltmarsh.load.record.Answer;
+import com.saltmarsh.load.record.Bid;
+import com.saltmarsh.load.record.EditResult;
+import com.saltmarsh.load.record.Outcome;
+import com.saltmarsh.load.record.RecordWriter;
+import com.saltmarsh.load.record.RunHeader;
+import com.saltmarsh.load.record.SpendPoll;
+import com.saltmarsh.load.record.SpendPoll.Report;
+import com.saltmarsh.load.record.SpendPoll.Scope;
+import com.saltmarsh.load.workload.CampaignEdit;
+import com.saltmarsh.load.workload.Workload;
+import com.saltmarsh.load.workload.WorkloadSpec;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.BiFunction;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import java.util.function.ToLongBiFunction;
+import java.util.stream.IntStream;
+import org.HdrHistogram.Histogram;
+
+/** Writes the records of a flawless system. Each hook takes the run's second, and injects one kind of defect. */
+final class SimulatedRun {
+    static final Instant START_TIME = Instant.parse("2027-01-01T00:00:00Z");
+    static final List<String> GATEWAY_URLS = List.of("http://gateway-0", "http://gateway-1");
+
+    ToLongBiFunction<Integer, Campaign> withheldMicros = (_, _) -> 0;
+    BiFunction<Integer, Integer, Boolean> isGatewayAvailable = (_, _) -> true;
+    BiFunction<Integer, Answer, Answer> answerFilter = (_, answer) -> answer;
+    BiFunction<Integer, Report, Report> reportFilter = (_, report) -> report;
+    Predicate<Integer> refusesReports = _ -> false;
+    Predicate<CampaignEdit> appliesEdit = _ -> true;
+    EditResult.Status editStatus = EditResult.Status.ACKNOWLEDGED;
+    IntFunction<Long> bidIdHash = second -> (long) second;
+
+    private record Arrival(int generator, int index, long offsetNanos) {}
+
+    private final Workload workload;
+    private final ReferenceAuction auction;
+    private final SplittableRandom random;
+    private final List<RecordWriter> writers = new ArrayList<>();
+    private final List<FaultEvent> events = new ArrayList<>();
+
+    SimulatedRun(WorkloadSpec spec) {
+        workload = new Workload(spec);
+        random = new SplittableRandom(spec.seed());
+        auction = new ReferenceAuction(workload.getCampaigns().size());
+        IntStream.range(0, auction.campaigns.length)
+                .forEach(index ->
+                        auction.putCampaign(index, workload.getCampaigns().get(index)));
+    }
+
+    void addEvent(int second, FaultEvent.Kind kind, String node) {
+        events.add(new FaultEvent(START_TIME.plusSeconds(second), kind, node, "http://" + node));
+    }
+
+    VerificationReport verifyRun(Path directory) throws Exception {
+        return Verifier.verifyRecords(writeRecords(directory), VerifyOptions.DEFAULTS.withEvents(events));
+    }
+
+    List<Path> writeRecords(Path directory) throws Exception {
+        WorkloadSpec spec = workload.getSpec();
+        List<ByteArrayOutputStream> outputs = new ArrayList<>();
+        for (int generator = 0; generator < spec.generatorCount(); generator++) {
+            outputs.add(new ByteArrayOutputStream());
+            writers.add(new RecordWriter(
+                    outputs.getLast(),
+                    workload,
+                    new RunHeader(spec, generator, START_TIME.toEpochMilli(), 0, 0, 2_000)));
+        }
+        for (int second = 0; second < spec.durationSeconds(); second++) {
+            writePoll(Scope.ALL_CAMPAIGNS, second);
+            applyEdits(second);
+            sendRequests(second);
+        }
+        writePoll(Scope.FINAL, spec.durationSeconds() + 3);
+        List<Path> files = new ArrayList<>();
+        for (int generator = 0; generator < writers.size(); generator++) {
+            writers.get(generator).writeEnd();
+            files.add(Files.write(
+                    Files.createTempFile(directory, "run", ".record"),
+                    outputs.get(generator).toByteArray()));
+        }
+        return files;
+    }
+
+    private void sendRequests(int second) throws Exception {
+        List<Arrival> arrivals = new ArrayList<>();
+        Answer[][] answers = new Answer[writers.size()][];
+        for (int generator = 0; generator < answers.length; generator++) {
+            long[] offsets = workload.computeSendOffsetsNanos(generator, second);
+            answers[generator] = new Answer[offsets.length];
+            for (int index = 0; index < offsets.length; index++) {
+                arrivals.add(new Arrival(generator, index, offsets[index]));
+            }
+        }
+        arrivals.sort(Comparator.comparingLong(Arrival::offsetNanos));
+        for (Arrival arrival : arrivals) {
+            long requestIndex = (long) second * answers[arrival.generator()].length + arrival.index();
+            Answer answer = answerRequest(workload.createRequestJson(arrival.generator(), requestIndex), second);
+            answers[arrival.generator()][arrival.index()] = answerFilter.apply(second, answer);
+        }
+        for (int generator = 0; generator < answers.length; generator++) {
+            Histogram latencies = new Histogram(3);
+            for (Answer answer : answers[generator]) {
+                latencies.recordValue(answer.latencyMicros());
+            }
+            writers.get(generator)
+                    .writeSecond(
+                            answers[generator],
+                            GATEWAY_URLS,
+                            generator == 0 ? List.of(bidIdHash.apply(second)) : List.of(),
+                            latencies);
+        }
+    }
+
+    private Answer answerRequest(byte[] json, int second) throws Exception {
+        int gatewayIndex = random.nextInt(GATEWAY_URLS.size());
+        int latencyMicros = random.nextInt(1_000, 1_500);
+        if (!isGatewayAvailable.apply(second, gatewayIndex)) {
+            return new Answer(Outcome.UNAVAILABLE, null, latencyMicros, gatewayIndex);
+        }
+        var result = auction.runAuction(
+                json,
+                START_TIME.plusSeconds(second).toEpochMilli(),
+                index -> withheldMicros.applyAsLong(second, auction.campaigns[index]));
+        Bid bid = null;
+        if (result.outcome() == Outcome.BID) {
+            Creative creative = result.campaign().creatives().get(result.creativeIndex());
+            bid = new Bid(
+                    result.campaign().id(),
+                    creative.id(),
+                    result.dealId(),
+                    result.priceMicros(),
+                    Bid.hashContent(creative.markup(), List.of(creative.advertiserDomain())));
+        }
+        return new Answer(result.outcome(), bid, latencyMicros, gatewayIndex);
+    }
+
+    private void applyEdits(int second) throws IOException {
+        List<CampaignEdit> edits = workload.getEdits();
+        for (int index = 0; index < edits.size(); index++) {
+            CampaignEdit edit = edits.get(index);
+            if (edit.offsetMillis() / 1_000 == second) {
+                if (appliesEdit.test(edit)) {
+                    auction.putCampaign(
+                            edit.campaignIndex(), edit.applyTo(auction.campaigns[edit.campaignIndex()], START_TIME));
+                }
+                writers.getFirst()
+                        .writeEdit(
+                                new EditResult(index, second * 1_000_000L, second * 1_000_000L + 50_000, editStatus));
+            }
+        }
+    }
+
+    private void writePoll(Scope scope, int second) throws IOException {
+        long timeMicros = second * 1_000_000L;
+        List<Report> reports = new ArrayList<>();
+        for (int index = 0; index < auction.campaigns.length && !refusesReports.test(second); index++) {
+            long budget = auction.campaigns[index].budgetMicros();
+            long spent = auction.spentMicros[index];
+            reports.add(reportFilter.apply(
+                    second, new Report(index, budget, spent, 0, 0, budget - spent, 0, timeMicros, false)));
+        }
+        writers.getFirst().writePoll(new SpendPoll(scope, timeMicros, timeMicros, reports));
+    }
+}
