@@ -75,8 +75,11 @@ public final class CellLease {
     }
 
     /** Returns whether the cell can have sent, or can still send, an unreported bid for the campaign. */
-    boolean couldHoldMoney(int campaignIndex) {
-        return grantTerm != 0 || holdings.get(campaignIndex) > 0;
+    boolean couldHoldMoney(int campaignIndex, Accounts accounts) {
+        // The presumed spend of one recovered stream can take the money that funded the bids of another.
+        return grantTerm != 0
+                || holdings.get(campaignIndex) > 0
+                || (!isOpen() && accounts.get(campaignIndex, Accounts.Field.PRESUMED) > 0);
     }
 
     /** Adopts {@code latest}, but keeps the highest log position that any node has reported. */

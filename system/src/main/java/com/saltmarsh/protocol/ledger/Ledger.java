@@ -157,7 +157,8 @@ public final class Ledger {
     public SpendReport getSpendReport(int campaignIndex, long readStartMillis) {
         long asOfMillis = Math.min(readStartMillis, getPendingRestore().asOfMillis());
         for (CellLease lease : leases.getLeases()) {
-            if (lease.progress.asOfMillis() < asOfMillis && lease.couldHoldMoney(campaignIndex)) {
+            if (lease.progress.asOfMillis() < asOfMillis
+                    && lease.couldHoldMoney(campaignIndex, campaigns.getAccounts())) {
                 asOfMillis = lease.progress.asOfMillis();
             }
         }
@@ -177,7 +178,8 @@ public final class Ledger {
     public boolean isChangeBound(int campaignIndex) {
         int revision = campaigns.getCatalog().getEntry(campaignIndex).revision();
         for (CellLease lease : leases.getLeases()) {
-            if (lease.progress.catalogVersion() < revision && lease.couldHoldMoney(campaignIndex)) {
+            if (lease.progress.catalogVersion() < revision
+                    && lease.couldHoldMoney(campaignIndex, campaigns.getAccounts())) {
                 return false;
             }
         }
