@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class BidderStream {
     /**
      * ASSIGNED to LOADING: the bidder connected. LOADING to READY: it has the catalog. LOADING or READY to LEAVING: it
-     * asked to leave. Any state to ENDED: no further offer is accepted.
+     * asked to leave, or has lost the wallet. Any state to ENDED: no further offer is accepted.
      */
     enum State {
         ASSIGNED,
@@ -44,8 +44,7 @@ final class BidderStream {
 
     @Nullable
     CatalogFeed catalogFeed;
-    /** The bidder has lost the wallet, so it could not report its offers if the gateway failed. */
-    boolean isolated;
+
     /** In the gateway's running time. */
     long lastContactNanos;
 

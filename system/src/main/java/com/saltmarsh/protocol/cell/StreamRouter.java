@@ -25,7 +25,6 @@ final class StreamRouter {
 
     static boolean isRoutable(BidderStream stream) {
         return stream.state == BidderStream.State.READY
-                && !stream.isolated
                 && stream.unreported.countRetainedOffers() < MAX_RETAINED_OFFERS;
     }
 

@@ -66,7 +66,12 @@ final class StreamTable {
     /** Adds the streams whose bidders have not connected, so that they time out and are closed. */
     void updateStreams(ReportReply reply) {
         reply.openStreamIds().forEach(this::addStream);
-        streams.forEach(stream -> stream.isolated = reply.isolatedStreamIds().contains(stream.id));
+        for (BidderStream stream : streams) {
+            // A bidder that has lost the wallet could not report its offers if the gateway failed.
+            if (stream.connection != null && reply.isolatedStreamIds().contains(stream.id)) {
+                stream.state = BidderStream.State.LEAVING;
+            }
+        }
     }
 
     private void addStream(long streamId) {
