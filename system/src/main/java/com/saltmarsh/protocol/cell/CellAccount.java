@@ -6,9 +6,10 @@ import com.saltmarsh.protocol.model.CatalogEntry;
 final class CellAccount {
     final int campaignIndex;
     CatalogEntry entry;
-    // Copies of two values of the entry, which the bid path would otherwise reach through two more cache misses.
+    // Copies of values of the entry, which the bid path would otherwise reach through two more cache misses.
     int revision;
     long maxPriceMicros;
+    boolean paused;
 
     /** The cell's unspent money, its bidders' slices included. */
     long heldMicros;
@@ -38,6 +39,6 @@ final class CellAccount {
     }
 
     boolean acceptsMoney() {
-        return !exhausted && !entry.definition().isPaused();
+        return !exhausted && !paused;
     }
 }

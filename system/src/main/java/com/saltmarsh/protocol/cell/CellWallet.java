@@ -57,6 +57,7 @@ final class CellWallet {
         accounts.set(entry.campaignIndex(), account);
         account.entry = entry;
         account.revision = entry.revision();
+        account.paused = entry.definition().isPaused();
         account.maxPriceMicros = entry.definition().maxPriceMicros();
         updateEligibility(account);
     }

@@ -88,6 +88,14 @@ final class OfferFunder {
         voidOffer(pending);
     }
 
+    /** The cell may have confirmed a pause while the offer's receipt was being stored. */
+    void voidIfPaused(PendingOffer pending) {
+        PendingOffer.Funding funding = pending.funding;
+        if (funding != null && funding.account().paused) {
+            voidOffer(pending);
+        }
+    }
+
     void voidOffer(PendingOffer pending) {
         PendingOffer.Funding funding = pending.funding;
         if (funding != null && funding.source() != FundingSource.ON_DEMAND) {

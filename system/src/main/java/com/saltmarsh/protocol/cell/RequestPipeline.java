@@ -177,13 +177,22 @@ final class RequestPipeline {
         } else if (!reporter.isLeaseValid(nowNanos)) {
             sendNoBid(request, NoBidReason.UNAVAILABLE);
         } else {
-            List<PendingOffer> offers = request.offers;
-            List<Caller.Bid> bids = listBids(request);
-            finishRequest(request).sendBids(request.requestId, bids);
-            for (PendingOffer pending : offers) {
-                if (!pending.decided) {
-                    pending.stream.recordOutcome(pending);
-                }
+            sendBids(request);
+        }
+    }
+
+    private void sendBids(PendingRequest request) {
+        List<PendingOffer> offers = request.offers;
+        offers.forEach(funder::voidIfPaused);
+        List<Caller.Bid> bids = listBids(request);
+        if (bids.isEmpty()) {
+            sendNoBid(request, NoBidReason.NO_MATCH);
+            return;
+        }
+        finishRequest(request).sendBids(request.requestId, bids);
+        for (PendingOffer pending : offers) {
+            if (!pending.decided) {
+                pending.stream.recordOutcome(pending);
             }
         }
     }
