@@ -23,6 +23,8 @@ public final class Main {
         LoadCommand.class,
         VerifyCommand.class,
         InitCommand.class,
+        GatewayCommand.class,
+        BidderCommand.class,
         TokenCommand.class,
         WalletCommand.class,
     };

@@ -1,13 +1,16 @@
 package com.saltmarsh.node;
 
 import com.saltmarsh.http.HttpBinding;
+import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.transport.Address;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.UnknownHostException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -76,7 +79,7 @@ public final class NodeOptions {
             names = "--host-id",
             paramLabel = "ID",
             description =
-                    "Identifies the machine. The two copies of a bid are kept on different machines. Default: --advertise-host.")
+                    "Identifies the machine. The two copies of a bid are kept on different machines. Default: the host name.")
     private @Nullable String hostId;
 
     @Option(
@@ -111,7 +114,20 @@ public final class NodeOptions {
     }
 
     public String getHostId() {
-        return Objects.requireNonNullElse(hostId, getAdvertiseHost());
+        try {
+            return hostId != null ? hostId : InetAddress.getLocalHost().getHostName();
+        } catch (UnknownHostException exception) {
+            throw new IllegalArgumentException(
+                    "--host-id is required, because the host name cannot be resolved: " + exception.getMessage(),
+                    exception);
+        }
+    }
+
+    /** Describes this node with a new random incarnation. */
+    public NodeInfo createIdentity(NodeInfo.Role role) {
+        String peerAddress =
+                role == NodeInfo.Role.BIDDER ? "" : getAdvertisedPeerAddress().toString();
+        return new NodeInfo(role, name, new SecureRandom().nextLong(), getHostId(), zone, peerAddress, getHttpUrl());
     }
 
     public String getAdvertiseHost() {

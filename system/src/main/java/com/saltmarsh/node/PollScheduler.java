@@ -16,6 +16,7 @@ public final class PollScheduler {
     private final ProtocolNode node;
     private final Runnable pollTask = Halt.guardTask(this::pollNode);
     private boolean isPollRequested;
+    private boolean isStopped;
     private @Nullable Future<?> timer;
     private long timerDeadlineNanos;
 
@@ -32,7 +33,15 @@ public final class PollScheduler {
         }
     }
 
+    /** Ends polling for good. */
+    public void stop() {
+        isStopped = true;
+    }
+
     private void pollNode() {
+        if (isStopped) {
+            return;
+        }
         isPollRequested = false;
         long delayNanos = node.poll();
         long deadlineNanos = System.nanoTime() + delayNanos;

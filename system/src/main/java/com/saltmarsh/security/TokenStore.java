@@ -15,17 +15,18 @@ public final class TokenStore implements AutoCloseable {
     private static final Duration RELOAD_INTERVAL = Duration.ofMillis(500);
     private static final String SCHEME = "Bearer ";
 
-    private final Thread reloadThread;
-    private volatile List<Token> tokens;
+    private volatile boolean isClosed;
+    private volatile Token[] tokens;
 
-    private TokenStore(TokenFile file) throws IOException {
-        tokens = file.readTokens();
-        reloadThread = Thread.ofPlatform().daemon().name("token-reload").unstarted(() -> reloadUntilClosed(file));
+    /** Creates a store whose tokens never change. */
+    public TokenStore(List<Token> tokens) {
+        this.tokens = tokens.toArray(Token[]::new);
     }
 
     public static TokenStore open(Path secretsDirectory) throws IOException {
-        var store = new TokenStore(new TokenFile(secretsDirectory));
-        store.reloadThread.start();
+        var file = new TokenFile(secretsDirectory);
+        var store = new TokenStore(file.readTokens());
+        Thread.ofPlatform().daemon().name("token-reload").start(() -> store.reloadUntilClosed(file));
         return store;
     }
 
@@ -39,9 +40,7 @@ public final class TokenStore implements AutoCloseable {
         while (offset < authorization.length() && authorization.charAt(offset) == ' ') {
             offset++;
         }
-        List<Token> currentTokens = tokens;
-        for (int index = 0; index < currentTokens.size(); index++) {
-            Token token = currentTokens.get(index);
+        for (Token token : tokens) {
             if (equalsInConstantTime(token.secret(), authorization, offset)) {
                 return token;
             }
@@ -51,7 +50,7 @@ public final class TokenStore implements AutoCloseable {
 
     @Override
     public void close() {
-        reloadThread.interrupt();
+        isClosed = true;
     }
 
     private static boolean equalsInConstantTime(String secret, CharSequence authorization, int offset) {
@@ -67,17 +66,17 @@ public final class TokenStore implements AutoCloseable {
 
     private void reloadUntilClosed(TokenFile file) {
         boolean isFailureLogged = false;
-        while (true) {
+        while (!isClosed) {
             try {
                 Thread.sleep(RELOAD_INTERVAL);
                 List<Token> newTokens = file.readTokens();
                 isFailureLogged = false;
-                if (!newTokens.equals(tokens)) {
-                    tokens = newTokens;
+                if (!newTokens.equals(List.of(tokens))) {
+                    tokens = newTokens.toArray(Token[]::new);
                     LOG.info("Reloaded tokens={}", newTokens);
                 }
             } catch (IOException exception) {
-                if (!isFailureLogged) {
+                if (!isFailureLogged && !isClosed) {
                     LOG.warn("Cannot reload tokens, so the previous ones stay valid: {}", exception.getMessage());
                 }
                 isFailureLogged = true;

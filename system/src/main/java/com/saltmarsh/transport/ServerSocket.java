@@ -63,13 +63,18 @@ public final class ServerSocket implements AutoCloseable {
         return acceptedChannels.size();
     }
 
-    /** Closes the socket and its connections. Outside its event loop, this waits until the port is free. */
-    @Override
-    public void close() {
+    /** Closes only the listening socket. Outside its event loop, this waits until the port is free. */
+    public void stopAccepting() {
         ChannelFuture closing = serverChannel.close();
         if (!serverChannel.eventLoop().inEventLoop()) {
             closing.awaitUninterruptibly();
         }
+    }
+
+    /** Closes the listening socket and its connections. */
+    @Override
+    public void close() {
+        stopAccepting();
         acceptedChannels.forEach(Channel::close);
     }
 }

@@ -13,6 +13,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
@@ -31,10 +32,21 @@ public final class Transport {
 
     private final EventLoopGroup group;
     private final ClusterTls tls;
+    private final String servicePrefix;
 
     public Transport(EventLoopGroup group, ClusterTls tls) {
+        this(group, tls, "");
+    }
+
+    private Transport(EventLoopGroup group, ClusterTls tls, String servicePrefix) {
         this.group = group;
         this.tls = tls;
+        this.servicePrefix = servicePrefix;
+    }
+
+    /** Returns a transport on the same event loops whose handshake succeeds only with itself. */
+    public Transport createIsolatedTransport() {
+        return new Transport(group, tls, UUID.randomUUID() + "/");
     }
 
     /** Blocks until {@code address} is bound. Each accepted connection gets a listener from its service's supplier. */
@@ -70,20 +82,20 @@ public final class Transport {
                 () -> channel.connect(address.resolve()).addListener(ChannelFutureListener.CLOSE_ON_FAILURE));
 
         var hello = new WireWriter();
-        hello.writeString(service.name());
+        hello.writeString(servicePrefix + service.name());
         hello.writeInt(service.version());
         connection.send(hello);
         return connection;
     }
 
-    private static ConnectionListener acceptService(
+    private ConnectionListener acceptService(
             Connection connection, WireReader hello, Map<Service, Supplier<ConnectionListener>> services) {
         String name = hello.readString();
         int version = hello.readInt();
         var reply = new WireWriter();
         for (var entry : services.entrySet()) {
             Service service = entry.getKey();
-            if (service.name().equals(name) && service.version() == version) {
+            if (name.equals(servicePrefix + service.name()) && service.version() == version) {
                 connection.setService(service);
                 reply.writeString("");
                 connection.send(reply);

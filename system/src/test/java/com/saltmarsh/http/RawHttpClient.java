@@ -30,6 +30,10 @@ public final class RawHttpClient implements AutoCloseable {
         socket.getOutputStream().write(text.getBytes(ISO_8859_1));
     }
 
+    public void shutdownOutput() throws IOException {
+        socket.shutdownOutput();
+    }
+
     public Response sendRequest(String text) throws IOException {
         write(text);
         return readResponse();

@@ -83,6 +83,12 @@ class TransportTest {
     }
 
     @Test
+    void refusesIsolatedTransport() throws Exception {
+        transport.createIsolatedTransport().connect(address, ECHO, client).send(new byte[1]);
+        assertNeverOpened();
+    }
+
+    @Test
     void reportsFailedConnectAsClose() throws Exception {
         server.close();
         transport.connect(address, ECHO, client);

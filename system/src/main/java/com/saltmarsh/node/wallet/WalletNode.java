@@ -18,7 +18,6 @@ import com.saltmarsh.transport.Address;
 import com.saltmarsh.transport.EventLoops;
 import com.saltmarsh.transport.Transport;
 import java.io.IOException;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -73,14 +72,7 @@ public final class WalletNode {
         new AdminApi(wallet, clock, timeouts).addRoutes(router);
         HttpServer.start(EventLoops.createGroup("http", 1), process.getHttpBinding(), router, process.getTokens());
 
-        node.registerNode(new NodeInfo(
-                NodeInfo.Role.WALLET,
-                options.getName(),
-                new SecureRandom().nextLong(),
-                options.getHostId(),
-                options.getZone(),
-                options.getAdvertisedPeerAddress().toString(),
-                options.getHttpUrl()));
+        node.registerNode(options.createIdentity(NodeInfo.Role.WALLET));
         return node;
     }
 

@@ -1,0 +1,95 @@
+package com.saltmarsh.cli;
+
+import com.saltmarsh.http.HealthEndpoints;
+import com.saltmarsh.http.HttpServer;
+import com.saltmarsh.http.Router;
+import com.saltmarsh.node.NodeContext;
+import com.saltmarsh.node.NodeOptions;
+import com.saltmarsh.node.NodeProcess;
+import com.saltmarsh.node.TimeoutOptions;
+import com.saltmarsh.node.bidder.BidderNode;
+import com.saltmarsh.node.bidder.BidderProcesses;
+import com.saltmarsh.node.warmup.WarmUp;
+import com.saltmarsh.protocol.Timeouts;
+import com.saltmarsh.protocol.model.NodeInfo.Role;
+import com.saltmarsh.transport.EventLoops;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code saltmarsh bidder}. */
+@Command(
+        name = "bidder",
+        description = "Run one or more bidders in the foreground. SIGTERM drains them.",
+        footer = {
+            "",
+            "Example, eight bidders on the HTTP ports 7500 to 7507:",
+            "  saltmarsh bidder --count 8 --name host1 --data-dir /var/lib/saltmarsh \\",
+            "    --secrets-dir /etc/saltmarsh --http-port 7500 --wallets 127.0.0.1:7401"
+        })
+final class BidderCommand implements Callable<Integer> {
+    private static final int MAX_COUNT = 1000;
+    private static final Set<String> UNSHARED_OPTIONS = Set.of("--count", "--name", "--data-dir", "--http-port");
+
+    @Spec
+    private CommandSpec spec;
+
+    @Mixin
+    private NodeOptions nodeOptions;
+
+    @Mixin
+    private CellMemberOptions memberOptions;
+
+    @Mixin
+    private TimeoutOptions timeoutOptions;
+
+    @Option(
+            names = "--count",
+            paramLabel = "N",
+            description =
+                    "Start N processes. Number i, from 0, gets the name NAME-i, the directory DIR/NAME-i, the log DIR/NAME-i.log and --http-port plus i.")
+    private @Nullable Integer count;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        Timeouts timeouts = timeoutOptions.toTimeouts();
+        Duration warmUpLimit = memberOptions.getWarmUpLimit();
+        Duration drainTimeout = memberOptions.getDrainTimeout();
+        if (count != null) {
+            return runProcesses(count);
+        }
+        NodeProcess process = NodeProcess.start(nodeOptions);
+        NodeContext context = NodeContext.create(process, "bidder", memberOptions.getWalletAddresses());
+        var bidder = new BidderNode(context, nodeOptions.createIdentity(Role.BIDDER), timeouts);
+        var router = new Router();
+        new HealthEndpoints(process.getRegistry(), bidder::isReady).addRoutes(router);
+        HttpServer.start(EventLoops.createLoop("http"), process.getHttpBinding(), router, process.getTokens());
+        new WarmUp(context, warmUpLimit).warmBidder();
+        bidder.joinCluster();
+        process.runUntilSigterm(() -> bidder.drain(drainTimeout));
+        return 0;
+    }
+
+    private int runProcesses(int processCount) throws IOException {
+        if (processCount < 1 || processCount > MAX_COUNT) {
+            throw new IllegalArgumentException("--count=%d must be from 1 to %d".formatted(processCount, MAX_COUNT));
+        }
+        nodeOptions.validate();
+        List<String> sharedArguments = spec.commandLine().getParseResult().matchedOptionsSet().stream()
+                .filter(option -> !UNSHARED_OPTIONS.contains(option.longestName()))
+                .flatMap(option -> option.arity().max() == 0
+                        ? Stream.of(option.longestName())
+                        : option.originalStringValues().stream().map(value -> option.longestName() + "=" + value))
+                .toList();
+        return BidderProcesses.runBidders(nodeOptions, processCount, sharedArguments);
+    }
+}

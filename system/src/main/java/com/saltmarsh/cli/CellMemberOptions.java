@@ -1,0 +1,57 @@
+package com.saltmarsh.cli;
+
+import com.saltmarsh.transport.Address;
+import java.time.Duration;
+import java.util.List;
+import picocli.CommandLine.Option;
+
+/** The options that gateways and bidders share. */
+final class CellMemberOptions {
+    private static final long MAX_MILLIS = 600_000;
+
+    @Option(
+            names = "--wallets",
+            required = true,
+            split = ",",
+            paramLabel = "HOST:PORT",
+            defaultValue = "${env:SALTMARSH_WALLETS}",
+            description =
+                    "The peer addresses of wallet replicas; the others are discovered. Default: $SALTMARSH_WALLETS.")
+    private List<Address> walletAddresses;
+
+    @Option(
+            names = "--warm-up-ms",
+            paramLabel = "MS",
+            defaultValue = "2000",
+            description =
+                    "The time limit for the synthetic requests that compile the bid path before the node joins; 0 skips them. Default: ${DEFAULT-VALUE}.")
+    private long warmUpMillis;
+
+    @Option(
+            names = "--drain-timeout-ms",
+            paramLabel = "MS",
+            defaultValue = "10000",
+            description =
+                    "How long a drain waits for the wallet before it exits with status 1. Default: ${DEFAULT-VALUE}.")
+    private long drainTimeoutMillis;
+
+    List<Address> getWalletAddresses() {
+        return walletAddresses;
+    }
+
+    Duration getWarmUpLimit() {
+        return toDuration("--warm-up-ms", warmUpMillis, 0);
+    }
+
+    Duration getDrainTimeout() {
+        return toDuration("--drain-timeout-ms", drainTimeoutMillis, 1);
+    }
+
+    static Duration toDuration(String optionName, long millis, long minMillis) {
+        if (millis < minMillis || millis > MAX_MILLIS) {
+            throw new IllegalArgumentException(
+                    "%s=%d must be from %d to %d".formatted(optionName, millis, minMillis, MAX_MILLIS));
+        }
+        return Duration.ofMillis(millis);
+    }
+}

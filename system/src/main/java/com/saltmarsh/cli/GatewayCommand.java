@@ -1,0 +1,108 @@
+package com.saltmarsh.cli;
+
+import com.saltmarsh.node.NodeContext;
+import com.saltmarsh.node.NodeOptions;
+import com.saltmarsh.node.NodeProcess;
+import com.saltmarsh.node.StreamConnection;
+import com.saltmarsh.node.TimeoutOptions;
+import com.saltmarsh.node.gateway.CellNode;
+import com.saltmarsh.node.gateway.GatewayNode;
+import com.saltmarsh.node.warmup.WarmUp;
+import com.saltmarsh.protocol.cell.CellConfig;
+import com.saltmarsh.protocol.model.LeaseTerms;
+import com.saltmarsh.protocol.model.LeaseTerms.Durability;
+import com.saltmarsh.protocol.model.LeaseTerms.GrantMode;
+import com.saltmarsh.protocol.model.NodeInfo.Role;
+import com.saltmarsh.receipt.ReceiptNode;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code saltmarsh gateway}. */
+@Command(
+        name = "gateway",
+        description = "Run a gateway in the foreground. SIGTERM drains it.",
+        footer = {
+            "",
+            "Example:",
+            "  saltmarsh gateway --name gateway-0 --data-dir /var/lib/saltmarsh/gateway-0 \\",
+            "    --secrets-dir /etc/saltmarsh --http-port 7410 --wallets 127.0.0.1:7401"
+        })
+final class GatewayCommand implements Callable<Integer> {
+    @Mixin
+    private NodeOptions nodeOptions;
+
+    @Mixin
+    private CellMemberOptions memberOptions;
+
+    @Mixin
+    private TimeoutOptions timeoutOptions;
+
+    @Option(
+            names = "--deadline-ms",
+            paramLabel = "MS",
+            defaultValue = "10",
+            description = "The longest time from a request's arrival to its answer. Default: ${DEFAULT-VALUE}.")
+    private long deadlineMillis;
+
+    @Option(
+            names = "--receipt-durability",
+            paramLabel = "local|quorum",
+            defaultValue = "local",
+            description =
+                    "Record each bid on this gateway's disk, or also on a wallet quorum, before sending it. Default: ${DEFAULT-VALUE}.")
+    private Durability durability;
+
+    @Option(
+            names = "--grant-mode",
+            paramLabel = "committed|memory",
+            defaultValue = "committed",
+            description =
+                    "Whether the wallet answers an on-demand grant after or before its commit. Default: ${DEFAULT-VALUE}.")
+    private GrantMode grantMode;
+
+    @Option(
+            names = "--drain-grace-ms",
+            paramLabel = "MS",
+            defaultValue = "500",
+            description =
+                    "How long a drain keeps bidding after /readyz fails, so that a load balancer can react. Default: ${DEFAULT-VALUE}.")
+    private long drainGraceMillis;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        var config = new CellConfig(
+                new LeaseTerms(nodeOptions.createIdentity(Role.GATEWAY), durability, grantMode),
+                CellMemberOptions.toDuration("--deadline-ms", deadlineMillis, 1),
+                timeoutOptions.toTimeouts());
+        Duration drainGrace = CellMemberOptions.toDuration("--drain-grace-ms", drainGraceMillis, 0);
+        Duration drainTimeout = memberOptions.getDrainTimeout();
+        NodeProcess process = NodeProcess.start(nodeOptions);
+        NodeContext context = NodeContext.create(process, "gateway", memberOptions.getWalletAddresses());
+        new WarmUp(context, memberOptions.getWarmUpLimit()).warmGateway(process, durability);
+
+        ReceiptNode receipts =
+                ReceiptNode.open(nodeOptions.getDataDirectory(), process.getTls(), process.getRegistry());
+        var cell = new CellNode(context, config, receipts::startLog);
+        var gateway = new GatewayNode(context, cell, process.getHttpBinding(), process.getTokens());
+        context.transport()
+                .listen(
+                        nodeOptions.getPeerListenAddress(),
+                        Map.of(
+                                StreamConnection.SERVICE,
+                                cell::createStreamListener,
+                                ReceiptNode.SERVICE,
+                                receipts::createListener));
+        cell.joinCluster();
+        process.runUntilSigterm(() -> {
+            try (receipts) {
+                gateway.drain(drainGrace, drainTimeout);
+            }
+        });
+        return 0;
+    }
+}

@@ -1,0 +1,59 @@
+package com.saltmarsh.node;
+
+import com.saltmarsh.protocol.message.Message;
+import com.saltmarsh.protocol.message.MessageCodec;
+import com.saltmarsh.transport.Address;
+import com.saltmarsh.transport.Connection;
+import com.saltmarsh.transport.ConnectionListener;
+import com.saltmarsh.transport.Service;
+import com.saltmarsh.transport.Transport;
+import com.saltmarsh.wire.WireReader;
+import com.saltmarsh.wire.WireWriter;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Either end of the connection between a bidder and its gateway. A frame is one message. */
+public final class StreamConnection implements com.saltmarsh.protocol.Connection, ConnectionListener {
+    public static final Service SERVICE = new Service("stream", 1, 32 << 20);
+
+    private final ProtocolDriver driver;
+    private final WireWriter frame = new WireWriter();
+    private @Nullable Connection socket;
+
+    public StreamConnection(ProtocolDriver driver) {
+        this.driver = driver;
+    }
+
+    public static StreamConnection dial(Transport transport, Address gateway, ProtocolDriver driver) {
+        var connection = new StreamConnection(driver);
+        connection.socket = transport.connect(gateway, SERVICE, connection);
+        return connection;
+    }
+
+    @Override
+    public void send(Message message) {
+        frame.clear();
+        MessageCodec.INSTANCE.write(message, frame);
+        Objects.requireNonNull(socket).send(frame);
+    }
+
+    @Override
+    public void close() {
+        Objects.requireNonNull(socket).close();
+    }
+
+    @Override
+    public void onOpen(Connection connection) {
+        socket = connection;
+    }
+
+    @Override
+    public void onFrame(Connection connection, byte[] bytes, int offset, int length) {
+        driver.deliverMessage(this, MessageCodec.INSTANCE.read(new WireReader(bytes, offset, length)));
+    }
+
+    @Override
+    public void onClose(Connection connection) {
+        driver.deliverClose(this);
+    }
+}

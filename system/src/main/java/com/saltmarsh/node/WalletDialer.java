@@ -1,0 +1,119 @@
+package com.saltmarsh.node;
+
+import com.saltmarsh.protocol.message.Message;
+import com.saltmarsh.protocol.message.Message.LeaderAnnouncement;
+import com.saltmarsh.transport.Address;
+import com.saltmarsh.transport.Connection;
+import com.saltmarsh.transport.Transport;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps a connection to every configured wallet replica, and to every replica that the latest leader announced. */
+public final class WalletDialer implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(WalletDialer.class);
+    private static final long MIN_REDIAL_MILLIS = 100;
+    private static final long MAX_REDIAL_MILLIS = 300;
+
+    private final Transport transport;
+    private final ProtocolDriver driver;
+    private final List<Address> configuredAddresses;
+    private final Map<Address, Connection> sockets = new HashMap<>();
+    private final Set<Address> connectedAddresses = new HashSet<>();
+    private final Set<Address> failedAddresses = new HashSet<>();
+    private List<Address> announcedAddresses = List.of();
+    private long announcedTerm;
+    private boolean isClosed;
+
+    private WalletDialer(NodeContext context, ProtocolDriver driver) {
+        this.transport = context.transport();
+        this.driver = driver;
+        this.configuredAddresses = context.walletAddresses();
+    }
+
+    public static WalletDialer create(NodeContext context, ProtocolDriver driver) {
+        var dialer = new WalletDialer(context, driver);
+        driver.addGauge(
+                context.registry(),
+                "saltmarsh_wallet_connections",
+                "Wallet replicas that this node is connected to",
+                dialer.connectedAddresses::size);
+        return dialer;
+    }
+
+    public void startDialing() {
+        driver.execute(() -> configuredAddresses.forEach(this::dialReplica));
+    }
+
+    @Override
+    public void close() {
+        driver.getLoop()
+                .submit(() -> {
+                    isClosed = true;
+                    sockets.values().forEach(Connection::close);
+                })
+                .syncUninterruptibly();
+    }
+
+    private void dialReplica(Address address) {
+        boolean isCurrent = configuredAddresses.contains(address) || announcedAddresses.contains(address);
+        if (isCurrent && !isClosed && !sockets.containsKey(address)) {
+            sockets.put(
+                    address,
+                    transport.connect(
+                            address, WalletLink.SERVICE, new WalletLink(Runnable::run, new ReplicaHandler(address))));
+        }
+    }
+
+    private final class ReplicaHandler implements WalletLink.Handler {
+        private final Address address;
+
+        ReplicaHandler(Address address) {
+            this.address = address;
+        }
+
+        @Override
+        public void onConnected(WalletLink link) {
+            connectedAddresses.add(address);
+            if (failedAddresses.remove(address)) {
+                LOG.info("Connected to wallet address={}", address);
+            }
+        }
+
+        @Override
+        public void onMessage(WalletLink link, Message message) {
+            if (message instanceof LeaderAnnouncement announcement && announcement.term() >= announcedTerm) {
+                announcedTerm = announcement.term();
+                announcedAddresses = announcement.walletAddresses().stream()
+                        .map(Address::parse)
+                        .toList();
+                announcedAddresses.forEach(WalletDialer.this::dialReplica);
+            }
+            driver.deliverMessage(link, message);
+        }
+
+        @Override
+        public void onClosed(WalletLink link) {
+            sockets.remove(address);
+            connectedAddresses.remove(address);
+            driver.deliverClose(link);
+            if (isClosed) {
+                return;
+            }
+            if (failedAddresses.add(address)) {
+                LOG.warn("No connection to wallet address={}; retrying", address);
+            }
+            driver.getLoop()
+                    .schedule(
+                            Halt.guardTask(() -> dialReplica(address)),
+                            ThreadLocalRandom.current().nextLong(MIN_REDIAL_MILLIS, MAX_REDIAL_MILLIS),
+                            TimeUnit.MILLISECONDS);
+        }
+    }
+}

@@ -1,0 +1,77 @@
+package com.saltmarsh.node.bidder;
+
+import com.saltmarsh.node.NodeContext;
+import com.saltmarsh.node.ProtocolDriver;
+import com.saltmarsh.node.StreamConnection;
+import com.saltmarsh.node.SystemClock;
+import com.saltmarsh.node.WalletDialer;
+import com.saltmarsh.protocol.Connection;
+import com.saltmarsh.protocol.Timeouts;
+import com.saltmarsh.protocol.bidder.Bidder;
+import com.saltmarsh.protocol.bidder.IndexMatcher;
+import com.saltmarsh.protocol.model.NodeInfo;
+import com.saltmarsh.transport.Address;
+import com.saltmarsh.transport.Transport;
+import java.time.Duration;
+import java.util.concurrent.TimeoutException;
+
+/** A {@link Bidder} connected to its gateway and the wallet replicas. */
+public final class BidderNode implements AutoCloseable {
+    private final Transport transport;
+    private final Bidder bidder;
+    private final ProtocolDriver driver;
+    private final WalletDialer walletDialer;
+
+    public BidderNode(NodeContext context, NodeInfo identity, Timeouts timeouts) {
+        transport = context.transport();
+        bidder = new Bidder(
+                identity,
+                timeouts,
+                new SystemClock(),
+                new IndexMatcher(identity.incarnation()),
+                this::dialGateway,
+                context.events());
+        driver = new ProtocolDriver(context.loop(), bidder);
+        walletDialer = WalletDialer.create(context, driver);
+        driver.addGauge(
+                context.registry(),
+                "saltmarsh_bidder_ready",
+                "1 if the bidder takes requests",
+                () -> bidder.isReady() ? 1 : 0);
+        driver.addGauge(
+                context.registry(),
+                "saltmarsh_bidder_retained_offers",
+                "Offers kept until the wallet and the backup have them",
+                bidder::getRetainedOfferCount);
+        driver.addGauge(
+                context.registry(),
+                "saltmarsh_catalog_version",
+                "The latest campaign revision on this node",
+                bidder::getCatalogVersion);
+    }
+
+    /** Asks the wallet for a cell. */
+    public void joinCluster() {
+        walletDialer.startDialing();
+    }
+
+    public boolean isReady() {
+        return driver.readState(bidder::isReady);
+    }
+
+    /** Leaves the cell, and blocks until no offer depends on this process. */
+    public void drain(Duration timeout) throws InterruptedException, TimeoutException {
+        driver.execute(bidder::startDrain);
+        driver.waitUntil(bidder::isDrained, timeout, "the wallet released this bidder's streams");
+    }
+
+    @Override
+    public void close() {
+        walletDialer.close();
+        driver.stopPolling();
+    }
+
+    private Connection dialGateway(String address) {
+        return StreamConnection.dial(transport, Address.parse(address), driver);
+    }
+}

@@ -1,0 +1,59 @@
+package com.saltmarsh.node.gateway;
+
+import com.saltmarsh.protocol.cell.Caller;
+import com.saltmarsh.protocol.model.NoBidReason;
+import java.util.List;
+
+/** Gives HTTP requests to the cell, and turns its answers into responses and metrics. */
+final class CellBidHandler implements BidHandler {
+    private final CellNode cell;
+    private final BidMetrics metrics;
+    private final BidRenderer renderer = new BidRenderer();
+
+    CellBidHandler(CellNode cell, BidMetrics metrics) {
+        this.cell = cell;
+        this.metrics = metrics;
+    }
+
+    @Override
+    public void onBidRequest(byte[] body, BidExchange exchange) {
+        long arrivalNanos = System.nanoTime();
+        cell.submitRequest(body, arrivalNanos, new HttpCaller(exchange, arrivalNanos));
+    }
+
+    @Override
+    public void onRefusal(int status) {
+        metrics.recordRefusal(status);
+    }
+
+    private final class HttpCaller implements Caller {
+        private final BidExchange exchange;
+        private final long arrivalNanos;
+
+        HttpCaller(BidExchange exchange, long arrivalNanos) {
+            this.exchange = exchange;
+            this.arrivalNanos = arrivalNanos;
+        }
+
+        @Override
+        public void sendBids(String requestId, List<Bid> bids) {
+            renderer.sendBids(requestId, bids, exchange);
+            metrics.recordBids(bids);
+            metrics.recordLatency(arrivalNanos);
+        }
+
+        @Override
+        public void sendNoBid(NoBidReason reason) {
+            exchange.sendNoBid(reason);
+            metrics.recordNoBid(reason);
+            metrics.recordLatency(arrivalNanos);
+        }
+
+        @Override
+        public void sendRejection(String error) {
+            exchange.sendError(400, error);
+            metrics.recordRefusal(400);
+            metrics.recordLatency(arrivalNanos);
+        }
+    }
+}

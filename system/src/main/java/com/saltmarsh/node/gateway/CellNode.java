@@ -1,0 +1,128 @@
+package com.saltmarsh.node.gateway;
+
+import com.saltmarsh.node.Halt;
+import com.saltmarsh.node.NodeContext;
+import com.saltmarsh.node.ProtocolDriver;
+import com.saltmarsh.node.StreamConnection;
+import com.saltmarsh.node.SystemClock;
+import com.saltmarsh.node.WalletDialer;
+import com.saltmarsh.protocol.cell.Caller;
+import com.saltmarsh.protocol.cell.Cell;
+import com.saltmarsh.protocol.cell.CellConfig;
+import com.saltmarsh.protocol.cell.ReceiptLog;
+import com.saltmarsh.protocol.message.CellMessage.LogReport;
+import com.saltmarsh.receipt.LogListener;
+import com.saltmarsh.transport.ConnectionListener;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeoutException;
+import java.util.function.BiFunction;
+
+/** A {@link Cell} connected to its bidders, the wallet replicas and a receipt log. */
+public final class CellNode implements AutoCloseable {
+    private final Cell cell;
+    private final ProtocolDriver driver;
+    private final WalletDialer walletDialer;
+
+    /** {@code logFactory} creates a log that calls the given listener through the given executor. */
+    public CellNode(NodeContext context, CellConfig config, BiFunction<Executor, LogListener, ReceiptLog> logFactory) {
+        cell = new Cell(
+                config, new SystemClock(), logFactory.apply(this::executeOnLoop, new LogForwarder()), context.events());
+        driver = new ProtocolDriver(context.loop(), cell);
+        walletDialer = WalletDialer.create(context, driver);
+        addGauges(context.registry());
+    }
+
+    /** Returns the listener for one accepted connection of {@link StreamConnection#SERVICE}. */
+    public ConnectionListener createStreamListener() {
+        return new StreamConnection(driver);
+    }
+
+    /** Asks the wallet for a lease. The peer port must be open, because bidders are assigned at once. */
+    public void joinCluster() {
+        walletDialer.startDialing();
+    }
+
+    /** Starts an auction. Only the event loop may call this. */
+    public void submitRequest(byte[] body, long arrivalNanos, Caller caller) {
+        try {
+            driver.requestPoll();
+            cell.onRequest(body, arrivalNanos, caller);
+        } catch (RuntimeException | Error exception) {
+            Halt.halt(exception);
+        }
+    }
+
+    public boolean isReady() {
+        return driver.readState(cell::isReady);
+    }
+
+    public void waitUntilReady(Duration timeout) throws InterruptedException, TimeoutException {
+        driver.waitUntil(cell::isReady, timeout, "the cell was ready");
+    }
+
+    /** Stops bidding, and blocks until the lease is closed. */
+    void drain(Duration timeout) throws InterruptedException, TimeoutException {
+        driver.execute(cell::startDrain);
+        driver.waitUntil(cell::isDrained, timeout, "the wallet closed this gateway's lease");
+    }
+
+    @Override
+    public void close() {
+        walletDialer.close();
+        driver.stopPolling();
+    }
+
+    private void executeOnLoop(Runnable task) {
+        driver.execute(task);
+    }
+
+    private void addGauges(PrometheusRegistry registry) {
+        driver.addGauge(registry, "saltmarsh_gateway_ready", "1 if the gateway can bid", () -> cell.isReady() ? 1 : 0);
+        driver.addGauge(registry, "saltmarsh_gateway_lease_id", "The current cell lease, or 0", () ->
+                (double) cell.getStatus().leaseId());
+        driver.addGauge(
+                registry,
+                "saltmarsh_gateway_ready_bidders",
+                "Bidders that get requests",
+                () -> cell.getStatus().readyBidderCount());
+        driver.addGauge(
+                registry,
+                "saltmarsh_gateway_in_flight_requests",
+                "Unanswered bid requests",
+                () -> cell.getStatus().inFlightRequestCount());
+        driver.addGauge(
+                registry,
+                "saltmarsh_gateway_report_lag_seconds",
+                "Age of the last spend report that the wallet answered",
+                () -> cell.getStatus().reportAgeNanos() / 1e9);
+        driver.addGauge(
+                registry,
+                "saltmarsh_catalog_version",
+                "The latest campaign revision on this node",
+                () -> cell.getStatus().catalogVersion());
+    }
+
+    private final class LogForwarder implements LogListener {
+        @Override
+        public void onLogSynced(long leaseId, long position) {
+            cell.onLogSynced(leaseId, position);
+        }
+
+        @Override
+        public void onLogBackedUp(long leaseId, long position) {
+            cell.onLogBackedUp(leaseId, position);
+        }
+
+        @Override
+        public void onLogRead(LogReport report) {
+            cell.onLogRead(report);
+        }
+
+        @Override
+        public void onLogFailed() {
+            cell.onLogFailed();
+        }
+    }
+}

@@ -1,0 +1,56 @@
+package com.saltmarsh.node.gateway;
+
+import com.saltmarsh.http.HealthEndpoints;
+import com.saltmarsh.http.HttpBinding;
+import com.saltmarsh.node.NodeContext;
+import com.saltmarsh.security.TokenStore;
+import com.saltmarsh.transport.ServerSocket;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.TimeoutException;
+
+/** A gateway: the bid server and its cell, on one event loop. */
+public final class GatewayNode implements AutoCloseable {
+    /** How long callers get to send one last request on each connection, and so learn that it closes. */
+    private static final Duration LAST_REQUEST_PERIOD = Duration.ofMillis(250);
+
+    private final CellNode cell;
+    private final BidServer server;
+    private final ServerSocket httpSocket;
+    private volatile boolean isDraining;
+
+    /** Blocks until the HTTP port is open. */
+    public GatewayNode(NodeContext context, CellNode cell, HttpBinding binding, TokenStore tokens) throws IOException {
+        this.cell = cell;
+        var health = new HealthEndpoints(context.registry(), () -> !isDraining && cell.isReady());
+        server = new BidServer(tokens, health, new CellBidHandler(cell, new BidMetrics(context.registry())));
+        httpSocket = server.listen(context.loop(), binding);
+        GaugeWithCallback.builder()
+                .name("saltmarsh_gateway_http_connections")
+                .help("Open HTTP connections")
+                .callback(gauge -> gauge.call(httpSocket.getConnectionCount()))
+                .register(context.registry());
+    }
+
+    public int getHttpPort() {
+        return httpSocket.getPort();
+    }
+
+    /** Fails {@code /readyz} but bids for {@code gracePeriod}, then ends the callers' connections and the lease. */
+    public void drain(Duration gracePeriod, Duration timeout) throws InterruptedException, TimeoutException {
+        isDraining = true;
+        Thread.sleep(gracePeriod);
+        httpSocket.stopAccepting();
+        server.disableKeepAlive();
+        if (httpSocket.getConnectionCount() > 0) {
+            Thread.sleep(LAST_REQUEST_PERIOD);
+        }
+        cell.drain(timeout);
+    }
+
+    @Override
+    public void close() {
+        httpSocket.close();
+    }
+}

@@ -1,0 +1,100 @@
+package com.saltmarsh.node.gateway;
+
+import static com.saltmarsh.node.gateway.BidServer.MAX_BODY_BYTES;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.Locale;
+import java.util.concurrent.Semaphore;
+import java.util.regex.Pattern;
+import java.util.zip.GZIPInputStream;
+import org.jspecify.annotations.Nullable;
+
+/** Checks, collects and decompresses the request bodies of one connection, one at a time. */
+final class RequestBody {
+    private static final Pattern JSON_MEDIA_TYPE =
+            Pattern.compile("(?:(?:application|text)/(?:[\\w.-]+\\+)?json\\s*(?:;.*)?)?", Pattern.CASE_INSENSITIVE);
+
+    private final Semaphore memory;
+    private @Nullable ByteArrayOutputStream earlierParts;
+    private boolean isGzip;
+
+    RequestBody(Semaphore memory) {
+        this.memory = memory;
+    }
+
+    void readHeaders(HttpRequest request) throws RequestRefusal {
+        String contentType = request.headers().get(HttpHeaderNames.CONTENT_TYPE);
+        if (contentType != null
+                && !contentType.equals("application/json")
+                && !JSON_MEDIA_TYPE.matcher(contentType).matches()) {
+            throw new RequestRefusal(415, "Content-Type=" + contentType + " must be application/json");
+        }
+        String encoding = request.headers().get(HttpHeaderNames.CONTENT_ENCODING, "");
+        isGzip = switch (encoding.toLowerCase(Locale.ROOT)) {
+            case "", "identity" -> false;
+            case "gzip", "x-gzip" -> true;
+            default -> throw new RequestRefusal(415, "Content-Encoding=" + encoding + " must be gzip or absent");
+        };
+        checkLength(HttpUtil.getContentLength(request, 0L), "body");
+    }
+
+    void appendPart(ByteBuf part) throws RequestRefusal {
+        if (earlierParts == null) {
+            earlierParts = new ByteArrayOutputStream();
+        }
+        checkLength((long) earlierParts.size() + part.readableBytes(), "body");
+        if (!memory.tryAcquire(part.readableBytes())) {
+            throw new RequestRefusal(204, "too many request bodies are incomplete");
+        }
+        earlierParts.writeBytes(ByteBufUtil.getBytes(part));
+    }
+
+    /** Returns the whole body, decompressed. */
+    byte[] finishBody(ByteBuf lastPart) throws RequestRefusal {
+        byte[] body = ByteBufUtil.getBytes(lastPart);
+        ByteArrayOutputStream parts = earlierParts;
+        if (parts != null) {
+            discardParts();
+            parts.writeBytes(body);
+            body = parts.toByteArray();
+        }
+        checkLength(body.length, "body");
+        if (isGzip) {
+            return decompressBody(body);
+        }
+        if (body.length >= 2 && body[0] == 0x1f && body[1] == (byte) 0x8b) {
+            throw new RequestRefusal(400, "the body is gzip data, but the header Content-Encoding: gzip is missing");
+        }
+        return body;
+    }
+
+    void discardParts() {
+        if (earlierParts != null) {
+            memory.release(earlierParts.size());
+            earlierParts = null;
+        }
+    }
+
+    private static byte[] decompressBody(byte[] compressed) throws RequestRefusal {
+        try (var input = new GZIPInputStream(new ByteArrayInputStream(compressed))) {
+            byte[] body = input.readNBytes(MAX_BODY_BYTES + 1);
+            checkLength(body.length, "decompressed body");
+            return body;
+        } catch (IOException _) {
+            throw new RequestRefusal(400, "Content-Encoding is gzip, but the body is not complete, valid gzip data");
+        }
+    }
+
+    private static void checkLength(long byteCount, String subject) throws RequestRefusal {
+        if (byteCount > MAX_BODY_BYTES) {
+            throw new RequestRefusal(413, "the " + subject + " exceeds the limit of " + MAX_BODY_BYTES + " bytes");
+        }
+    }
+}

@@ -1,0 +1,13 @@
+package com.saltmarsh.node.gateway;
+
+/** Ends a request before it reaches the auction. Status 204 stands for an overload no-bid. */
+final class RequestRefusal extends Exception {
+    final int status;
+    final String error;
+
+    RequestRefusal(int status, String error) {
+        super(error, null, false, false);
+        this.status = status;
+        this.error = error;
+    }
+}

@@ -1,0 +1,133 @@
+package com.saltmarsh.node.warmup;
+
+import com.saltmarsh.http.HttpBinding;
+import com.saltmarsh.node.NodeContext;
+import com.saltmarsh.node.NodeProcess;
+import com.saltmarsh.node.gateway.GatewayNode;
+import com.saltmarsh.protocol.cell.Caller;
+import com.saltmarsh.protocol.model.LeaseTerms.Durability;
+import com.saltmarsh.protocol.model.NoBidReason;
+import com.saltmarsh.receipt.ReceiptNode;
+import com.saltmarsh.security.Scope;
+import com.saltmarsh.security.Token;
+import com.saltmarsh.security.TokenStore;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.apache.commons.io.FileUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Loads and compiles the bid path before a node joins its cluster, by sending requests through a {@link
+ * WarmUpCluster}. It uses the production classes and real sockets, because the JIT compiler specializes on the types
+ * that it has seen. See journal/threading-and-transport.md.
+ */
+public final class WarmUp {
+    private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
+    private static final int MIN_ROUND_COUNT = 4;
+    private static final int MAX_ROUND_COUNT = 100;
+    private static final int MAX_IN_FLIGHT_REQUESTS = 4;
+
+    /** Sends every body of the traffic once, and waits for the answers. */
+    private interface Round {
+        void sendRequests() throws IOException, InterruptedException;
+    }
+
+    private final NodeContext context;
+    private final Duration timeLimit;
+
+    /** {@code timeLimit} ends the rounds that follow the first few, and zero skips the warm-up. */
+    public WarmUp(NodeContext context, Duration timeLimit) {
+        this.context = context;
+        this.timeLimit = timeLimit;
+    }
+
+    public void warmBidder() throws InterruptedException {
+        if (timeLimit.isZero()) {
+            return;
+        }
+        WarmUpTraffic traffic = WarmUpTraffic.generate();
+        var caller = new ReleasingCaller(new Semaphore(MAX_IN_FLIGHT_REQUESTS));
+        try (var cluster =
+                new WarmUpCluster(context, traffic.campaigns(), Durability.LOCAL, DiscardingReceiptLog::new)) {
+            runRounds(cluster, () -> {
+                for (byte[] body : traffic.bodies()) {
+                    caller.permits().acquire();
+                    context.loop().execute(() -> cluster.getCell().submitRequest(body, System.nanoTime(), caller));
+                }
+                caller.permits().acquire(MAX_IN_FLIGHT_REQUESTS);
+                caller.permits().release(MAX_IN_FLIGHT_REQUESTS);
+            });
+        } catch (IOException | TimeoutException exception) {
+            logFailure(exception);
+        }
+    }
+
+    public void warmGateway(NodeProcess process, Durability durability) throws IOException, InterruptedException {
+        if (timeLimit.isZero()) {
+            return;
+        }
+        WarmUpTraffic traffic = WarmUpTraffic.generate();
+        var token = new Token("warm-up", Scope.BID, UUID.randomUUID().toString());
+        var binding = new HttpBinding(
+                WarmUpCluster.ANY_LOOPBACK_PORT, process.getHttpBinding().tlsContext());
+        Path directory = process.getOptions().getDataDirectory().resolve("warm-up.tmp");
+        FileUtils.deleteDirectory(directory.toFile());
+        try (ReceiptNode receipts = ReceiptNode.open(directory, process.getTls(), new PrometheusRegistry());
+                var cluster = new WarmUpCluster(context, traffic.campaigns(), durability, receipts::startLog);
+                var gateway = new GatewayNode(
+                        cluster.createContext(), cluster.getCell(), binding, new TokenStore(List.of(token)))) {
+            var client = new WarmUpHttpClient(
+                    gateway.getHttpPort(), binding.tlsContext() != null, token.secret(), traffic.bodies());
+            runRounds(cluster, client::sendRequests);
+        } catch (IOException | TimeoutException exception) {
+            logFailure(exception);
+        }
+        FileUtils.deleteQuietly(directory.toFile());
+    }
+
+    private void runRounds(WarmUpCluster cluster, Round round)
+            throws IOException, InterruptedException, TimeoutException {
+        cluster.getCell().waitUntilReady(WarmUpCluster.TIMEOUT);
+        long startNanos = System.nanoTime();
+        long elapsedNanos = 0;
+        int roundCount = 0;
+        while (roundCount < MAX_ROUND_COUNT
+                && elapsedNanos < (roundCount < MIN_ROUND_COUNT ? WarmUpCluster.TIMEOUT : timeLimit).toNanos()) {
+            round.sendRequests();
+            roundCount++;
+            elapsedNanos = System.nanoTime() - startNanos;
+        }
+        LOG.info("Warmed up with roundCount={} in {} ms", roundCount, TimeUnit.NANOSECONDS.toMillis(elapsedNanos));
+    }
+
+    /** A node starts all the same: a gateway with a full disk must still serve its logs, so that money is recovered. */
+    private static void logFailure(Exception exception) {
+        LOG.warn("The warm-up failed, so the first requests may miss their deadline: {}", exception.toString());
+    }
+
+    /** Releases one permit for each answer. */
+    private record ReleasingCaller(Semaphore permits) implements Caller {
+        @Override
+        public void sendBids(String requestId, List<Bid> bids) {
+            permits.release();
+        }
+
+        @Override
+        public void sendNoBid(NoBidReason reason) {
+            permits.release();
+        }
+
+        @Override
+        public void sendRejection(String error) {
+            permits.release();
+        }
+    }
+}

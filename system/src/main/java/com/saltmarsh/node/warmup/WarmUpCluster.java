@@ -1,0 +1,94 @@
+package com.saltmarsh.node.warmup;
+
+import com.saltmarsh.campaign.Campaign;
+import com.saltmarsh.node.NodeContext;
+import com.saltmarsh.node.StreamConnection;
+import com.saltmarsh.node.WalletLink;
+import com.saltmarsh.node.bidder.BidderNode;
+import com.saltmarsh.node.gateway.CellNode;
+import com.saltmarsh.protocol.Timeouts;
+import com.saltmarsh.protocol.cell.CellConfig;
+import com.saltmarsh.protocol.cell.ReceiptLog;
+import com.saltmarsh.protocol.model.LeaseTerms;
+import com.saltmarsh.protocol.model.LeaseTerms.Durability;
+import com.saltmarsh.protocol.model.LeaseTerms.GrantMode;
+import com.saltmarsh.protocol.model.NodeInfo;
+import com.saltmarsh.protocol.model.NodeInfo.Role;
+import com.saltmarsh.receipt.LogListener;
+import com.saltmarsh.transport.Address;
+import com.saltmarsh.transport.ServerSocket;
+import com.saltmarsh.transport.Transport;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
+
+/**
+ * A wallet, a cell and a bidder inside this process, on the node's event loop and on loopback sockets. Their transport
+ * is isolated, so they cannot exchange a message with any node of the real cluster.
+ */
+final class WarmUpCluster implements AutoCloseable {
+    static final Address ANY_LOOPBACK_PORT = new Address("127.0.0.1", 0);
+    static final Duration TIMEOUT = Duration.ofSeconds(20);
+    private static final Timeouts TIMEOUTS = new Timeouts(TIMEOUT, TIMEOUT, TIMEOUT);
+
+    /** Long enough for interpreted code on a busy machine to bid. */
+    private static final Duration DEADLINE = Duration.ofMillis(500);
+
+    private final NodeContext nodeContext;
+    private final Transport transport;
+    private final MemoryWallet wallet;
+    private final ServerSocket peerSocket;
+    private final Address peerAddress;
+    private final CellNode cell;
+    private final BidderNode bidder;
+
+    WarmUpCluster(
+            NodeContext nodeContext,
+            List<Campaign> campaigns,
+            Durability durability,
+            BiFunction<Executor, LogListener, ReceiptLog> logFactory)
+            throws IOException {
+        this.nodeContext = nodeContext;
+        transport = nodeContext.transport().createIsolatedTransport();
+        wallet = new MemoryWallet(nodeContext.loop(), TIMEOUTS, campaigns);
+        peerSocket = transport.listen(
+                ANY_LOOPBACK_PORT,
+                Map.of(
+                        WalletLink.SERVICE,
+                        wallet::createListener,
+                        StreamConnection.SERVICE,
+                        () -> getCell().createStreamListener()));
+        peerAddress = new Address(ANY_LOOPBACK_PORT.host(), peerSocket.getPort());
+        var terms = new LeaseTerms(createIdentity(Role.GATEWAY), durability, GrantMode.COMMITTED);
+        cell = new CellNode(createContext(), new CellConfig(terms, DEADLINE, TIMEOUTS), logFactory);
+        cell.joinCluster();
+        bidder = new BidderNode(createContext(), createIdentity(Role.BIDDER), TIMEOUTS);
+        bidder.joinCluster();
+    }
+
+    CellNode getCell() {
+        return cell;
+    }
+
+    /** Returns a context whose metrics and events reach no operator. */
+    NodeContext createContext() {
+        return new NodeContext(
+                nodeContext.loop(), transport, List.of(peerAddress), new PrometheusRegistry(), (_, _) -> {});
+    }
+
+    @Override
+    public void close() {
+        bidder.close();
+        cell.close();
+        wallet.stopPolling();
+        peerSocket.close();
+    }
+
+    private NodeInfo createIdentity(Role role) {
+        return new NodeInfo(role, role.name(), 1, role.name(), "", peerAddress.toString(), "");
+    }
+}

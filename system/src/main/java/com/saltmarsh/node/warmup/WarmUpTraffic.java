@@ -1,0 +1,83 @@
+package com.saltmarsh.node.warmup;
+
+import com.saltmarsh.campaign.Campaign;
+import com.saltmarsh.campaign.Creative;
+import com.saltmarsh.campaign.Targeting;
+import com.saltmarsh.load.workload.Workload;
+import com.saltmarsh.load.workload.WorkloadSpec;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Campaigns and request bodies that take every funding source, every kind of answer and the parser's rare paths. */
+record WarmUpTraffic(List<Campaign> campaigns, List<byte[]> bodies) {
+    private static final int CAMPAIGN_COUNT = 600;
+    private static final int BODY_COUNT = 512;
+    private static final int IRREGULAR_BODY_INTERVAL = 32;
+    private static final int SMALL_BUDGET_INTERVAL = 16;
+    private static final String BANNER = "\"imp\":[{\"id\":\"1\",\"banner\":{\"w\":300,\"h\":250}}]";
+
+    private static final List<String> IRREGULAR_BODIES = List.of(
+            """
+            {"id": 7, "tmax": 999.5, "test": null, "cur": ["usd", "EUR"], "bcat": ["IAB25-3"], "badv": ["A.example"],
+             "app": {"bundle": "Com.Example"}, "device": {"devicetype": "4", "geo": {"country": "us", "lat": -1.5e1}},
+             "user": {"data": [{"segment": [{"id": 12}, null]}]}, "ext": {"a": [true, false, null, {"b": "é\\n"}]},
+             "imp": [{"id": "é\\"1", "bidfloor": "0.01", "banner": {"format": [{"w": "300", "h": 250.0}]}},
+                     {"id": 2, "video": {"mimes": ["video/mp4"], "minduration": 5, "maxduration": 30}},
+                     {"id": "3", "bidfloor": 1, "bidfloorcur": "EUR", "native": {"request": "{\\"ver\\":1}"}},
+                     {"id": "4", "banner": {"w": 300, "h": 250},
+                      "pmp": {"private_auction": 1, "deals": [{"id": "warm-up", "bidfloor": 0.0125}]}}]}""",
+            "{\"id\":\"a\"," + BANNER + "}",
+            "{\"id\":\"a\",\"test\":1," + BANNER + "}",
+            "{\"id\":\"a\",\"tmax\":1," + BANNER + "}",
+            "{\"id\":\"a\",\"cur\":[\"EUR\"]," + BANNER + "}",
+            "{\"id\":\"a\",\"ext\":\"" + "x".repeat(70_000) + "\"," + BANNER + "}",
+            "{\"id\":\"a\",\"ext\":" + "[".repeat(100),
+            "{\"id\":\"a\",\"imp\":[{\"id\":\"1\",\"banner\":{\"w\":1,\"h\":1}}]}",
+            "{\"id\":\"a\",\"imp\":[{\"id\":\"1\",\"bidfloor\":\"high\"}]}",
+            "{\"id\":\"a\",\"imp\":[]}",
+            "{\"id\":\"a\",\"imp\":[{\"id",
+            "{" + BANNER + "}",
+            "not JSON",
+            "");
+
+    static WarmUpTraffic generate() {
+        var workload = new Workload(WorkloadSpec.createZipf(1, CAMPAIGN_COUNT, BODY_COUNT, 1));
+        List<Campaign> campaigns = new ArrayList<>();
+        for (Campaign campaign : workload.getCampaigns()) {
+            long priceCount = campaigns.size() % SMALL_BUDGET_INTERVAL == 0 ? 1 + campaigns.size() / 8 : 1_000_000;
+            campaigns.add(campaign.withBudgetMicros(priceCount * campaign.maxBidPriceMicros()));
+        }
+        campaigns.add(createBannerCampaign("untargeted", Targeting.ANY));
+        campaigns.add(createBannerCampaign(
+                "deal",
+                new Targeting(List.of("warm-up"), List.of("US"), List.of("com.example"), List.of(4), List.of("12"))));
+
+        List<byte[]> bodies = new ArrayList<>();
+        for (int index = 0; index < BODY_COUNT; index++) {
+            bodies.add(workload.createRequestJson(0, index));
+        }
+        for (int index = 0; index < IRREGULAR_BODIES.size(); index++) {
+            bodies.set(
+                    index * IRREGULAR_BODY_INTERVAL, IRREGULAR_BODIES.get(index).getBytes(StandardCharsets.UTF_8));
+        }
+        return new WarmUpTraffic(campaigns, bodies);
+    }
+
+    private static Campaign createBannerCampaign(String id, Targeting targeting) {
+        var creative = new Creative(
+                "banner", Creative.Format.BANNER, 300, 250, 0, "", "<a href=\"é\">", "b.example", List.of("IAB1"));
+        return new Campaign(
+                id,
+                "warm-up",
+                Campaign.Status.ACTIVE,
+                1_000_000_000,
+                10,
+                20,
+                Instant.EPOCH,
+                null,
+                targeting,
+                List.of(creative));
+    }
+}
