@@ -1,0 +1,207 @@
+// The latency floor of a deployment: the network hops and the fdatasync of a bid, with no parsing, TLS or deadline.
+//
+//   cc -O2 -Wall -Wextra -Werror -o relay relay.c
+//   relay echo LISTEN_HOST PORT
+//   relay gateway LISTEN_HOST PORT LOG_FILE ECHO_PORT ECHO_HOST...
+//
+// The gateway sends each HTTP request to the next echo process, syncs a 64-byte receipt for each reply, and answers with
+// a no-bid of the size of a bid. It is a benchmark tool for trusted load generators, not a server.
+#define _GNU_SOURCE
+#include <err.h>
+#include <fcntl.h>
+#include <netdb.h>
+#include <netinet/tcp.h>
+#include <stdbool.h>
+#include <stdint.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/epoll.h>
+#include <unistd.h>
+
+enum { MAX_SOCKETS = 65536, MAX_EVENTS = 256, BUFFER_BYTES = 65536, RECEIPT_BYTES = 64, LOG_BYTES = 64 << 20 };
+
+typedef struct {
+    int32_t caller_socket;
+    uint32_t payload_bytes;
+} FrameHeader;
+
+typedef struct {
+    bool is_framed;
+    size_t input_bytes;
+    size_t output_bytes;
+    char input[BUFFER_BYTES + 1];
+    char output[BUFFER_BYTES];
+} Connection;
+
+static const char zeros[MAX_SOCKETS * RECEIPT_BYTES];
+static Connection *connections[MAX_SOCKETS];
+static int echo_sockets[MAX_EVENTS];
+static int echo_count;
+static int unsynced_callers[MAX_SOCKETS];
+static size_t unsynced_count;
+static int epoll_descriptor;
+
+static void watch_socket(int socket) {
+    struct epoll_event event = {.events = EPOLLIN, .data.fd = socket};
+    if (socket >= MAX_SOCKETS || epoll_ctl(epoll_descriptor, EPOLL_CTL_ADD, socket, &event) != 0) {
+        err(1, "cannot watch socket=%d", socket);
+    }
+}
+
+static void add_connection(int socket, bool is_framed) {
+    watch_socket(socket);
+    setsockopt(socket, IPPROTO_TCP, TCP_NODELAY, &(int){1}, sizeof(int));
+    connections[socket] = calloc(1, sizeof(Connection));
+    connections[socket]->is_framed = is_framed;
+}
+
+static int open_socket(const char *host, const char *port, bool is_listener) {
+    struct addrinfo *address;
+    if (getaddrinfo(host, port, &(struct addrinfo){.ai_family = AF_INET, .ai_socktype = SOCK_STREAM}, &address) != 0) {
+        errx(1, "cannot resolve host=%s port=%s", host, port);
+    }
+    int opened = socket(AF_INET, SOCK_STREAM, 0);
+    setsockopt(opened, SOL_SOCKET, SO_REUSEADDR, &(int){1}, sizeof(int));
+    if (is_listener ? bind(opened, address->ai_addr, address->ai_addrlen) || listen(opened, 4096)
+                    : connect(opened, address->ai_addr, address->ai_addrlen)) {
+        err(1, "cannot open host=%s port=%s", host, port);
+    }
+    freeaddrinfo(address);
+    return opened;
+}
+
+static void flush_output(int socket) {
+    Connection *connection = connections[socket];
+    if (connection != NULL && connection->output_bytes > 0) {
+        send(socket, connection->output, connection->output_bytes, MSG_NOSIGNAL);
+        connection->output_bytes = 0;
+    }
+}
+
+static void queue_frame(int socket, FrameHeader header, const char *payload) {
+    Connection *connection = connections[socket];
+    if (connection == NULL || sizeof header + header.payload_bytes > BUFFER_BYTES) {
+        errx(1, "cannot send payload_bytes=%u to socket=%d", header.payload_bytes, socket);
+    }
+    if (connection->output_bytes + sizeof header + header.payload_bytes > BUFFER_BYTES) {
+        flush_output(socket);
+    }
+    memcpy(mempcpy(connection->output + connection->output_bytes, &header, sizeof header), payload, header.payload_bytes);
+    connection->output_bytes += sizeof header + header.payload_bytes;
+}
+
+// Both consume functions return the size of the first message, or 0 if it is incomplete.
+static size_t consume_frame(int socket, const char *bytes, size_t byte_count) {
+    FrameHeader header;
+    if (byte_count < sizeof header) {
+        return 0;
+    }
+    memcpy(&header, bytes, sizeof header);
+    if (byte_count < sizeof header + header.payload_bytes) {
+        return 0;
+    }
+    if (echo_count == 0) {
+        queue_frame(socket, (FrameHeader){header.caller_socket, RECEIPT_BYTES}, zeros);
+    } else if (unsynced_count < MAX_SOCKETS) {
+        unsynced_callers[unsynced_count++] = header.caller_socket;
+    }
+    return sizeof header + header.payload_bytes;
+}
+
+static size_t consume_request(int socket, const char *bytes, size_t byte_count) {
+    static unsigned request_count;
+    const char *header_end = strstr(bytes, "\r\n\r\n");
+    if (header_end == NULL) {
+        return 0;
+    }
+    const char *length_header = strcasestr(bytes, "content-length:");
+    size_t request_bytes = header_end + 4 - bytes + (length_header == NULL ? 0 : strtoul(length_header + 15, NULL, 10));
+    if (byte_count < request_bytes) {
+        return 0;
+    }
+    queue_frame(echo_sockets[request_count++ % echo_count], (FrameHeader){socket, request_bytes}, bytes);
+    return request_bytes;
+}
+
+static void read_connection(int socket) {
+    Connection *connection = connections[socket];
+    ssize_t read_bytes = read(socket, connection->input + connection->input_bytes, BUFFER_BYTES - connection->input_bytes);
+    if (read_bytes <= 0) {
+        close(socket);
+        free(connection);
+        connections[socket] = NULL;
+        return;
+    }
+    char *next = connection->input;
+    char *end = next + connection->input_bytes + read_bytes;
+    *end = '\0';
+    size_t consumed_bytes;
+    do {
+        consumed_bytes = (connection->is_framed ? consume_frame : consume_request)(socket, next, end - next);
+        next += consumed_bytes;
+    } while (consumed_bytes > 0);
+    connection->input_bytes = end - next;
+    memmove(connection->input, next, connection->input_bytes);
+    flush_output(socket);
+}
+
+static void sync_and_respond(int log_descriptor) {
+    static off_t log_offset;
+    size_t receipt_bytes = unsynced_count * RECEIPT_BYTES;
+    log_offset = log_offset + receipt_bytes > LOG_BYTES ? 0 : log_offset;
+    if (pwrite(log_descriptor, zeros, receipt_bytes, log_offset) < 0 || fdatasync(log_descriptor) != 0) {
+        err(1, "cannot sync the log");
+    }
+    log_offset += receipt_bytes;
+    char response[1024];
+    int response_bytes = sprintf(response, "HTTP/1.1 204 No Content\r\nX-No-Bid-Reason: no-match\r\nX-Padding: %0500d\r\n\r\n", 0);
+    for (size_t index = 0; index < unsynced_count; index++) {
+        send(unsynced_callers[index], response, response_bytes, MSG_NOSIGNAL);
+    }
+    unsynced_count = 0;
+}
+
+// The file is written in full first, so that a sync writes no metadata.
+static int create_log(const char *path) {
+    int descriptor = open(path, O_CREAT | O_EXCL | O_WRONLY, 0600);
+    for (size_t offset = 0; offset < LOG_BYTES; offset += 4096) {
+        if (write(descriptor, zeros, 4096) < 0) {
+            err(1, "cannot create log_file=%s, which must not exist", path);
+        }
+    }
+    fsync(descriptor);
+    return descriptor;
+}
+
+int main(int argument_count, char **arguments) {
+    bool is_echo = argument_count == 4 && strcmp(arguments[1], "echo") == 0;
+    if (!is_echo && (argument_count < 7 || argument_count > MAX_EVENTS || strcmp(arguments[1], "gateway") != 0)) {
+        errx(2, "usage: relay echo LISTEN_HOST PORT | relay gateway LISTEN_HOST PORT LOG_FILE ECHO_PORT ECHO_HOST...");
+    }
+    epoll_descriptor = epoll_create1(0);
+    int log_descriptor = is_echo ? -1 : create_log(arguments[4]);
+    for (int index = 6; index < argument_count; index++) {
+        echo_sockets[echo_count] = open_socket(arguments[index], arguments[5], false);
+        add_connection(echo_sockets[echo_count++], true);
+    }
+    int listener = open_socket(arguments[2], arguments[3], true);
+    watch_socket(listener);
+    while (true) {
+        struct epoll_event events[MAX_EVENTS];
+        int event_count = epoll_wait(epoll_descriptor, events, MAX_EVENTS, -1);
+        for (int index = 0; index < event_count; index++) {
+            if (events[index].data.fd == listener) {
+                add_connection(accept(listener, NULL, NULL), is_echo);
+            } else {
+                read_connection(events[index].data.fd);
+            }
+        }
+        for (int index = 0; index < echo_count; index++) {
+            flush_output(echo_sockets[index]);
+        }
+        if (unsynced_count > 0) {
+            sync_and_respond(log_descriptor);
+        }
+    }
+}
