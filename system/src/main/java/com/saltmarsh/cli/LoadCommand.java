@@ -67,7 +67,7 @@ final class LoadCommand implements Callable<Integer> {
             description = "Give the kth gateway the weight 1/k^S. Default: 0, which is even.")
     private double gatewaySkew;
 
-    @Option(names = "--threads", paramLabel = "N", description = "Event loops. Default: one per 45,000 requests/s.")
+    @Option(names = "--threads", paramLabel = "N", description = "Event loops. Default: one per 30,000 requests/s.")
     private int threadCount;
 
     @Option(

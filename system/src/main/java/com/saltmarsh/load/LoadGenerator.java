@@ -2,11 +2,9 @@ package com.saltmarsh.load;
 
 import com.saltmarsh.load.record.RecordWriter;
 import com.saltmarsh.load.record.RunHeader;
-import com.saltmarsh.load.workload.Phase;
 import com.saltmarsh.load.workload.Workload;
 import com.saltmarsh.load.workload.WorkloadSpec;
 import com.saltmarsh.transport.EventLoops;
-import com.saltmarsh.transport.ServerSocket;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.JdkSslContext;
@@ -24,17 +22,12 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one generator's part of a workload against the public HTTP interface, open loop, and records it. */
 public final class LoadGenerator {
-    private static final int REQUESTS_PER_SECOND_PER_THREAD = 45_000;
-    private static final int MAX_WARM_UP_RATE = 20_000;
-    private static final int MAX_WARM_UP_SECONDS = 4;
-    /** Compiled code outlives a run, so later runs in the same JVM skip the warm-up. */
-    private static final AtomicInteger HIGHEST_WARM_UP_RATE = new AtomicInteger();
+    private static final int REQUESTS_PER_SECOND_PER_THREAD = 30_000;
 
     private final Workload workload;
     private final WorkloadSpec spec;
@@ -90,7 +83,7 @@ public final class LoadGenerator {
                 return recordRun(loops, monitor, new WalletClient(httpClient, target), output);
             }
         } finally {
-            shutDownGroup(group);
+            group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
         }
     }
 
@@ -99,7 +92,7 @@ public final class LoadGenerator {
             throws IOException, InterruptedException {
         long leaseTtlMillis = usesWallet ? wallet.fetchLeaseTtlMillis() : 0;
         Instant biddingTime = usesWallet ? importCampaigns(wallet) : Instant.now();
-        warmUp(loops);
+        WarmUp.warmUpSenders(requestsPerSecond, loops, tlsContext, listener);
         RunClock clock = new RunClock(chooseStartTime(biddingTime));
         RecordWriter writer = new RecordWriter(
                 output,
@@ -148,28 +141,6 @@ public final class LoadGenerator {
         return Instant.now().plusMillis(2_000 + 3_000L * campaignCount / 40_000);
     }
 
-    private void warmUp(List<EventLoop> loops) throws IOException, InterruptedException {
-        int rate = Math.min(2 * requestsPerSecond, MAX_WARM_UP_RATE);
-        if (HIGHEST_WARM_UP_RATE.getAndAccumulate(rate, Math::max) >= rate) {
-            return;
-        }
-        listener.onProgress("Warming up the generator");
-        int seconds = Math.ceilDiv(MAX_WARM_UP_SECONDS * rate, MAX_WARM_UP_RATE);
-        WorkloadSpec warmUpSpec =
-                WorkloadSpec.createZipf(0, 1_000, rate, seconds).withPhases(Phase.createFlashCrowd(0, 1, 1));
-        Workload warmUpWorkload = new Workload(warmUpSpec);
-        RecordWriter writer = new RecordWriter(
-                OutputStream.nullOutputStream(), warmUpWorkload, new RunHeader(warmUpSpec, 0, 0, 0, 0, 0));
-        EventLoopGroup serverGroup = EventLoops.createGroup("warm-up", 1);
-        try (ServerSocket server = WarmUpServer.startServer(serverGroup)) {
-            List<Gateway> gateways = List.of(new Gateway("http://127.0.0.1:" + server.getPort(), "warm-up"));
-            new TrafficDriver(warmUpWorkload, LoadOptions.DEFAULTS, new RunClock(Instant.now()), loops, tlsContext)
-                    .sendTraffic(() -> gateways, new BatchRecorder(writer, 0));
-        } finally {
-            shutDownGroup(serverGroup);
-        }
-    }
-
     private Instant chooseStartTime(Instant biddingTime) throws IOException {
         Instant readyTime = Collections.max(List.of(biddingTime, Instant.now().plus(TrafficDriver.LEAD_TIME)));
         Instant startTime = options.startTime();
@@ -185,9 +156,5 @@ public final class LoadGenerator {
             clock.sleepUntil(Duration.ofSeconds(second));
             listener.onProgress("%4d/%d s  %s".formatted(second, spec.durationSeconds(), statistics.drainProgress()));
         }
-    }
-
-    private static void shutDownGroup(EventLoopGroup group) {
-        group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     }
 }

@@ -16,6 +16,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,6 +56,9 @@ final class Sender {
     private final List<ConnectionPool> pools = new ArrayList<>();
     private final Queue<RequestBatch> batches = new ArrayDeque<>();
     private final WireWriter json = new WireWriter(2_048);
+    /** Answers stay in memory for a second or more. Sharing equal bids spares the collector most of their objects. */
+    private final Bid[] bidCache = new Bid[1 << 15];
+
     private int nextIndex;
     private boolean isClosed;
 
@@ -120,11 +124,22 @@ final class Sender {
                 ? context.clock().getNanos() - pending.getDueNanos()
                 : context.options().responseTimeout().toNanos();
         Answer answer = new Answer(
-                outcome, bid, Math.clamp(Math.ceilDiv(latencyNanos, 1_000), 0, LatencyScale.MAX_MICROS), gatewayIndex);
+                outcome,
+                bid == null ? null : internBid(bid),
+                Math.clamp(Math.ceilDiv(latencyNanos, 1_000), 0, LatencyScale.MAX_MICROS),
+                gatewayIndex);
         if (senderIndex == 0) {
             context.statistics().recordAnswer(answer);
         }
         pending.batch().setAnswer(pending.index(), answer);
+    }
+
+    private Bid internBid(Bid bid) {
+        int slot = HashCommon.mix(bid.hashCode()) & (bidCache.length - 1);
+        if (!bid.equals(bidCache[slot])) {
+            bidCache[slot] = bid;
+        }
+        return bidCache[slot];
     }
 
     private void addPools(List<Gateway> gateways) {

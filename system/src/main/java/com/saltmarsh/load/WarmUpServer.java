@@ -25,10 +25,7 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.List;
 
-/**
- * A loopback server with arbitrary answers of every shape. The generator sends to it until its own code is compiled, so
- * that the system under test can be measured from a cold start.
- */
+/** A loopback server that gives {@link WarmUp} arbitrary answers of every shape. */
 final class WarmUpServer extends SimpleChannelInboundHandler<FullHttpRequest> {
     private static final List<String> NO_BID_REASONS =
             List.of("no-match", "budget", "timeout", "overload", "unavailable");

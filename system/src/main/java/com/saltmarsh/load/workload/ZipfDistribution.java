@@ -1,18 +1,27 @@
 package com.saltmarsh.load.workload;
 
-import java.util.Arrays;
 import java.util.SplittableRandom;
 
 /** Ranks from 0, with probabilities proportional to {@code (rank + 1)^-exponent}, identical on every platform. */
 final class ZipfDistribution {
-    private final double[] cumulativeWeights;
+    private final double[] cumulativeProbabilities;
+    /** The lowest rank in each of a power of two of equal quantile ranges, which makes a draw take constant time. */
+    private final int[] guideTable;
 
     ZipfDistribution(int rankCount, double exponent) {
-        cumulativeWeights = new double[rankCount];
+        cumulativeProbabilities = new double[rankCount];
         double totalWeight = 0;
         for (int rank = 0; rank < rankCount; rank++) {
             totalWeight += StrictMath.pow(rank + 1, -exponent);
-            cumulativeWeights[rank] = totalWeight;
+            cumulativeProbabilities[rank] = totalWeight;
+        }
+        guideTable = new int[Integer.highestOneBit(rankCount)];
+        int rangeIndex = 0;
+        for (int rank = 0; rank < rankCount; rank++) {
+            cumulativeProbabilities[rank] /= totalWeight;
+            while (rangeIndex < cumulativeProbabilities[rank] * guideTable.length) {
+                guideTable[rangeIndex++] = rank;
+            }
         }
     }
 
@@ -21,7 +30,10 @@ final class ZipfDistribution {
     }
 
     int findRank(double quantile) {
-        int index = Arrays.binarySearch(cumulativeWeights, quantile * cumulativeWeights[cumulativeWeights.length - 1]);
-        return index >= 0 ? index : -index - 1;
+        int rank = guideTable[(int) (quantile * guideTable.length)];
+        while (cumulativeProbabilities[rank] < quantile) {
+            rank++;
+        }
+        return rank;
     }
 }
