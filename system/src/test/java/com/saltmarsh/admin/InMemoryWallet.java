@@ -55,7 +55,7 @@ final class InMemoryWallet implements WalletAccess, Clock {
     /** Applies a report that confirms the current catalog. */
     synchronized void applyReport(long spentMicros, long returnedMicros, long refillMicros) {
         var range = new CellMessage.StreamRange(
-                streamId, reportCount, reportCount + 1, createAmounts(spentMicros), new Amounts(), false);
+                streamId, reportCount, reportCount + 1, createAmounts(spentMicros), new Amounts(), List.of(), false);
         var progress = new CellMessage.CellProgress(
                 ++reportCount, epochMillis, ledger.getCampaigns().getCatalog().getVersion(), 0, 0, 0);
         var report = new CellMessage.CellReport(

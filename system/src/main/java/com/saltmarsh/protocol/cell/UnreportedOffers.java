@@ -5,8 +5,11 @@ import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.FundingSource;
 import com.saltmarsh.protocol.model.Grant;
 import com.saltmarsh.protocol.model.InvariantViolation;
+import com.saltmarsh.protocol.model.Receipt;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /** The offers of one stream that the wallet has not been told about, and the point up to which the bidder may forget. */
 final class UnreportedOffers {
@@ -54,6 +57,7 @@ final class UnreportedOffers {
         long fromSequence = reportedSequence;
         var sliceSpend = new Amounts();
         var grantSpend = new Amounts();
+        List<Receipt> unsyncedBids = new ArrayList<>();
         while (!offers.isEmpty() && isReportable(offers.getFirst())) {
             PendingOffer pending = offers.remove();
             reportedSequence++;
@@ -62,10 +66,13 @@ final class UnreportedOffers {
             if (funding != null) {
                 (funding.source() == FundingSource.ON_DEMAND ? grantSpend : sliceSpend)
                         .add(funding.account().campaignIndex, funding.priceMicros());
+                if (pending.outcomePosition > log.getSyncedPosition()) {
+                    unsyncedBids.add(Objects.requireNonNull(pending.receipt));
+                }
             }
         }
         boolean closed = streamEnded && offers.isEmpty() && reportedPosition <= log.getBackedUpPosition();
-        return new StreamRange(streamId, fromSequence, reportedSequence, sliceSpend, grantSpend, closed);
+        return new StreamRange(streamId, fromSequence, reportedSequence, sliceSpend, grantSpend, unsyncedBids, closed);
     }
 
     /** The ledger must stay reconcilable with the receipts, so an outcome is reported only once two nodes have it. */

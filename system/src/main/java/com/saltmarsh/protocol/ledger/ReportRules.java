@@ -8,6 +8,8 @@ import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.Grant;
 import com.saltmarsh.protocol.model.InvariantViolation;
 import com.saltmarsh.protocol.model.Receipt;
+import com.saltmarsh.protocol.model.RecoveredReceipt;
+import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -60,6 +62,7 @@ final class ReportRules {
         }
         stream.reportedSequence = range.toSequence();
         stream.pendingReceipts.headMap(range.toSequence()).clear();
+        range.unsyncedBids().forEach(receipt -> escrow.storeReceipt(new RecoveredReceipt(Kind.CONFIRMED, receipt)));
         if (lease.isOpen()) {
             Collection<Grant> decidedGrants =
                     stream.grants.headMap(range.toSequence()).values();

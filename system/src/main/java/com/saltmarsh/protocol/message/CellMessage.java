@@ -20,6 +20,7 @@ public sealed interface CellMessage extends Message {
     /**
      * The spend of the offers from {@code fromSequence} up to, and excluding, {@code toSequence}.
      *
+     * @param unsyncedBids the sent bids whose outcome is not on the gateway's disk, which the ledger therefore stores
      * @param closed the stream has no later offer, and all of its receipts and outcomes are on two disks
      */
     record StreamRange(
@@ -28,6 +29,7 @@ public sealed interface CellMessage extends Message {
             long toSequence,
             Amounts sliceSpend,
             Amounts grantSpend,
+            List<Receipt> unsyncedBids,
             boolean closed) {}
 
     /**
