@@ -94,7 +94,7 @@ public final class Consensus {
         }
         int index = committed.size() + uncommitted.size();
         long delayNanos = cluster.getConfig().latencies().commit().sampleNanos(scheduler.getRandom())
-                + getLeaderNode().getDisk().sampleExtraDelayNanos(scheduler.getRandom());
+                + getLeaderNode().getDisk().sampleExtraDelayNanos(scheduler);
         scheduler.scheduleAfter(delayNanos, () -> tryCommit(entryTerm, index));
     }
 

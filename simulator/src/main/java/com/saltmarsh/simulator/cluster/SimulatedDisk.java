@@ -5,7 +5,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** A node's durable state: receipt logs, backups of other nodes' logs, and a ledger snapshot. */
@@ -18,6 +17,7 @@ public final class SimulatedDisk {
     private final Map<Long, LogFile> logs = new TreeMap<>();
     private final Map<Long, Long> highestPositions = new HashMap<>();
     private long maxExtraDelayNanos;
+    private long stallEndNanos;
 
     byte @Nullable [] ledgerSnapshot;
 
@@ -33,6 +33,10 @@ public final class SimulatedDisk {
 
     public void setMaxExtraDelay(Duration delay) {
         maxExtraDelayNanos = delay.toNanos();
+    }
+
+    public void stallUntil(long timeNanos) {
+        stallEndNanos = timeNanos;
     }
 
     public Image captureImage() {
@@ -59,7 +63,9 @@ public final class SimulatedDisk {
         }
     }
 
-    long sampleExtraDelayNanos(RandomGenerator random) {
-        return maxExtraDelayNanos == 0 ? 0 : random.nextLong(maxExtraDelayNanos);
+    long sampleExtraDelayNanos(Scheduler scheduler) {
+        return Math.max(
+                stallEndNanos - scheduler.getNanos(),
+                maxExtraDelayNanos == 0 ? 0 : scheduler.getRandom().nextLong(maxExtraDelayNanos));
     }
 }

@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.random.RandomGenerator;
 
 /** A gateway's log writer and backup shipper. Each has one operation in flight for each log. */
 final class SimulatedReceiptLog implements ReceiptLog {
@@ -128,10 +129,13 @@ final class SimulatedReceiptLog implements ReceiptLog {
         return failed;
     }
 
-    /** A crash keeps a random prefix of the records that were not synced. */
+    /** A crash keeps none or a random prefix of the records that were not synced. */
     void truncateUnsyncedRecords() {
         for (Writer writer : writers) {
-            long position = scheduler.getRandom().nextLong(writer.syncedPosition, writer.getAppendedPosition() + 1);
+            RandomGenerator random = scheduler.getRandom();
+            long position = random.nextBoolean()
+                    ? writer.syncedPosition
+                    : random.nextLong(writer.syncedPosition, writer.getAppendedPosition() + 1);
             disk.writeLog(writer.leaseId, new LogFile(writer.records, position, true));
         }
     }
@@ -191,6 +195,6 @@ final class SimulatedReceiptLog implements ReceiptLog {
 
     private long sampleSyncNanos(SimulatedDisk target) {
         return cluster.getConfig().latencies().sync().sampleNanos(scheduler.getRandom())
-                + target.sampleExtraDelayNanos(scheduler.getRandom());
+                + target.sampleExtraDelayNanos(scheduler);
     }
 }

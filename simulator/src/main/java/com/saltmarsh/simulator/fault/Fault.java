@@ -18,6 +18,8 @@ enum Fault {
     CLOCK_JUMP,
     CLOCK_DRIFT,
     SLOW_DISK,
+    /** No sync completes. */
+    STALLED_DISK,
     FAILED_DISK,
     EMPTY_DISK,
     /** The node restarts from a copy of its files, which may be old. */

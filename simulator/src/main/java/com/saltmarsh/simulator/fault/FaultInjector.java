@@ -96,6 +96,10 @@ final class FaultInjector {
                 disk.setMaxExtraDelay(pickDelay());
                 scheduleRepair(duration, () -> disk.setMaxExtraDelay(Duration.ZERO));
             }
+            case STALLED_DISK -> {
+                disk.stallUntil(scheduler.getNanos() + duration.toNanos());
+                scheduleRepair(duration, () -> {});
+            }
             case FAILED_DISK -> {
                 if (process instanceof GatewayProcess gateway) {
                     gateway.failLog();
@@ -123,6 +127,23 @@ final class FaultInjector {
                         ? network.addPartition(
                                 (source, destination) -> side.contains(source) && !side.contains(destination))
                         : network.isolateNodes(side));
+    }
+
+    void blockOutput(SimulatedNode node, Duration duration) {
+        trace.accept("fault blocked output of " + node + " for " + duration.toMillis() + " ms");
+        scheduleRepair(duration, network.addPartition((source, _) -> source.equals(node)));
+    }
+
+    /** Restarts a gateway without its last synced records, which possibly only its bidders know of. */
+    void dropSyncedWrites(SimulatedNode gateway) {
+        trace.accept("fault dropped synced writes on " + gateway);
+        SimulatedDisk disk = gateway.getDisk();
+        cutPower(
+                gateway,
+                pickDelay(),
+                () -> listLeases(gateway)
+                        .forEach(lease -> truncateLog(
+                                disk, lease, disk.getLog(lease.getId()).position())));
     }
 
     void separateFromRole(SimulatedNode node, Role role, Duration duration) {
@@ -155,8 +176,12 @@ final class FaultInjector {
             long limit = cluster.getConfig().durability() == Durability.QUORUM
                     ? node.getDisk().getLog(lease.getId()).position()
                     : lease.getProgress().logPosition();
-            node.getDisk().truncateLog(lease.getId(), Math.max(0, limit - random.nextLong(1, 20)));
+            truncateLog(node.getDisk(), lease, limit);
         }
+    }
+
+    private void truncateLog(SimulatedDisk disk, CellLease lease, long lostPosition) {
+        disk.truncateLog(lease.getId(), Math.max(0, lostPosition - random.nextLong(1, 20)));
     }
 
     private List<CellLease> listLeases(SimulatedNode gateway) {

@@ -117,35 +117,56 @@ public final class FaultSimulation {
     }
 
     private void runFaults() {
-        switch (random.nextInt(12)) {
+        switch (random.nextInt(16)) {
             case 0 -> runSingleFault(cluster.getConsensus().getLeaderNode());
             case 1 -> runSingleFault(scheduler.pickElement(cluster.listNodes(Role.GATEWAY)));
             case 2 -> runSingleFault(scheduler.pickElement(cluster.listNodes()));
             case 3 -> runBidderFaults();
+            case 4 -> {
+                runHealthyCluster();
+                injector.dropSyncedWrites(scheduler.pickElement(cluster.listNodes(Role.GATEWAY)));
+            }
+            case 5 -> runWalletFaults();
             default -> new MixedFaults(cluster, injector, workload).runOnAllNodes();
         }
         scheduler.runUntil("all faults have ended", PROGRESS_TIMEOUT, injector::haveFaultsEnded);
     }
 
     private void runSingleFault(SimulatedNode node) {
+        runHealthyCluster();
+        new SingleFault(cluster, node).runFault(injector);
+    }
+
+    private void runHealthyCluster() {
         scheduler.runFor(Duration.ofMillis(random.nextLong(1500, 2000)));
         scheduler.runUntil("every node is ready", PROGRESS_TIMEOUT, this::areAllNodesReady);
         workload.sendBurst(Duration.ofMillis(5));
         scheduler.runFor(Duration.ofMillis(4));
-        new SingleFault(cluster, node).runFault(injector);
     }
 
     private void runBidderFaults() {
+        forbidRecovery(Role.BIDDER);
+        new MixedFaults(cluster, injector, workload).runOnBidders();
+    }
+
+    private void runWalletFaults() {
+        runHealthyCluster();
+        forbidRecovery(Role.WALLET);
+        new MixedFaults(cluster, injector, workload).runOnWallets();
+    }
+
+    /** While no gateway fails, no lease may be fenced and no spend presumed. */
+    private void forbidRecovery(Role failingRole) {
         cluster.addObserver(new ClusterObserver() {
             @Override
             public void onCommit(Command command, CommandResult result) {
                 if (command instanceof FenceLease
                         || !cluster.getLedger().getRecoveredReceipts().isEmpty()) {
-                    throw new CheckFailure("presumed: only bidders failed, but the wallet committed %s", command);
+                    throw new CheckFailure(
+                            "fence: only nodes of role=%s failed, but the wallet committed %s", failingRole, command);
                 }
             }
         });
-        new MixedFaults(cluster, injector, workload).runOnBidders();
     }
 
     private void requireProgress() {

@@ -2,10 +2,22 @@ package com.saltmarsh.simulator.fault;
 
 import com.saltmarsh.protocol.ledger.AdminCommand.WriteOffLease;
 import com.saltmarsh.protocol.ledger.CellLease;
+import com.saltmarsh.protocol.message.BidderMessage.LeaveRequest;
+import com.saltmarsh.protocol.message.BidderMessage.RecoveryReport;
+import com.saltmarsh.protocol.message.BidderMessage.RecoveryRequest;
+import com.saltmarsh.protocol.message.BidderMessage.StreamAssignment;
+import com.saltmarsh.protocol.message.BidderMessage.StreamRelease;
+import com.saltmarsh.protocol.message.CellMessage.GrantReply;
+import com.saltmarsh.protocol.message.CellMessage.LeaseOpened;
+import com.saltmarsh.protocol.message.CellMessage.LogReport;
+import com.saltmarsh.protocol.message.Message;
+import com.saltmarsh.protocol.message.StreamMessage.StreamHello;
 import com.saltmarsh.protocol.model.NodeInfo.Role;
+import com.saltmarsh.simulator.cluster.ClusterObserver;
 import com.saltmarsh.simulator.cluster.Scheduler;
 import com.saltmarsh.simulator.cluster.SimulatedCluster;
 import com.saltmarsh.simulator.cluster.SimulatedNode;
+import com.saltmarsh.simulator.cluster.SimulatedProcess;
 import com.saltmarsh.simulator.cluster.WalletProcess;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -14,10 +26,22 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /** Overlapping faults of every kind, with scaling, edits and operator commands. Only safety is expected meanwhile. */
-final class MixedFaults {
+final class MixedFaults implements ClusterObserver {
     private static final Duration BURST_WINDOW = Duration.ofMillis(8);
     private static final List<Fault> OUTAGES =
             List.of(Fault.KILL, Fault.POWER_LOSS, Fault.PAUSE, Fault.SUSPENSION, Fault.ISOLATION);
+
+    /** Messages that are too rare to be in flight at a random time. */
+    private static final List<Class<? extends Message>> TRIGGERS = List.of(
+            LeaseOpened.class,
+            StreamAssignment.class,
+            StreamHello.class,
+            LeaveRequest.class,
+            RecoveryRequest.class,
+            RecoveryReport.class,
+            StreamRelease.class,
+            LogReport.class,
+            GrantReply.class);
 
     private final SimulatedCluster cluster;
     private final Scheduler scheduler;
@@ -27,6 +51,8 @@ final class MixedFaults {
 
     /** Each seed enables a random subset, which makes the combinations of those faults frequent. */
     private final List<Fault> enabledFaults = new ArrayList<>();
+
+    private final List<Class<? extends Message>> armedTriggers = new ArrayList<>();
 
     MixedFaults(SimulatedCluster cluster, FaultInjector injector, RandomWorkload workload) {
         this.cluster = cluster;
@@ -39,11 +65,30 @@ final class MixedFaults {
     }
 
     void runOnAllNodes() {
+        cluster.addObserver(this);
+        TRIGGERS.stream().filter(_ -> random.nextInt(8) == 0).forEach(armedTriggers::add);
         runRounds(this::injectAnyFault);
+        armedTriggers.clear();
+    }
+
+    /** Delays a trigger message, and changes the cluster's state before it arrives. */
+    @Override
+    public void onMessageSent(SimulatedProcess sender, Message message) {
+        if (armedTriggers.remove(message.getClass())) {
+            injector.blockOutput(sender.getNode(), pickDuration());
+            scheduler.scheduleAfter(0, this::injectAnyFault);
+        }
     }
 
     void runOnBidders() {
         runRounds(() -> injectNodeFault(scheduler.pickElement(cluster.listNodes(Role.BIDDER))));
+    }
+
+    /** Causes elections and periods without a leader, while the network stays healthy. */
+    void runOnWallets() {
+        List<Fault> faults = List.of(Fault.KILL, Fault.PAUSE, Fault.DRAIN, Fault.SLOW_DISK, Fault.STALLED_DISK);
+        runRounds(() -> injector.injectAtRandomStep(
+                scheduler.pickElement(faults), scheduler.pickElement(cluster.listNodes(Role.WALLET)), pickDuration()));
     }
 
     private void runRounds(Runnable injection) {
@@ -58,24 +103,37 @@ final class MixedFaults {
     }
 
     private void injectAnyFault() {
-        switch (random.nextInt(14)) {
+        switch (random.nextInt(16)) {
             case 0 -> injector.splitNetwork(pickDuration());
             case 1 -> cluster.getConsensus().electLeader();
             case 2 -> injectNodeFault(cluster.getConsensus().getLeaderNode());
             // The leader still answers its cells, but nothing that it appends can commit.
             case 3 -> injector.separateFromRole(cluster.getConsensus().getLeaderNode(), Role.WALLET, pickDuration());
             case 4, 5 -> workload.editCampaign();
-            case 6 -> cluster.addNode(random.nextInt(3) == 0 ? Role.GATEWAY : Role.BIDDER, "host-" + random.nextInt(6));
+            case 6 -> scaleOut();
             case 7 -> transferSnapshot();
             case 8 -> injectCellFault();
             case 9 -> writeOffLease();
             case 10, 11 -> injectNodeFault(scheduler.pickElement(cluster.listNodes(Role.GATEWAY)));
+            case 12 ->
+                injector.separateFromRole(
+                        scheduler.pickElement(cluster.listNodes(Role.GATEWAY)), Role.WALLET, pickDuration());
+            case 13 -> injectCorrelatedFault();
             default -> injectNodeFault(scheduler.pickElement(cluster.listNodes()));
         }
     }
 
     private void injectNodeFault(SimulatedNode node) {
         injector.injectAtRandomStep(scheduler.pickElement(enabledFaults), node, pickDuration());
+    }
+
+    /** Applies one kind of fault to every node, or to every node of one role. */
+    private void injectCorrelatedFault() {
+        Fault fault = scheduler.pickElement(enabledFaults);
+        List<SimulatedNode> nodes = random.nextInt(3) == 0
+                ? cluster.listNodes()
+                : cluster.listNodes(scheduler.pickElement(List.of(Role.values())));
+        nodes.forEach(node -> injector.injectFault(fault, node, pickDuration()));
     }
 
     /** Cuts a whole cell off from the wallet, or fails its gateway together with some of its bidders. */
@@ -96,6 +154,14 @@ final class MixedFaults {
         } else {
             injectNodeFault(gateway);
             bidders.stream().filter(_ -> random.nextBoolean()).forEach(this::injectNodeFault);
+        }
+    }
+
+    /** A gateway comes with a bidder, so that every cell can have one. */
+    private void scaleOut() {
+        cluster.addNode(Role.BIDDER, "host-" + random.nextInt(6));
+        if (random.nextInt(3) == 0) {
+            cluster.addNode(Role.GATEWAY, "host-" + random.nextInt(6));
         }
     }
 

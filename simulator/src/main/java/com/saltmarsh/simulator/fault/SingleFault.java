@@ -61,11 +61,12 @@ final class SingleFault implements ClusterObserver {
             List<Fault> faults = new ArrayList<>(
                     List.of(Fault.KILL, Fault.POWER_LOSS, Fault.PAUSE, Fault.ISOLATION, Fault.DRAIN, Fault.EMPTY_DISK));
             if (node.getRole() == Role.GATEWAY) {
-                faults.add(Fault.FAILED_DISK);
+                faults.addAll(List.of(Fault.FAILED_DISK, Fault.STALLED_DISK));
             }
-            injector.injectFault(scheduler.pickElement(faults), node, FAULT_DURATION);
+            Fault fault = scheduler.pickElement(faults);
+            injector.injectFault(fault, node, FAULT_DURATION);
             while (getElapsedMillis() < FAULT_DURATION.toMillis()) {
-                checkRecovery();
+                checkRecovery(fault);
                 scheduler.runFor(Duration.ofMillis(20));
             }
         }
@@ -83,10 +84,11 @@ final class SingleFault implements ClusterObserver {
         }
     }
 
-    private void checkRecovery() {
+    private void checkRecovery(Fault fault) {
         long elapsedMillis = getElapsedMillis();
         for (CellLease lease : leases) {
-            boolean failed = lease.getTerms().gateway().name().equals(node.getName());
+            boolean failed = fault != Fault.STALLED_DISK
+                    && lease.getTerms().gateway().name().equals(node.getName());
             if (failed
                     ? elapsedMillis >= GATEWAY_RECOVERY_MILLIS && lease.getState() != LeaseState.CLOSED
                     : !lease.isOpen()) {

@@ -1,0 +1,238 @@
+package com.saltmarsh.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.saltmarsh.campaign.Campaign;
+import com.saltmarsh.protocol.Timeouts;
+import com.saltmarsh.protocol.cell.Caller;
+import com.saltmarsh.protocol.ledger.SpendReport;
+import com.saltmarsh.protocol.model.LeaseTerms.Durability;
+import com.saltmarsh.protocol.model.LeaseTerms.GrantMode;
+import com.saltmarsh.protocol.model.NoBidReason;
+import com.saltmarsh.protocol.model.NodeInfo.Role;
+import com.saltmarsh.simulator.check.LeaseChecker;
+import com.saltmarsh.simulator.check.MoneyChecker;
+import com.saltmarsh.simulator.check.ReceiptChecker;
+import com.saltmarsh.simulator.cluster.ClusterConfig;
+import com.saltmarsh.simulator.cluster.Latencies;
+import com.saltmarsh.simulator.cluster.MessageCounter;
+import com.saltmarsh.simulator.cluster.Scheduler;
+import com.saltmarsh.simulator.cluster.SimulatedCluster;
+import com.saltmarsh.simulator.cluster.SimulatedDisk;
+import com.saltmarsh.simulator.cluster.SimulatedNode;
+import com.saltmarsh.simulator.fault.SyntheticMatcher;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Races that need a gateway, a bidder and the wallet together. The simulator's checkers run throughout. */
+class ClusterScenarioTest {
+    private static final long PRICE = 1000;
+    private static final Campaign LARGE_CAMPAIGN = SyntheticMatcher.createCampaign(0, 1_000_000 * PRICE, PRICE, PRICE);
+    private static final Campaign CAMPAIGN_WITHOUT_SLICES = LARGE_CAMPAIGN.withBudgetMicros(10 * PRICE);
+    private static final Duration DEADLINE = Duration.ofSeconds(1);
+    private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+    private final Scheduler scheduler = new Scheduler(1);
+    private Duration syncDelay = Duration.ofMillis(1);
+    private SimulatedCluster cluster;
+    private SimulatedNode gateway;
+    private SimulatedNode bidder;
+    private ReceiptChecker receiptChecker;
+
+    private final class Answer implements Caller {
+        private String text;
+
+        @Override
+        public void sendBids(String requestId, List<Bid> bids) {
+            text = "bid";
+        }
+
+        @Override
+        public void sendNoBid(NoBidReason reason) {
+            text = reason.getHeaderValue();
+        }
+
+        @Override
+        public void sendRejection(String error) {
+            text = error;
+        }
+
+        String awaitText() {
+            scheduler.runUntil("the request is answered", TIMEOUT, () -> text != null);
+            return text;
+        }
+    }
+
+    @Test
+    void bidFundedBeforeAPauseIsNotSentAfterItsAcknowledgement() {
+        startCluster(Durability.LOCAL, GrantMode.COMMITTED, LARGE_CAMPAIGN);
+        syncDelay = Duration.ofMillis(200);
+        Answer answer = sendRequest();
+        scheduler.runFor(Duration.ofMillis(10));
+
+        cluster.putCampaigns(List.of(LARGE_CAMPAIGN.withStatus(Campaign.Status.PAUSED)));
+        scheduler.runFor(Duration.ofMillis(100));
+
+        assertThat(cluster.getLedger().isChangeBound(0)).isTrue();
+        assertThat(answer.awaitText()).isEqualTo("no-match");
+    }
+
+    @Test
+    void electionGivesNoRequestsToABidderThatHasLostTheWallet() {
+        startCluster(Durability.LOCAL, GrantMode.COMMITTED, LARGE_CAMPAIGN);
+        cluster.getNetwork()
+                .addPartition((source, destination) -> source.equals(bidder) && destination.getRole() == Role.WALLET);
+        scheduler.runFor(Duration.ofSeconds(2));
+
+        cluster.getConsensus().electLeader();
+        scheduler.runFor(Duration.ofMillis(300));
+
+        assertThat(sendRequest().awaitText()).isEqualTo("unavailable");
+    }
+
+    @Test
+    void cutOffCellBidsUntilItsLeaseExpiresAndSettlesAfterHealing() {
+        startCluster(Durability.LOCAL, GrantMode.COMMITTED, LARGE_CAMPAIGN);
+        Runnable heal = cluster.getNetwork().isolateNodes(List.of(gateway, bidder));
+        scheduler.runFor(Duration.ofSeconds(9));
+        assertThat(sendRequest().awaitText()).isEqualTo("bid");
+
+        scheduler.runFor(Duration.ofSeconds(3));
+        assertThat(sendRequest().awaitText()).isEqualTo("unavailable");
+        assertThat(getSpend().inDoubtMicros()).isPositive();
+
+        heal.run();
+        scheduler.runUntil("no money is in doubt", TIMEOUT, () -> getSpend().inDoubtMicros() == 0);
+        assertThat(getSpend().spentMicros()).isEqualTo(PRICE);
+    }
+
+    @Test
+    void cutOffQuorumCellCannotBidAndIsReleasedWithoutItsBidders() {
+        startCluster(Durability.QUORUM, GrantMode.COMMITTED, LARGE_CAMPAIGN);
+        cluster.getNetwork().isolateNodes(List.of(gateway, bidder));
+
+        assertThat(sendRequest().awaitText()).isEqualTo("timeout");
+        assertThat(getSpend().availableMicros()).isEqualTo(LARGE_CAMPAIGN.budgetMicros());
+    }
+
+    @Test
+    void rule4BidderKeepsAChargedOfferUntilItsReceiptIsOnTwoDisks() {
+        startCluster(Durability.LOCAL, GrantMode.COMMITTED, LARGE_CAMPAIGN);
+        SimulatedNode backup = cluster.addNode(Role.GATEWAY, "backup-host");
+        scheduler.runFor(Duration.ofMillis(500));
+        backup.getDisk().setMaxExtraDelay(Duration.ofDays(1));
+        assertThat(sendRequest().awaitText()).isEqualTo("bid");
+
+        bidder.getProcess().startDrain();
+        scheduler.runFor(Duration.ofMillis(800));
+        assertThat(getSpend().spentMicros()).isEqualTo(PRICE);
+        assertThat(bidder.isUp()).isTrue();
+
+        gateway.getProcess().cutPower();
+        gateway.getDisk().restoreImage(SimulatedDisk.Image.EMPTY);
+        scheduler.runUntil("the bidder has exited", TIMEOUT, () -> !bidder.isUp());
+        receiptChecker.reconcileReceipts();
+    }
+
+    @Test
+    void restartOfEveryProcessSettlesFromTheGatewaysLog() {
+        startCluster(Durability.LOCAL, GrantMode.COMMITTED, LARGE_CAMPAIGN);
+        assertThat(sendRequest().awaitText()).isEqualTo("bid");
+        cluster.listNodes().forEach(node -> node.getProcess().cutPower());
+        assertThat(getSpend().spentMicros()).isZero();
+
+        cluster.listNodes().forEach(cluster::startNode);
+        scheduler.runFor(TIMEOUT);
+
+        assertThat(getSpend().spentMicros()).isEqualTo(PRICE);
+        assertThat(getSpend().inDoubtMicros()).isZero();
+    }
+
+    @Test
+    void receiptsReconcileAfterAStalledDiskAndAPowerLossEverywhere() {
+        startCluster(Durability.LOCAL, GrantMode.COMMITTED, LARGE_CAMPAIGN);
+        List<Answer> answers = Stream.generate(this::sendRequest).limit(20).toList();
+        scheduler.runFor(Duration.ofMillis(2));
+        syncDelay = Duration.ofMinutes(1);
+        scheduler.runFor(Duration.ofMillis(1900));
+        assertThat(answers).anyMatch(answer -> answer.awaitText().equals("bid"));
+        assertThat(getSpend().spentMicros()).as("the stall hides no spend").isPositive();
+
+        cluster.listNodes().forEach(node -> node.getProcess().cutPower());
+        syncDelay = Duration.ofMillis(1);
+        cluster.listNodes().forEach(cluster::startNode);
+        scheduler.runFor(TIMEOUT);
+
+        receiptChecker.reconcileReceipts();
+    }
+
+    @Test
+    void cellThatSwitchedTermsRefusesADelayedGrantOfTheDeposedLeader() {
+        startCluster(Durability.LOCAL, GrantMode.MEMORY, CAMPAIGN_WITHOUT_SLICES);
+        SimulatedNode deposed = cluster.getConsensus().getLeaderNode();
+        var received = new MessageCounter(Role.GATEWAY);
+        cluster.addObserver(received);
+        Runnable heal = cluster.getNetwork().addPartition((source, _) -> source.equals(deposed));
+        Answer answer = sendRequest();
+        scheduler.runFor(Duration.ofMillis(10));
+
+        cluster.getConsensus().electLeader();
+        scheduler.runFor(Duration.ofMillis(100));
+        heal.run();
+
+        assertThat(answer.awaitText()).isEqualTo("budget");
+        assertThat(received.getCounts()).containsKey("GrantReply");
+    }
+
+    @Test
+    void cellReportsALostGrantWhenItSwitchesTerms() {
+        startCluster(Durability.LOCAL, GrantMode.MEMORY, CAMPAIGN_WITHOUT_SLICES);
+        SimulatedNode deposed = cluster.getConsensus().getLeaderNode();
+        cluster.getNetwork()
+                .addPartition((source, destination) -> source.equals(deposed) && destination.getRole() == Role.WALLET);
+        syncDelay = Duration.ofMillis(200);
+        Answer answer = sendRequest();
+        scheduler.runFor(Duration.ofMillis(10));
+
+        cluster.getConsensus().electLeader();
+        assertThat(getSpend().leasedMicros()).isZero();
+        scheduler.runFor(Duration.ofMillis(100));
+
+        assertThat(getSpend().leasedMicros()).isEqualTo(PRICE);
+        assertThat(answer.awaitText()).isEqualTo("bid");
+    }
+
+    private void startCluster(Durability durability, GrantMode grantMode, Campaign campaign) {
+        var latencies = new Latencies(_ -> 200_000, _ -> syncDelay.toNanos(), _ -> 1_000_000, _ -> 0);
+        cluster = new SimulatedCluster(
+                scheduler,
+                new ClusterConfig(
+                        3,
+                        durability,
+                        grantMode,
+                        DEADLINE,
+                        Timeouts.DEFAULT,
+                        latencies,
+                        _ -> new SyntheticMatcher(),
+                        true));
+        receiptChecker = new ReceiptChecker(cluster);
+        List.of(new MoneyChecker(cluster), new LeaseChecker(Timeouts.DEFAULT), receiptChecker)
+                .forEach(cluster::addObserver);
+        cluster.putCampaigns(List.of(campaign));
+        gateway = cluster.addNode(Role.GATEWAY, "gateway-host");
+        bidder = cluster.addNode(Role.BIDDER, "bidder-host");
+        scheduler.runFor(Duration.ofMillis(550));
+    }
+
+    private Answer sendRequest() {
+        var answer = new Answer();
+        cluster.sendRequest(gateway, SyntheticMatcher.createRequest(1, 0, 1, 0), answer);
+        return answer;
+    }
+
+    private SpendReport getSpend() {
+        return cluster.getLedger().getSpendReport(0, scheduler.getEpochMillis());
+    }
+}

@@ -1,0 +1,43 @@
+package com.saltmarsh.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.saltmarsh.protocol.ledger.ClosedStream.Closer;
+import com.saltmarsh.protocol.model.InvariantViolation;
+import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;
+import com.saltmarsh.simulator.fault.FaultSimulation;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class FaultSimulationTest {
+    @Test
+    void fixedSeedsPassAndReachEveryKindOfRecovery() {
+        Set<String> exercised = new HashSet<>();
+        for (long seed = 1; seed <= 500; seed++) {
+            try {
+                exercised.addAll(new FaultSimulation(seed, null).runSeed().keySet());
+            } catch (RuntimeException | InvariantViolation failure) {
+                throw new AssertionError("reproduce with: bin/simulate faults --trace --seed " + seed, failure);
+            }
+        }
+
+        assertThat(Closer.values()).allMatch(closer -> exercised.contains("streams closed by " + closer));
+        assertThat(Kind.values()).allMatch(kind -> exercised.contains("recovered receipts " + kind));
+    }
+
+    @Test
+    void sameSeedGivesTheSameTrace() {
+        for (long seed = 1; seed <= 20; seed++) {
+            assertThat(recordTrace(seed)).as("seed=%d", seed).isNotEmpty().isEqualTo(recordTrace(seed));
+        }
+    }
+
+    private static List<String> recordTrace(long seed) {
+        List<String> lines = new ArrayList<>();
+        new FaultSimulation(seed, lines::add).runSeed();
+        return lines;
+    }
+}

@@ -1,0 +1,25 @@
+package com.saltmarsh.protocol;
+
+import java.time.Duration;
+
+/** A clock that only a test advances. */
+final class ManualClock implements Clock {
+    private long nanos;
+
+    @Override
+    public long getNanos() {
+        return nanos;
+    }
+
+    @Override
+    public long getEpochMillis() {
+        return 1_000_000 + nanos / 1_000_000;
+    }
+
+    /** Advances tick by tick, so that {@code node} does not take the time for a local pause. */
+    void runNode(ProtocolNode node, Duration duration) {
+        for (long endNanos = nanos + duration.toNanos(); nanos < endNanos; node.poll()) {
+            nanos += Timeouts.TICK_NANOS;
+        }
+    }
+}
