@@ -10,6 +10,7 @@
   <modules>
     <module>system</module>
     <module>simulator</module>
+    <module>benchmarks</module>
   </modules>
 
   <properties>

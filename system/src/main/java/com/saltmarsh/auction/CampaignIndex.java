@@ -22,8 +22,6 @@ import org.jspecify.annotations.Nullable;
 public final class CampaignIndex {
     public static final int MAX_CAMPAIGN_COUNT = Postings.MAX_CAMPAIGN_INDEX + 1;
 
-    private static final int MAX_SUSPENSIONS_PER_MATCH = 256;
-
     private final Terms terms;
     private final MatchCursor cursor;
     private final TargetingTrie fundedTrie = new TargetingTrie(this::getCampaign);
@@ -34,6 +32,7 @@ public final class CampaignIndex {
     private final NavigableSet<IndexedCampaign> ended = createSetOrderedBy(campaign -> campaign.endMillis);
     private final IntArrayList suspensionRequests = new IntArrayList();
     private @Nullable IndexedCampaign[] campaigns = new IndexedCampaign[0];
+    private long[] signatures = new long[0];
 
     public CampaignIndex(long tieSeed) {
         terms = new Terms(tieSeed);
@@ -46,6 +45,7 @@ public final class CampaignIndex {
         checkPrices(campaign);
         if (campaignIndex >= campaigns.length) {
             campaigns = Arrays.copyOf(campaigns, campaignIndex + campaignIndex / 2 + 16);
+            signatures = Arrays.copyOf(signatures, campaigns.length);
         }
         cursor.invalidate();
         IndexedCampaign previous = campaigns[campaignIndex];
@@ -56,6 +56,7 @@ public final class CampaignIndex {
         if (campaign.status() == Campaign.Status.ACTIVE) {
             var indexed = new IndexedCampaign(campaignIndex, campaign, terms);
             campaigns[campaignIndex] = indexed;
+            signatures[campaignIndex] = Signatures.computeSignature(indexed);
             attachCampaign(indexed);
         }
     }
@@ -91,15 +92,17 @@ public final class CampaignIndex {
         return Objects.requireNonNull(campaigns[campaignIndex]);
     }
 
+    long getSignature(int campaignIndex) {
+        return signatures[campaignIndex];
+    }
+
     TargetingTrie getTrie(boolean exhausted) {
         return exhausted ? exhaustedTrie : fundedTrie;
     }
 
     /** Defers the suspension to the next match, because the cursor is reading the trie. */
     void requestSuspension(IndexedCampaign campaign) {
-        if (suspensionRequests.size() < MAX_SUSPENSIONS_PER_MATCH) {
-            suspensionRequests.add(campaign.campaignIndex);
-        }
+        suspensionRequests.add(campaign.campaignIndex);
     }
 
     private void suspendCampaigns(long epochMillis) {

@@ -63,7 +63,11 @@ final class IndexedCampaign {
     }
 
     boolean hasTerm(int dimension, long term) {
-        return Arrays.binarySearch(data, (int) data[dimension], (int) data[dimension + 1], term) >= 0;
+        int startOffset = (int) data[dimension];
+        int endOffset = (int) data[dimension + 1];
+        return endOffset - startOffset <= TermSet.MAX_LINEAR_SIZE
+                ? TermSet.containsLinear(data, startOffset, endOffset, term)
+                : Arrays.binarySearch(data, startOffset, endOffset, term) >= 0;
     }
 
     /** Returns the index of the first of {@code queryTerms} that the campaign targets, or {@link #NO_MATCH}. */
@@ -131,11 +135,14 @@ final class IndexedCampaign {
     }
 
     private static <T> void appendTerms(LongArrayList data, int dimension, List<T> values, ToLongFunction<T> hasher) {
-        var termSet = new TermSet();
-        values.forEach(value -> termSet.add(hasher.applyAsLong(value)));
+        long[] sortedTerms = new long[values.size()];
+        Arrays.setAll(sortedTerms, index -> hasher.applyAsLong(values.get(index)));
+        Arrays.sort(sortedTerms);
         data.set(dimension, data.size());
-        for (int index = 0; index < termSet.size(); index++) {
-            data.add(termSet.get(index));
+        for (int index = 0; index < sortedTerms.length; index++) {
+            if (index == 0 || sortedTerms[index] != sortedTerms[index - 1]) {
+                data.add(sortedTerms[index]);
+            }
         }
     }
 

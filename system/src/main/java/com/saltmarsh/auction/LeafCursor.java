@@ -1,5 +1,7 @@
 package com.saltmarsh.auction;
 
+import java.util.function.LongPredicate;
+
 /** Reads one leaf in descending price, one group of tied postings at a time, down to the floor. Reused. */
 final class LeafCursor {
     /** The value of {@link #nextPriceMicros} at the end. Every price is above it. */
@@ -10,17 +12,24 @@ final class LeafCursor {
     long pathHash;
     long nextPriceMicros;
 
+    private final LongPredicate postingFilter;
     private SortedLongSet leaf = new SortedLongSet();
     private long floorMicros;
     private int bidStartRank;
-    private int bidEndRank;
+    private int bidCount;
+    private int nextRank;
     private int maxStartRank;
+
+    /** The cursor may skip a posting that {@code postingFilter} rejects. */
+    LeafCursor(LongPredicate postingFilter) {
+        this.postingFilter = postingFilter;
+    }
 
     void open(SortedLongSet newLeaf, long newFloorMicros) {
         leaf = newLeaf;
         floorMicros = newFloorMicros;
-        bidEndRank = 0;
-        nextPriceMicros = Math.max(floorMicros, getBidPriceMicros(0));
+        nextRank = 0;
+        findNextPrice();
     }
 
     /**
@@ -29,14 +38,14 @@ final class LeafCursor {
      */
     int advanceGroup() {
         long priceMicros = nextPriceMicros;
-        bidStartRank = bidEndRank;
+        bidStartRank = nextRank;
         if (getBidPriceMicros(bidStartRank) == priceMicros) {
             boolean isTied = getBidPriceMicros(bidStartRank + 1) == priceMicros;
-            bidEndRank = isTied ? leaf.findRank(Postings.encodeBid(priceMicros - 1, 0)) : bidStartRank + 1;
+            nextRank = isTied ? leaf.findRank(Postings.encodeBid(priceMicros - 1, 0)) : bidStartRank + 1;
         }
-        int bidCount = bidEndRank - bidStartRank;
+        bidCount = nextRank - bidStartRank;
         if (priceMicros > floorMicros) {
-            nextPriceMicros = Math.max(floorMicros, getBidPriceMicros(bidEndRank));
+            findNextPrice();
             return bidCount;
         }
         nextPriceMicros = END;
@@ -46,8 +55,22 @@ final class LeafCursor {
 
     /** Returns the posting at {@code offset} in the current group. */
     long getPosting(int offset) {
-        int bidCount = bidEndRank - bidStartRank;
         return leaf.get(offset < bidCount ? bidStartRank + offset : maxStartRank + offset - bidCount);
+    }
+
+    private void findNextPrice() {
+        long firstFloorPosting = Postings.encodeBid(floorMicros, 0);
+        nextPriceMicros = floorMicros;
+        for (; nextRank < leaf.size(); nextRank++) {
+            long posting = leaf.get(nextRank);
+            if (posting >= firstFloorPosting) {
+                return;
+            }
+            if (postingFilter.test(posting)) {
+                nextPriceMicros = Postings.getPriceMicros(posting);
+                return;
+            }
+        }
     }
 
     private long getBidPriceMicros(int rank) {

@@ -28,6 +28,7 @@ public final class MatchCursor {
 
     private boolean isValid;
     private long epochMillis;
+    private long querySignature;
     private int campaignIndex;
     private int creativeIndex;
     private int dealIndex;
@@ -88,6 +89,7 @@ public final class MatchCursor {
         isValid = true;
         epochMillis = newEpochMillis;
         query.load(request, request.impressions().get(impressionIndex));
+        querySignature = Signatures.computeSignature(query);
         openTrie(index.getTrie(/* exhausted= */ false));
     }
 
@@ -109,7 +111,7 @@ public final class MatchCursor {
         if (leafCount == leaves.length) {
             leaves = Arrays.copyOf(leaves, leafCount * 2 + 16);
             for (int leafIndex = leafCount; leafIndex < leaves.length; leafIndex++) {
-                leaves[leafIndex] = new LeafCursor();
+                leaves[leafIndex] = new LeafCursor(this::mayMatch);
             }
         }
         LeafCursor leaf = leaves[leafCount++];
@@ -144,7 +146,14 @@ public final class MatchCursor {
         return true;
     }
 
+    private boolean mayMatch(long posting) {
+        return Signatures.mayMatch(index.getSignature(Postings.getCampaignIndex(posting)), querySignature);
+    }
+
     private boolean acceptPosting(LeafCursor leaf, long posting) {
+        if (!mayMatch(posting)) {
+            return false;
+        }
         IndexedCampaign campaign = index.getCampaign(Postings.getCampaignIndex(posting));
         if (!campaign.isScheduledAt(epochMillis)) {
             index.requestSuspension(campaign);

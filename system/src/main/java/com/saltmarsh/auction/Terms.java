@@ -2,7 +2,6 @@ package com.saltmarsh.auction;
 
 import com.saltmarsh.campaign.Countries;
 import it.unimi.dsi.fastutil.HashCommon;
-import java.util.Locale;
 
 /**
  * Converts targeting values to terms. A term is the seeded 64-bit hash of a normalized value, so the index needs no
@@ -31,19 +30,11 @@ final class Terms {
     }
 
     long hashId(String id) {
-        long hash = hashNumber(id.length());
-        long word = 0;
-        for (int index = 0; index < id.length(); index++) {
-            word = (word << Character.SIZE) | id.charAt(index);
-            if ((index & 3) == 3) {
-                hash = HashCommon.murmurHash3(hash ^ word);
-            }
-        }
-        return HashCommon.murmurHash3(hash ^ word);
+        return hashText(id, /* ignoreCase= */ false);
     }
 
     long hashIgnoringCase(String name) {
-        return hashId(name.toLowerCase(Locale.ROOT));
+        return hashText(name, /* ignoreCase= */ true);
     }
 
     /** Ignores a trailing slash, which some exchanges leave on the domains in {@code badv}. */
@@ -67,5 +58,18 @@ final class Terms {
 
     long hashNumber(long number) {
         return HashCommon.murmurHash3(seed + number);
+    }
+
+    private long hashText(String text, boolean ignoreCase) {
+        long hash = hashNumber(text.length());
+        long word = 0;
+        for (int index = 0; index < text.length(); index++) {
+            char character = text.charAt(index);
+            word = (word << Character.SIZE) | (ignoreCase ? Character.toLowerCase(character) : character);
+            if ((index & 3) == 3) {
+                hash = HashCommon.murmurHash3(hash ^ word);
+            }
+        }
+        return HashCommon.murmurHash3(hash ^ word);
     }
 }

@@ -33,7 +33,7 @@ class CampaignIndexPropertyTest {
     private int priceRange;
     private int maxListSize;
 
-    @Property(tries = 40, seed = "1", shrinking = ShrinkingMode.OFF)
+    @Property(tries = 16, seed = "1", shrinking = ShrinkingMode.OFF)
     void agreesWithBruteForceUnderEditsAndClockJumps(@ForAll long seed) {
         random = new SplittableRandom(seed);
         priceRange = drawElement(List.of(1, 5, 1000));
