@@ -15,6 +15,7 @@ import picocli.CommandLine.TypeConversionException;
         scope = CommandLine.ScopeType.INHERIT)
 public final class Main {
     private static final Class<?>[] SUBCOMMANDS = {
+        DemoCommand.class,
         ClusterCommand.class,
         CampaignCommand.class,
         SpendCommand.class,

@@ -9,7 +9,9 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * A cluster of one process per node on loopback. All its state is in its directory, so the nodes outlive this object
@@ -65,6 +67,15 @@ public final class LocalCluster {
     public static LocalCluster open(Path directory, Consumer<String> progress) throws IOException {
         var _ = ClusterManifest.read(directory);
         return new LocalCluster(directory.toRealPath(), progress);
+    }
+
+    /** Returns the first of 64 free ports, at a random position below the range of ephemeral ports. */
+    public static int findFreeBasePort() throws IOException {
+        return ThreadLocalRandom.current()
+                .ints(100, 24_000, 32_000)
+                .filter(port -> IntStream.range(port, port + 64).allMatch(NodeProcesses::isPortFree))
+                .findFirst()
+                .orElseThrow(() -> new IOException("found no 64 consecutive free ports; give --base-port"));
     }
 
     public Path getDirectory() {
