@@ -1,5 +1,8 @@
 package com.saltmarsh.raft;
 
+import java.io.UncheckedIOException;
+import org.apache.commons.io.FileUtils;
+import org.rocksdb.NativeLibraryLoader;
 import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.closure.ReadIndexClosure;
@@ -32,12 +35,6 @@ final class JRaftNode {
     private static final Field CONFIGURATION = findField("conf");
     private static final Field LOG_MANAGER = findField("logManager");
 
-    static {
-        // JRaft sizes its global pools for hundreds of groups per process. This process has one group.
-        System.getProperties().putIfAbsent("jraft.available_processors", "1");
-        System.getProperties().putIfAbsent("jraft.append.entries.threads.send", "4");
-    }
-
     record State(long term, LogId lastLogId, boolean isLeader, List<String> members) {
         static final State EMPTY = new State(0, new LogId(0, 0), false, List.of());
     }
@@ -65,7 +62,25 @@ final class JRaftNode {
         }
     }
 
-    /** The measurements behind these values are in {@code journal/raft-library.md}. */
+    /** Must run before any JRaft class is initialized. */
+static void configureProcess() {
+// JRaft sizes its global pools for hundreds of groups per process. This process has one group.
+System.getProperties().putIfAbsent("jraft.available_processors", "1");
+System.getProperties().putIfAbsent("jraft.append.entries.threads.send", "4");
+// RocksDB deletes its extracted 13 MB library only at a normal exit, so each crash would leak one copy.
+try {
+Path directory = Files.createTempDirectory("saltmarsh-rocksdb");
+try {
+NativeLibraryLoader.getInstance().loadLibrary(directory.toString());
+} finally {
+FileUtils.deleteQuietly(directory.toFile());
+}
+} catch (IOException exception) {
+throw new UncheckedIOException(exception);
+}
+}
+
+/** The measurements behind these values are in {@code journal/raft-library.md}. */
     private static void applySettings(RaftConfig config, NodeOptions options) {
         options.setElectionTimeoutMs(config.electionTimeoutMillis());
         options.setSnapshotIntervalSecs(config.snapshotIntervalSeconds());
