@@ -39,10 +39,12 @@ public final class FaultsCommand implements Callable<Integer> {
             return 0;
         }
         long startNanos = System.nanoTime();
-        LongStream.range(firstSeed, firstSeed + seedCount)
+        // Threads take seeds in ascending order, so the lowest failing seed is always among those reported.
+        var nextSeed = new AtomicLong(firstSeed);
+        LongStream.range(0, seedCount)
                 .parallel()
                 .filter(_ -> failureCount.get() < maxFailureCount)
-                .forEach(this::runSeed);
+                .forEach(_ -> runSeed(nextSeed.getAndIncrement()));
         totals.forEach((name, count) -> System.out.printf("%,15d %s%n", count, name));
         System.out.printf(
                 "%d seeds passed and %d failed in %.1f s%n",
