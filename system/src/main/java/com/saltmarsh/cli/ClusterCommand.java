@@ -134,8 +134,9 @@ final class ClusterCommand {
 
         @Option(
                 names = "--node-option",
-                paramLabel = "ROLE:--NAME=VALUE",
-                description = "Any other option of a role's command. Repeatable, and kept for later starts.")
+                paramLabel = "ROLE:OPTION",
+                description =
+                        "A node or JVM option, such as bidder:--warm-up-ms=0 or wallet:-Xmx2g. Repeatable, and kept for later starts.")
         private List<String> nodeOptions = new ArrayList<>();
 
         @Override
@@ -174,9 +175,10 @@ final class ClusterCommand {
             }
             Map<NodeRole, List<String>> optionsByRole = new EnumMap<>(NodeRole.class);
             for (String option : options) {
-                if (!option.matches("(wallet|gateway|bidder):--.+")) {
+                if (!option.matches("(wallet|gateway|bidder):-[-XD].+")) {
                     throw new IllegalArgumentException(
-                            "--node-option=%s must be wallet, gateway or bidder, then :--NAME=VALUE".formatted(option));
+                            "--node-option=%s must be wallet, gateway or bidder, then :--NAME=VALUE, :-X... or :-D..."
+                                    .formatted(option));
                 }
                 String[] parts = option.split(":", 2);
                 optionsByRole

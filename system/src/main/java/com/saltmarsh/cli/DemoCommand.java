@@ -91,7 +91,7 @@ final class DemoCommand implements Callable<Integer> {
         LocalCluster cluster = LocalCluster.create(directory, 3, 2, 4, firstPort, System.err::println);
         VerificationReport report;
         try {
-            cluster.start(Map.of(NodeRole.GATEWAY, List.of("--deadline-ms=" + deadlineMillis)));
+            cluster.start(createNodeOptions());
             report = runWorkload(workload, cluster);
         } finally {
             var _ = Thread.interrupted();
@@ -102,6 +102,15 @@ final class DemoCommand implements Callable<Integer> {
             PathUtils.deleteDirectory(directory);
         }
         return report.isValid();
+    }
+
+    private Map<NodeRole, List<String>> createNodeOptions() {
+        // On few cores, the optimizing compilers of nine JVMs would take most of the CPU time for the whole demo.
+        String compilerOption = "-XX:TieredStopAtLevel=" + (Runtime.getRuntime().availableProcessors() < 16 ? 1 : 4);
+        return Map.of(
+                NodeRole.WALLET, List.of(compilerOption),
+                NodeRole.GATEWAY, List.of(compilerOption, "--deadline-ms=" + deadlineMillis),
+                NodeRole.BIDDER, List.of(compilerOption));
     }
 
     private static VerificationReport runWorkload(Workload workload, LocalCluster cluster)

@@ -140,7 +140,10 @@ final class ClusterLayout {
                 } else {
                     addOption(command, "--wallets", String.join(",", getWalletAddresses(ClusterNode::getPeerPort)));
                 }
-                command.addAll(nodeOptions.getOrDefault(role, List.of()));
+                for (String option : nodeOptions.getOrDefault(role, List.of())) {
+                    boolean isJvmOption = !option.startsWith("--");
+                    command.add(isJvmOption ? command.indexOf("-cp") : command.size(), option);
+                }
                 putNode(new ClusterNode(node.name(), role, node.pid(), node.httpUrl(), dataDirectory, command));
             }
         }

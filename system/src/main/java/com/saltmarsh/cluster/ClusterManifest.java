@@ -15,7 +15,7 @@ import java.util.Map;
 /**
  * The content of {@code cluster.json}.
  *
- * @param nodeOptions further arguments of each role's command, each of the form {@code --name} or {@code --name=value}
+ * @param nodeOptions further options of each role: {@code --name=value} for the node, or {@code -X...} for its JVM
  */
 public record ClusterManifest(
         int version,

@@ -92,7 +92,7 @@ public final class LocalCluster {
     }
 
     /**
-     * Like {@link #start()}, and adds options of the form {@code --name=value} to each role's command. They are kept
+     * Like {@link #start()}, and adds {@link ClusterManifest#nodeOptions} to each role's command. They are kept
      * for later starts, and do not affect a node that is already running.
      */
     public synchronized void start(Map<NodeRole, List<String>> nodeOptions) throws IOException, InterruptedException {

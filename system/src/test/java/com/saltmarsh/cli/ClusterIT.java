@@ -47,7 +47,12 @@ class ClusterIT {
     @BeforeAll
     static void startCluster() throws IOException {
         basePort = LocalCluster.findFreeBasePort();
-        runCommand("cluster up --deadline-ms 2000 --base-port", basePort).expectSuccess();
+        runCommand(
+                        "cluster up --deadline-ms 2000",
+                        "--base-port=" + basePort,
+                        "--node-option=gateway:--warm-up-ms=0",
+                        "--node-option=bidder:--warm-up-ms=0")
+                .expectSuccess();
     }
 
     @AfterAll
