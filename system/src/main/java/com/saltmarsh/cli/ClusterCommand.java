@@ -154,13 +154,12 @@ final class ClusterCommand {
         }
 
         private LocalCluster createCluster() throws IOException {
-            int bidders =
-                    Objects.requireNonNullElse(bidderCount, Math.max(4, Objects.requireNonNullElse(gatewayCount, 0)));
+
             return LocalCluster.create(
                     directory,
                     Objects.requireNonNullElse(walletCount, 3),
-                    Objects.requireNonNullElse(gatewayCount, Math.clamp(bidders, 1, 2)),
-                    bidders,
+                    Objects.requireNonNullElse(gatewayCount, 2),
+                    Objects.requireNonNullElse(bidderCount, 4),
                     Objects.requireNonNullElse(basePort, 7400),
                     System.err::println);
         }

@@ -44,7 +44,7 @@ public final class LocalCluster {
             throw new IllegalArgumentException("--wallets=%d must be odd and positive".formatted(walletCount));
         }
         requireAtLeast("--gateways", gatewayCount, 1);
-        requireAtLeast("--bidders", bidderCount, gatewayCount);
+        requireAtLeast("--bidders", bidderCount, 0);
         requireAtLeast("--base-port", basePort, 1);
         var layout = new ClusterLayout(Files.createDirectories(directory).toRealPath());
         layout.addNodes(NodeRole.WALLET, walletCount, basePort, _ -> true);

@@ -38,6 +38,17 @@ final class NodeLauncher {
 
     /** Starts those of {@code nodes} that are not running. Bidders must be last, because they need the others. */
     void startNodes(List<ClusterNode> nodes) throws IOException, InterruptedException {
+        awaitReady(nodes, progress);
+        // A later node can make the wallet move earlier bidders to another cell, during which they are not ready.
+        long deadlineNanos = System.nanoTime() + READY_TIMEOUT.toNanos();
+        while (!nodes.stream().allMatch(this::isReady) && System.nanoTime() - deadlineNanos < 0) {
+            awaitReady(nodes, _ -> {});
+        }
+        layout.save();
+    }
+
+    private void awaitReady(List<ClusterNode> nodes, Consumer<String> listener)
+            throws IOException, InterruptedException {
         Queue<ClusterNode> queuedNodes = new ArrayDeque<>(nodes);
         List<ClusterNode> startingNodes = new ArrayList<>();
         long deadlineNanos = System.nanoTime() + READY_TIMEOUT.toNanos();
@@ -53,17 +64,27 @@ final class NodeLauncher {
                 layout.save();
             }
             Thread.sleep(NodeProcesses.POLL_INTERVAL);
-            if (startingNodes.removeIf(NodeProcesses::isReady)) {
+            if (startingNodes.removeIf(this::isReady)) {
                 deadlineNanos = System.nanoTime() + READY_TIMEOUT.toNanos();
                 int readyCount = nodes.size() - queuedNodes.size() - startingNodes.size();
-                progress.accept("%d of %d nodes are ready".formatted(readyCount, nodes.size()));
+                listener.accept("%d of %d nodes are ready".formatted(readyCount, nodes.size()));
             } else if (System.nanoTime() - deadlineNanos >= 0) {
                 ClusterNode node = startingNodes.getFirst();
                 throw new IOException("%s is not ready after %d s. %s"
                         .formatted(node.name(), READY_TIMEOUT.toSeconds(), NodeProcesses.readLogTail(node)));
             }
         }
-        layout.save();
+    }
+
+    /** With fewer bidders than gateways, a gateway for which no bidder is left only needs to run. */
+    private boolean isReady(ClusterNode node) {
+        return NodeProcesses.isReady(node)
+                || (node.role() == NodeRole.GATEWAY
+                        && NodeProcesses.isHealthy(node)
+                        && layout.getNodes(NodeRole.GATEWAY).stream()
+                                        .filter(NodeProcesses::isReady)
+                                        .count()
+                                >= layout.getNodes(NodeRole.BIDDER).size());
     }
 
     /** Kills the processes that this attempt started. */

@@ -72,9 +72,17 @@ final class NodeProcesses {
     }
 
     static boolean isReady(ClusterNode node) {
+        return probeEndpoint(node, "/readyz");
+    }
+
+    static boolean isHealthy(ClusterNode node) {
+        return probeEndpoint(node, "/healthz");
+    }
+
+    private static boolean probeEndpoint(ClusterNode node, String path) {
         try {
             var connection = (HttpURLConnection)
-                    URI.create(node.httpUrl() + "/readyz").toURL().openConnection(Proxy.NO_PROXY);
+                    URI.create(node.httpUrl() + path).toURL().openConnection(Proxy.NO_PROXY);
             connection.setConnectTimeout(PROBE_TIMEOUT_MILLIS);
             connection.setReadTimeout(PROBE_TIMEOUT_MILLIS);
             try {

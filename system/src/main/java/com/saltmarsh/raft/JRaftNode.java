@@ -1,8 +1,5 @@
 package com.saltmarsh.raft;
 
-import java.io.UncheckedIOException;
-import org.apache.commons.io.FileUtils;
-import org.rocksdb.NativeLibraryLoader;
 import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.closure.ReadIndexClosure;
@@ -18,12 +15,15 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.storage.LogManager;
 import com.alipay.sofa.jraft.util.Utils;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.reflect.Field;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.Lock;
+import org.apache.commons.io.FileUtils;
+import org.rocksdb.NativeLibraryLoader;
 
 /** Configures a JRaft node, and confines the use of its internals to one class. */
 final class JRaftNode {
@@ -63,24 +63,24 @@ final class JRaftNode {
     }
 
     /** Must run before any JRaft class is initialized. */
-static void configureProcess() {
-// JRaft sizes its global pools for hundreds of groups per process. This process has one group.
-System.getProperties().putIfAbsent("jraft.available_processors", "1");
-System.getProperties().putIfAbsent("jraft.append.entries.threads.send", "4");
-// RocksDB deletes its extracted 13 MB library only at a normal exit, so each crash would leak one copy.
-try {
-Path directory = Files.createTempDirectory("saltmarsh-rocksdb");
-try {
-NativeLibraryLoader.getInstance().loadLibrary(directory.toString());
-} finally {
-FileUtils.deleteQuietly(directory.toFile());
-}
-} catch (IOException exception) {
-throw new UncheckedIOException(exception);
-}
-}
+    static void configureProcess() {
+        // JRaft sizes its global pools for hundreds of groups per process. This process has one group.
+        System.getProperties().putIfAbsent("jraft.available_processors", "1");
+        System.getProperties().putIfAbsent("jraft.append.entries.threads.send", "4");
+        // RocksDB deletes its extracted 13 MB library only at a normal exit, so each crash would leak one copy.
+        try {
+            Path directory = Files.createTempDirectory("saltmarsh-rocksdb");
+            try {
+                NativeLibraryLoader.getInstance().loadLibrary(directory.toString());
+            } finally {
+                FileUtils.deleteQuietly(directory.toFile());
+            }
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
 
-/** The measurements behind these values are in {@code journal/raft-library.md}. */
+    /** The measurements behind these values are in {@code journal/raft-library.md}. */
     private static void applySettings(RaftConfig config, NodeOptions options) {
         options.setElectionTimeoutMs(config.electionTimeoutMillis());
         options.setSnapshotIntervalSecs(config.snapshotIntervalSeconds());

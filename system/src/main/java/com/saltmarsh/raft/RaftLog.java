@@ -27,9 +27,9 @@ public final class RaftLog implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RaftLog.class);
     private static final long RETRY_INTERVAL_MILLIS = 50;
 
-static {
-JRaftNode.configureProcess();
-}
+    static {
+        JRaftNode.configureProcess();
+    }
 
     private final RaftConfig config;
     private final RaftTransport transport;

@@ -1,0 +1,46 @@
+# The admin API
+
+The ledger has one thread, which also answers on-demand grants inside a 10 ms deadline. Admin calls read or change up
+to 40,000 campaigns at once, and must not delay it.
+
+## Reading
+
+| Option | Result |
+|---|---|
+| Render on the ledger's thread | Not built: rendering 40,000 spend reports takes many deadlines |
+| Read in batches between other work | Not built: a list would mix several log positions |
+| Copy the ledger's copy-on-write pages, and render on the handler's thread | Chosen: one consistent state for one pointer per page |
+
+## Stale reports without a quorum
+
+`allow_stale=true` promises the last known figures, and `spent_micros` promises never to be below an earlier report of
+any replica. A replica in a minority cannot keep both: the majority may have reported more. The first sketch served the
+local ledger, marked stale. That lets a caller who polls several replicas see spend decrease, so every report now needs
+a read barrier, and `allow_stale` covers only cells that have not reported.
+
+## Acknowledging a pause or a lower budget
+
+Waiting only for campaigns that a call modified is wrong. A client that gets 503 repeats the call, the repetition
+modifies nothing, and it would get 200 while a cut-off cell still bids. The wait therefore covers every campaign in the
+request. Spend can also pass a lower budget during the recall. Leaving the budget at the amount spent would stop a
+campaign whose change was refused, so the previous values are restored before the 409.
+
+## Explaining a campaign
+
+| Option | Result |
+|---|---|
+| Count losses per campaign in bidders | Not built: the index stops at the winner, so counting losers means visiting them on the bid path |
+| Let bidders trace one campaign on request | Not built: it needs messages at two levels, and a second match per request while it runs |
+| Replay the gateways' latest requests on a wallet replica | Chosen: the bid path only retains request bodies. A sample can miss rare matches, so the response gives its size |
+
+## CSV
+
+One row per campaign would need JSON in a cell for creatives, which nobody can edit in a spreadsheet. One row per
+creative with repeated campaign fields would make a sum of budgets wrong, so only the first row has them.
+
+Treating a missing column like an empty one would let a file of new budgets erase targeting and resume paused
+campaigns. A missing column keeps its value instead, and the commit checks the version that the value came from.
+
+Of 80 generated variations of one file, 53 gave the expected result, 25 were refused, and two differed as their content
+did. Two of the refusals are of ordinary files, and deliberate: an amount with an exponent may have been rounded, and an
+unknown column may be misspelled targeting.
