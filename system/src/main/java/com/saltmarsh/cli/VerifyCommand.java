@@ -43,6 +43,12 @@ final class VerifyCommand implements Callable<Integer> {
             })
     private @Nullable Path eventsFile;
 
+    @Option(
+            names = "--receipts",
+            paramLabel = "FILE",
+            description = "Match every bid with this output of 'saltmarsh receipts export --json'.")
+    private @Nullable Path receiptsFile;
+
     @Option(names = "--timeline", paramLabel = "FILE", description = "Write each second's figures as CSV.")
     private @Nullable Path timelineFile;
 
@@ -78,6 +84,7 @@ final class VerifyCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         VerifyOptions options = new VerifyOptions(
                 eventsFile == null ? List.of() : FaultEvent.readFile(eventsFile),
+                receiptsFile,
                 Duration.ofMillis(clockSkewMillis),
                 maxMissPercent / 100,
                 Duration.ofMillis(maxReportRefusalMillis),

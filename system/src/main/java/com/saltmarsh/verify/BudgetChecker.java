@@ -116,12 +116,15 @@ final class BudgetChecker {
                 || incidentStalls.stream().anyMatch(Stall::isFinal)) {
             return OptionalLong.empty();
         }
+        return OptionalLong.of(Math.max(firstExhaustionMicros.getAsLong(), findLastStrandedMicros(incident)));
+    }
+
+    /** Returns the last time at which money was stalled or in doubt after the fault, or else the fault's start. */
+    long findLastStrandedMicros(Incident incident) {
         return LongStream.concat(
-                        firstExhaustionMicros.stream(),
-                        LongStream.concat(
-                                incidentStalls.stream().mapToLong(Stall::endMicros),
-                                polls.stream().mapToLong(SpendPoll::receivedMicros)))
-                .max();
+                        findStalls(incident).stream().mapToLong(Stall::endMicros),
+                        findPollsInDoubt(incident).stream().mapToLong(SpendPoll::sentMicros))
+                .reduce(incident.getStartMicros(), Math::max);
     }
 
     private List<Stall> findStalls(Incident incident) {

@@ -20,7 +20,8 @@ public record Check(Name name, Verdict verdict, String evidence, long violationC
         ANSWERS("Answers"),
         ACCOUNTING("Accounting"),
         EXHAUSTION("Exhaustion"),
-        EDITS("Edits");
+        EDITS("Edits"),
+        RECEIPTS("Receipts");
 
         private final String title;
 

@@ -51,6 +51,7 @@ public record VerificationReport(
      *
      * @param lostBidCount requests in the fault's window that got no correct answer
      * @param unansweredCount those of them that were sent and never answered
+     * @param moneyStrandedMillis a lower bound on the time until the money returned: when it was last seen unspendable
      * @param moneyReturnedMillis an upper bound; null if the run does not show that the money returned
      * @param goodputRecoveredMillis null if goodput was not back to 95% by the end of the window
      */
@@ -61,26 +62,31 @@ public record VerificationReport(
             long unansweredCount,
             long presumedMicros,
             long maxInDoubtMicros,
+            long moneyStrandedMillis,
             @Nullable Long moneyReturnedMillis,
             long longestReportRefusalMillis,
             @Nullable Long goodputRecoveredMillis) {
 
         String formatText() {
-            return "Fault at %s, %s: %d bids lost (%d unanswered), %d micros presumed, %d in doubt, money returned %s, reports refused for %d ms, goodput back to 95%% %s"
-                    .formatted(
+            return """
+                    Fault at %s, %s
+                        %d bids lost (%d unanswered), %d micros presumed, %d in doubt
+                        money seen stranded for %d ms, and spent to the end %s
+                        reports refused for %d ms, goodput back to 95%% %s""".formatted(
                             Violations.formatSeconds(startMillis * 1_000),
                             description,
                             lostBidCount,
                             unansweredCount,
                             presumedMicros,
                             maxInDoubtMicros,
+                            moneyStrandedMillis,
                             formatDelay(moneyReturnedMillis),
                             longestReportRefusalMillis,
                             formatDelay(goodputRecoveredMillis));
         }
 
         private static String formatDelay(@Nullable Long millis) {
-            return millis == null ? "not observed" : "within " + millis + " ms";
+            return millis == null ? "at no observed time" : "within " + millis + " ms";
         }
     }
 

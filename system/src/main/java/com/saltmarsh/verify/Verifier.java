@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,7 @@ public final class Verifier {
     private final CutOffChecker cutOffs;
     private final ReportChecker reports;
     private final AccountingChecker accounting;
+    private final ReceiptChecker receipts;
     private final StallTracker stalls = new StallTracker();
     private final Violations wrongAnswers = new Violations(Check.Name.ANSWERS);
     private final LongSet bidIdHashes = new LongOpenHashSet();
@@ -51,11 +53,15 @@ public final class Verifier {
         cutOffs = new CutOffChecker(schedule, history.getLeaseTtlMicros(), clockSkewMicros);
         reports = new ReportChecker(history, campaigns, schedule, clockSkewMicros);
         accounting = new AccountingChecker(campaigns);
+        receipts = new ReceiptChecker(history.getWorkload());
     }
 
     /** Judges the records of all generators of one run. */
     public static VerificationReport verifyRecords(List<Path> recordFiles, VerifyOptions options) throws IOException {
         Verifier verifier = new Verifier(History.readRecords(recordFiles), options);
+        if (options.receiptsFile() != null) {
+            verifier.receipts.readExport(options.receiptsFile());
+        }
         verifier.history.forEachSecond(verifier::judgeSecond);
         return verifier.createReport();
     }
@@ -73,11 +79,14 @@ public final class Verifier {
         Exchange exchange = judgement.exchange();
         timeline.addJudgement(judgement);
         cutOffs.checkExchange(exchange);
+        receipts.checkExchange(exchange);
         if (judgement.error() != null) {
             wrongAnswers.addViolation(judgement.error() + ": " + exchange);
         }
         if (exchange.answer().outcome() == Outcome.LOST) {
-            accounting.addLostAnswer(judge.findCandidates(exchange));
+            Set<CandidateIndex.Candidate> candidates = judge.findCandidates(exchange);
+            accounting.addLostAnswer(candidates);
+            receipts.addLostAnswer(exchange, candidates);
         }
         if (judgement.refusedCampaign() != null) {
             stalls.addRefusal(judgement.refusedCampaign(), exchange);
@@ -127,7 +136,8 @@ public final class Verifier {
                         history.findFinalPoll().map(SpendPoll::reports).orElse(List.of()),
                         schedule.incidents.stream().anyMatch(Incident::mayLoseGateway)),
                 budgets.checkExhaustion(),
-                reports.checkEdits());
+                reports.checkEdits(),
+                receipts.toCheck());
     }
 
     private FaultImpact measureImpact(Incident incident, BudgetChecker budgets) {
@@ -151,6 +161,7 @@ public final class Verifier {
                 counts.byOutcome[Outcome.LOST.ordinal()],
                 presumedMicros,
                 maxInDoubtMicros,
+                (budgets.findLastStrandedMicros(incident) - incident.getStartMicros()) / 1_000,
                 computeDelayMillis(incident, budgets.findReturnMicros(incident)),
                 reports.computeLongestRefusalMicros(incident) / 1_000,
                 computeDelayMillis(incident, timeline.findRecoveryMicros(incident)));

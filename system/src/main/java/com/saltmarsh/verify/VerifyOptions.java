@@ -1,14 +1,17 @@
 package com.saltmarsh.verify;
 
 import com.saltmarsh.load.record.LatencyScale;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the verifier must know beyond the records.
  *
  * @param events without any, the whole run is judged as healthy
+ * @param receiptsFile an NDJSON export of the receipts, made after the run
  * @param clockSkew the most by which the clocks of generators, wallets and {@code events} differ
  * @param maxMissShare P5's limit on all campaigns' misses together; the limit for each campaign is 1%
  * @param maxReportRefusal how long reports may be refused after a fault within the fault model
@@ -16,6 +19,7 @@ import java.util.List;
  */
 public record VerifyOptions(
         List<FaultEvent> events,
+        @Nullable Path receiptsFile,
         Duration clockSkew,
         double maxMissShare,
         Duration maxReportRefusal,
@@ -23,12 +27,17 @@ public record VerifyOptions(
 
     public static final VerifyOptions DEFAULTS = new VerifyOptions(
             List.of(),
+            null,
             Duration.ZERO,
             0.01,
             Duration.ofSeconds(2),
             Duration.of(LatencyScale.GOODPUT_LIMIT_MICROS, ChronoUnit.MICROS));
 
     public VerifyOptions withEvents(List<FaultEvent> newEvents) {
-        return new VerifyOptions(newEvents, clockSkew, maxMissShare, maxReportRefusal, latencyLimit);
+        return new VerifyOptions(newEvents, receiptsFile, clockSkew, maxMissShare, maxReportRefusal, latencyLimit);
+    }
+
+    public VerifyOptions withReceiptsFile(Path newReceiptsFile) {
+        return new VerifyOptions(events, newReceiptsFile, clockSkew, maxMissShare, maxReportRefusal, latencyLimit);
     }
 }

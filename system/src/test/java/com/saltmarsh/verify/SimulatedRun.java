@@ -45,6 +45,8 @@ final class SimulatedRun {
     EditResult.Status editStatus = EditResult.Status.ACKNOWLEDGED;
     IntFunction<Long> bidIdHash = second -> (long) second;
 
+    final List<String> receiptLines = new ArrayList<>();
+
     private record Arrival(int generator, int index, long offsetNanos) {}
 
     private final Workload workload;
@@ -67,7 +69,10 @@ final class SimulatedRun {
     }
 
     VerificationReport verifyRun(Path directory) throws Exception {
-        return Verifier.verifyRecords(writeRecords(directory), VerifyOptions.DEFAULTS.withEvents(events));
+        List<Path> files = writeRecords(directory);
+        Path receipts = Files.write(directory.resolve("receipts.ndjson"), receiptLines);
+        return Verifier.verifyRecords(
+                files, VerifyOptions.DEFAULTS.withEvents(events).withReceiptsFile(receipts));
     }
 
     List<Path> writeRecords(Path directory) throws Exception {
@@ -138,6 +143,9 @@ final class SimulatedRun {
                 index -> withheldMicros.applyAsLong(second, auction.campaigns[index]));
         Bid bid = null;
         if (result.outcome() == Outcome.BID) {
+            receiptLines.add(
+                    "{\"campaign_id\":\"" + result.campaign().id() + "\",\"request_id\":\"" + result.requestId()
+                            + "\",\"status\":\"confirmed\",\"price_micros\":" + result.priceMicros() + "}");
             Creative creative = result.campaign().creatives().get(result.creativeIndex());
             bid = new Bid(
                     result.campaign().id(),

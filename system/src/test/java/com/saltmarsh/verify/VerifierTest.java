@@ -233,6 +233,22 @@ class VerifierTest {
     void detectsChargedNoBid() throws Exception {
         replaceOneBid(Outcome.TIMEOUT, _ -> null);
         assertViolated(Name.ACCOUNTING, "lost at most 0");
+        assertThat(report.getCheck(Name.RECEIPTS).examples())
+                .singleElement()
+                .asString()
+                .startsWith("1 confirmed receipts match no");
+    }
+
+    @Test
+    void detectsMissingAndRepeatedReceipts() throws Exception {
+        run.answerFilter = (second, answer) -> {
+            if (second == 1) {
+                run.receiptLines.set(1, run.receiptLines.getFirst());
+            }
+            return answer;
+        };
+        assertViolated(Name.RECEIPTS, "has no receipt");
+        assertThat(report.getCheck(Name.RECEIPTS).examples().getFirst()).startsWith("the export repeats");
     }
 
     @Test
