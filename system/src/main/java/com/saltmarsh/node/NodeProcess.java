@@ -32,6 +32,7 @@ public final class NodeProcess {
     public static NodeProcess start(NodeOptions options) throws IOException {
         options.validate();
         Thread.setDefaultUncaughtExceptionHandler((_, exception) -> Halt.halt(exception));
+        HeapSizer.start();
         return new NodeProcess(options);
     }
 

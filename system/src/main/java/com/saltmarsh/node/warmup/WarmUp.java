@@ -31,8 +31,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class WarmUp {
     private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
-    private static final int MIN_ROUND_COUNT = 4;
-    private static final int MAX_ROUND_COUNT = 100;
+    static final int MIN_ROUND_COUNT = 4;
     private static final int MAX_IN_FLIGHT_REQUESTS = 4;
 
     /** Sends every body of the traffic once, and waits for the answers. */
@@ -41,16 +40,16 @@ public final class WarmUp {
     }
 
     private final NodeContext context;
-    private final Duration timeLimit;
+    private final Duration duration;
 
-    /** {@code timeLimit} ends the rounds that follow the first few, and zero skips the warm-up. */
-    public WarmUp(NodeContext context, Duration timeLimit) {
+    /** Requests are sent for {@code duration}, or longer on a busy machine. Zero skips the warm-up. */
+    public WarmUp(NodeContext context, Duration duration) {
         this.context = context;
-        this.timeLimit = timeLimit;
+        this.duration = duration;
     }
 
     public void warmBidder() throws InterruptedException {
-        if (timeLimit.isZero()) {
+        if (duration.isZero()) {
             return;
         }
         WarmUpTraffic traffic = WarmUpTraffic.generate();
@@ -71,7 +70,7 @@ public final class WarmUp {
     }
 
     public void warmGateway(NodeProcess process, Durability durability) throws IOException, InterruptedException {
-        if (timeLimit.isZero()) {
+        if (duration.isZero()) {
             return;
         }
         WarmUpTraffic traffic = WarmUpTraffic.generate();
@@ -99,8 +98,8 @@ public final class WarmUp {
         long startNanos = System.nanoTime();
         long elapsedNanos = 0;
         int roundCount = 0;
-        while (roundCount < MAX_ROUND_COUNT
-                && elapsedNanos < (roundCount < MIN_ROUND_COUNT ? WarmUpCluster.TIMEOUT : timeLimit).toNanos()) {
+        while (elapsedNanos < duration.toNanos()
+                || (roundCount < MIN_ROUND_COUNT && elapsedNanos < WarmUpCluster.TIMEOUT.toNanos())) {
             round.sendRequests();
             roundCount++;
             elapsedNanos = System.nanoTime() - startNanos;

@@ -1,0 +1,35 @@
+package com.saltmarsh.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import picocli.CommandLine;
+
+class NodeOptionsTest {
+    @Test
+    void listensOnLoopbackByDefault() {
+        NodeOptions options = parseOptions("");
+        options.validate();
+        assertThat(options.getHttpUrl()).isEqualTo("http://127.0.0.1:7400");
+        assertThat(options.getPeerListenAddress()).hasToString("127.0.0.1:7401");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "--listen-host=0.0.0.0 --advertise-host=localhost, --allow-plain-http",
+        "--listen-host=0.0.0.0 --allow-plain-http, needs --advertise-host",
+        "--https-key=key.pem, must be given together"
+    })
+    void namesTheMissingOption(String arguments, String expectedMessage) {
+        assertThatThrownBy(parseOptions(arguments)::validate).hasMessageContaining(expectedMessage);
+    }
+
+    private static NodeOptions parseOptions(String arguments) {
+        return CommandLine.populateCommand(
+                new NodeOptions(),
+                ("--name=a --data-dir=data --secrets-dir=secrets --http-port=7400 " + arguments).split(" ", 0));
+    }
+}

@@ -1,0 +1,68 @@
+package com.saltmarsh.node.warmup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.saltmarsh.http.HealthEndpoints;
+import com.saltmarsh.http.HttpBinding;
+import com.saltmarsh.node.NodeContext;
+import com.saltmarsh.node.gateway.GatewayNode;
+import com.saltmarsh.protocol.model.LeaseTerms.Durability;
+import com.saltmarsh.security.ClusterTls;
+import com.saltmarsh.security.Scope;
+import com.saltmarsh.security.SecretsDirectory;
+import com.saltmarsh.security.Token;
+import com.saltmarsh.security.TokenStore;
+import com.saltmarsh.transport.EventLoops;
+import com.saltmarsh.transport.Transport;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class WarmUpClusterTest {
+    @ParameterizedTest
+    @CsvSource({"LOCAL, false", "QUORUM, true"})
+    void takesEveryPathAndLeavesNodeMetricsUntouched(Durability durability, boolean isHttps, @TempDir Path secrets)
+            throws Exception {
+        SecretsDirectory.initialize(secrets);
+        var loop = EventLoops.createLoop("test");
+        var nodeContext = new NodeContext(
+                loop, new Transport(loop, ClusterTls.load(secrets)), List.of(), new PrometheusRegistry(), (_, _) -> {});
+        var binding = new HttpBinding(
+                WarmUpCluster.ANY_LOOPBACK_PORT,
+                isHttps
+                        ? SslContextBuilder.forServer(
+                                        secrets.resolve("node.pem").toFile(),
+                                        secrets.resolve("node-key.pem").toFile())
+                                .build()
+                        : null);
+        var traffic = WarmUpTraffic.generate();
+        try (var cluster = new WarmUpCluster(nodeContext, traffic.campaigns(), durability, DiscardingReceiptLog::new)) {
+            NodeContext context = cluster.createContext();
+            var gateway = new GatewayNode(
+                    context, cluster.getCell(), binding, new TokenStore(List.of(new Token("a", Scope.BID, "secret"))));
+            cluster.getCell().waitUntilReady(WarmUpCluster.TIMEOUT);
+            var client = new WarmUpHttpClient(gateway.getHttpPort(), isHttps, "secret", traffic.bodies());
+            for (int round = 0; round < WarmUp.MIN_ROUND_COUNT; round++) {
+                client.sendRequests();
+            }
+
+            String metrics = new String(
+                    new HealthEndpoints(context.registry(), () -> true)
+                            .createResponse("/metrics")
+                            .body(),
+                    StandardCharsets.UTF_8);
+            for (String label :
+                    List.of("bidder", "cell", "on_demand", "no-match", "test", "400", "401", "413", "415")) {
+                assertThat(metrics).containsPattern("=\"" + label + "\"} [1-9]");
+            }
+            assertThat(nodeContext.registry().scrape()).isEmpty();
+        } finally {
+            loop.shutdownGracefully();
+        }
+    }
+}
