@@ -263,6 +263,92 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Cluster"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/receipts:
+    get:
+      operationId: exportReceipts
+      tags: [receipts]
+      summary: Stream each charged bid once. A response without its last chunk is incomplete.
+      parameters:
+        - {name: from, in: query, schema: {type: string}, description: The first date or time to include}
+        - {name: to, in: query, schema: {type: string}, description: The first date or time to exclude}
+        - {name: campaign_id, in: query, schema: {type: string}}
+        - {name: format, in: query, schema: {enum: [ndjson, csv], default: ndjson}}
+        - $ref: "#/components/parameters/AllowIncomplete"
+      responses:
+        "200":
+          description: One line per receipt, not ordered by time
+          content:
+            application/x-ndjson:
+              schema: {$ref: "#/components/schemas/Receipt"}
+            text/csv:
+              schema: {type: string}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/receipts:reconcile:
+    get:
+      operationId: reconcileReceipts
+      tags: [receipts]
+      summary: Compare every campaign's receipts with its spend
+      parameters:
+        - $ref: "#/components/parameters/Progress"
+      responses:
+        "200":
+          description: The comparison, also when it finds a difference
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Reconciliation"}
+            application/x-ndjson:
+              schema: {$ref: "#/components/schemas/ProgressLine"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/receipts:prune:
+    post:
+      operationId: pruneReceipts
+      tags: [receipts]
+      summary: Delete old receipts, and keep their totals in the ledger
+      security: [{adminToken: []}]
+      parameters:
+        - {name: before, in: query, required: true, schema: {type: string}, description: The first date or time to keep}
+        - $ref: "#/components/parameters/DryRun"
+        - $ref: "#/components/parameters/AllowIncomplete"
+        - $ref: "#/components/parameters/Progress"
+      responses:
+        "200":
+          description: The prune is committed. The nodes delete the files within seconds.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/PruneResult"}
+            application/x-ndjson:
+              schema: {$ref: "#/components/schemas/ProgressLine"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/wallet:backup:
+    get:
+      operationId: getBackup
+      tags: [receipts]
+      summary: Get a consistent copy of the ledger
+      security: [{adminToken: []}]
+      responses:
+        "200":
+          description: The file that `saltmarsh wallet restore` reads
+          content: {application/octet-stream: {}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/wallet:finish-restore:
+    post:
+      operationId: finishRestore
+      tags: [receipts]
+      summary: Charge the bids that a restored ledger lacks, and allow bidding again
+      security: [{adminToken: []}]
+      parameters:
+        - $ref: "#/components/parameters/DryRun"
+        - $ref: "#/components/parameters/AllowIncomplete"
+        - $ref: "#/components/parameters/Progress"
+      responses:
+        "200":
+          description: The spend since the backup
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/RestoreResult"}
+            application/x-ndjson:
+              schema: {$ref: "#/components/schemas/ProgressLine"}
+        default: {$ref: "#/components/responses/Problem"}
   /healthz:
     get:
       operationId: getHealth
@@ -301,6 +387,11 @@ components:
     PageSize: {name: page_size, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
     PageToken: {name: page_token, in: query, schema: {type: string}, description: An earlier next_page_token}
     AllowStale: {name: allow_stale, in: query, schema: {type: boolean, default: false}}
+    DryRun: {name: dry_run, in: query, schema: {type: boolean, default: false}}
+    AllowIncomplete:
+      {name: allow_incomplete, in: query, schema: {type: boolean, default: false}, description: Accept missing receipts}
+    Progress:
+      {name: progress, in: query, schema: {type: boolean, default: false}, description: Respond with ProgressLine NDJSON}
     IfMatch: {name: If-Match, in: header, schema: {type: string}, description: The ETag that the campaign must have}
   responses:
     Campaign:
@@ -513,6 +604,64 @@ components:
         w: {type: integer}
         h: {type: integer}
         dur: {type: integer}
+    Receipt:
+      type: object
+      required: [bid_id, campaign_id, request_id, imp_id, price_micros, time, status]
+      properties:
+        bid_id: {type: string}
+        campaign_id: {type: string}
+        request_id: {type: string}
+        imp_id: {type: string}
+        price_micros: {type: integer}
+        time: {type: string, format: date-time}
+        status: {enum: [confirmed, presumed, adjustment], description: An adjustment changes presumed spend and is no bid}
+    Reconciliation:
+      type: object
+      required: [reconciled, spent_micros, receipt_micros, pruned_micros, mismatches, missing_extents]
+      properties:
+        reconciled: {type: boolean}
+        campaign_count: {type: integer}
+        receipt_count: {type: integer}
+        spent_micros: {type: integer}
+        receipt_micros: {type: integer}
+        pruned_micros: {type: integer}
+        mismatches:
+          type: array
+          items:
+            type: object
+            properties:
+              campaign_id: {type: string}
+              ledger_confirmed_micros: {type: integer}
+              receipt_confirmed_micros: {type: integer}
+              ledger_presumed_micros: {type: integer}
+              receipt_presumed_micros: {type: integer}
+        missing_extents: {$ref: "#/components/schemas/MissingExtents"}
+    MissingExtents:
+      type: array
+      description: The parts of receipt logs that no reachable node has
+      items:
+        type: object
+        properties: {lease_id: {type: integer}, first_position: {type: integer}, last_position: {type: integer}}
+    PruneResult:
+      type: object
+      required: [before, dry_run, pruned_count]
+      properties: {before: {type: string, format: date-time}, dry_run: {type: boolean}, pruned_count: {type: integer}}
+    RestoreResult:
+      type: object
+      required: [confirmed_micros, presumed_micros, lost_campaign_ids, dry_run, problems]
+      properties:
+        confirmed_micros: {type: integer}
+        presumed_micros: {type: integer}
+        lost_campaign_ids: {type: array, items: {type: string}, description: Stand for campaigns created after the backup}
+        dry_run: {type: boolean}
+        problems: {type: array, items: {type: string}, description: What allow_incomplete accepted}
+    ProgressLine:
+      type: object
+      description: Each line has one property. The last line has result or problem.
+      properties:
+        records_read: {type: integer}
+        result: {type: object}
+        problem: {type: object, properties: {status: {type: integer}, detail: {type: string}}}
     Problem:
       type: object
       description: RFC 9457
@@ -522,6 +671,7 @@ components:
         title: {type: string}
         status: {type: integer}
         detail: {type: string}
+        missing_extents: {$ref: "#/components/schemas/MissingExtents"}
         campaign_ids: {type: array, items: {type: string}, description: The changes that are pending or refused}
         errors:
           type: array

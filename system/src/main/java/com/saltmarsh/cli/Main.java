@@ -19,6 +19,7 @@ public final class Main {
         ClusterCommand.class,
         CampaignCommand.class,
         SpendCommand.class,
+        ReceiptsCommand.class,
         LeaseCommand.class,
         NodeCommand.class,
         LoadCommand.class,

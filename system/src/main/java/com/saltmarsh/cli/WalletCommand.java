@@ -28,7 +28,10 @@ import picocli.CommandLine.Option;
             ReplicaCommands.Status.class,
             ReplicaCommands.ChangeReplicas.class,
             ReplicaCommands.TransferLeadership.class,
-            ReplicaCommands.OverrideVoteFilter.class
+            ReplicaCommands.OverrideVoteFilter.class,
+            BackupCommands.Backup.class,
+            BackupCommands.Restore.class,
+            BackupCommands.FinishRestore.class
         })
 final class WalletCommand implements Callable<Integer> {
     @Mixin

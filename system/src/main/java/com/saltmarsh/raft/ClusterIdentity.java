@@ -20,15 +20,18 @@ public record ClusterIdentity(long clusterId, List<String> initialMembers) {
 
     /** Creates a new cluster in a data directory that belongs to none. */
     public static ClusterIdentity format(Path dataDirectory, List<String> replicas) throws IOException {
+        ClusterIdentity identity = generateIdentity(dataDirectory, replicas);
+        identity.store(Files.createDirectories(dataDirectory));
+        return identity;
+    }
+
+    static ClusterIdentity generateIdentity(Path dataDirectory, List<String> replicas) throws IOException {
         if (Files.exists(dataDirectory.resolve(FILE_NAME))
                 || Files.exists(dataDirectory.resolve(JRaftNode.DIRECTORY_NAME))) {
             throw new IOException("dataDirectory=%s already belongs to a cluster".formatted(dataDirectory));
         }
-        var identity = new ClusterIdentity(
+        return new ClusterIdentity(
                 new SecureRandom().nextLong(1, Long.MAX_VALUE), RaftAddresses.normalizeAll(replicas));
-        Files.createDirectories(dataDirectory);
-        identity.store(dataDirectory);
-        return identity;
     }
 
     static @Nullable ClusterIdentity load(Path dataDirectory) throws IOException {

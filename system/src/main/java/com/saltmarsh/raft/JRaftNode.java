@@ -28,7 +28,7 @@ import org.rocksdb.NativeLibraryLoader;
 /** Configures a JRaft node, and confines the use of its internals to one class. */
 final class JRaftNode {
     static final String DIRECTORY_NAME = "raft";
-    private static final String GROUP_ID = "wallet";
+    static final String GROUP_ID = "wallet";
     // The vote filter needs the term, configuration and last log id, for which JRaft 1.4.1 has no public accessor.
     private static final Field READ_LOCK = findField("readLock");
     private static final Field CURRENT_TERM = findField("currTerm");

@@ -82,8 +82,7 @@ final class StateMachineAdapter<E, S> implements com.alipay.sofa.jraft.StateMach
             Supplier<byte[]> view = stateMachine.captureSnapshot();
             blockingExecutor.execute(() -> {
                 try {
-                    writeFile(writer, SEQUENCE_FILE, encodedSequence);
-                    writeFile(writer, STATE_FILE, view.get());
+                    writeSnapshot(writer, encodedSequence, view.get());
                     done.run(Status.OK());
                 } catch (IOException | RuntimeException exception) {
                     listener.handleFailure(exception);
@@ -91,6 +90,11 @@ final class StateMachineAdapter<E, S> implements com.alipay.sofa.jraft.StateMach
                 }
             });
         });
+    }
+
+    static void writeSnapshot(SnapshotWriter writer, byte[] encodedSequence, byte[] state) throws IOException {
+        writeFile(writer, SEQUENCE_FILE, encodedSequence);
+        writeFile(writer, STATE_FILE, state);
     }
 
     private static void writeFile(SnapshotWriter writer, String fileName, byte[] content) throws IOException {

@@ -26,7 +26,7 @@ final class InMemoryWallet implements WalletAccess, Clock {
     /** Runs once, after the next admin command is applied. */
     volatile Runnable afterNextProposal = () -> {};
 
-    private final Ledger ledger = new Ledger(LedgerSnapshot.createEmpty());
+    private Ledger ledger = new Ledger(LedgerSnapshot.createEmpty());
     private long nanos;
     private long leaseId;
     private long streamId;
@@ -40,6 +40,10 @@ final class InMemoryWallet implements WalletAccess, Clock {
 
     synchronized CommandResult applyCommand(Command command) {
         return ledger.applyCommand(ledger.getAppliedIndex() + 1, 1, command);
+    }
+
+    synchronized void restoreSnapshot(LedgerSnapshot snapshot) {
+        ledger = new Ledger(snapshot);
     }
 
     synchronized long openCell(long sliceMicros) {

@@ -7,25 +7,16 @@ import com.saltmarsh.campaign.CampaignJson;
 import java.io.IOException;
 import java.io.Writer;
 import java.util.Arrays;
-import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVPrinter;
-import org.apache.commons.csv.QuoteMode;
 
 /** Writes the format of {@link CampaignCsvReader}. Only a campaign's first row has its budget, so the column sums. */
 public final class CampaignCsvWriter {
-    /** Quoting keeps a cell whole in a spreadsheet that also splits at semicolons and tabs. */
-    private static final CSVFormat FORMAT =
-            CSVFormat.EXCEL.builder().setQuoteMode(QuoteMode.ALL_NON_NULL).get();
-
     private final CSVPrinter printer;
 
-    /** Writes the header, after the byte order mark without which Excel does not read UTF-8. */
     public CampaignCsvWriter(Writer output) throws IOException {
-        output.write('\uFEFF');
-        printer = new CSVPrinter(output, FORMAT);
-        CSVFormat.EXCEL.printRecord(
+        printer = CsvText.openPrinter(
                 output,
-                Arrays.stream(CsvColumn.values()).map(CsvColumn::getHeader).toArray());
+                Arrays.stream(CsvColumn.values()).map(CsvColumn::getHeader).toList());
     }
 
     public void writeCampaign(Campaign campaign) throws IOException {

@@ -1,12 +1,18 @@
 package com.saltmarsh.admin.format;
 
+import com.alibaba.fastjson2.JSON;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.TextNode;
+import java.io.IOException;
+import java.io.Writer;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVPrinter;
+import org.apache.commons.csv.QuoteMode;
 
 /**
  * Encodes text and lists as cells that a spreadsheet neither evaluates nor reformats, and decodes them exactly. Text
@@ -25,7 +31,18 @@ public final class CsvText {
     private static final Pattern LIST_SEPARATOR = Pattern.compile("[|;,\\n]");
     private static final Pattern ROUNDED_NUMBER = Pattern.compile("\\d([.,]\\d+)?E\\+\\d+");
 
+    /** Quoting keeps a cell whole in a spreadsheet that also splits at semicolons and tabs. */
+    private static final CSVFormat FORMAT =
+            CSVFormat.EXCEL.builder().setQuoteMode(QuoteMode.ALL_NON_NULL).get();
+
     private CsvText() {}
+
+    /** Writes the header, after the byte order mark without which Excel does not read UTF-8. */
+    static CSVPrinter openPrinter(Writer output, List<String> headers) throws IOException {
+        output.write('\uFEFF');
+        CSVFormat.EXCEL.printRecord(output, headers.toArray());
+        return new CSVPrinter(output, FORMAT);
+    }
 
     public static String encodeText(String text) {
         if (NEEDS_JSON.matcher(text).find()) {

@@ -8,7 +8,7 @@ import com.saltmarsh.wire.WireFormatException;
 final class StorageFormat {
     static final Codec<LogEntry> ENTRY_CODEC = addVersion(LogEntry.CODEC);
     static final Codec<LedgerSnapshot> SNAPSHOT_CODEC = addVersion(LedgerSnapshot.CODEC);
-    private static final int VERSION = 1;
+    private static final int VERSION = LedgerSnapshot.FORMAT_VERSION;
 
     private StorageFormat() {}
 

@@ -1,6 +1,7 @@
 package com.saltmarsh.node.wallet;
 
 import com.saltmarsh.admin.AdminApi;
+import com.saltmarsh.admin.ReceiptApi;
 import com.saltmarsh.http.HealthEndpoints;
 import com.saltmarsh.http.HttpServer;
 import com.saltmarsh.http.Router;
@@ -10,15 +11,22 @@ import com.saltmarsh.node.SystemClock;
 import com.saltmarsh.node.WalletLink;
 import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.ledger.AdminCommand;
+import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerSnapshot;
+import com.saltmarsh.protocol.ledger.PendingRestore;
 import com.saltmarsh.protocol.model.NodeInfo;
+import com.saltmarsh.raft.RaftBootstrap;
 import com.saltmarsh.raft.RaftConfig;
 import com.saltmarsh.raft.RaftTransport;
 import com.saltmarsh.receipt.ReceiptNode;
+import com.saltmarsh.receipt.finance.WalletBackup;
 import com.saltmarsh.transport.Address;
 import com.saltmarsh.transport.EventLoops;
 import com.saltmarsh.transport.Transport;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -70,10 +78,21 @@ public final class WalletNode {
         var router = new Router();
         new HealthEndpoints(process.getRegistry(), node::isReady).addRoutes(router);
         new AdminApi(wallet, clock, timeouts).addRoutes(router);
+        new ReceiptApi(wallet, clock, receipts::createClients).addRoutes(router);
         HttpServer.start(EventLoops.createGroup("http", 1), process.getHttpBinding(), router, process.getTokens());
 
+        receipts.startRepair(() -> wallet.findLeaderName()
+                .filter(options.getName()::equals)
+                .map(_ -> new Ledger(wallet.readLedger(Ledger::captureSnapshot).join())));
         node.registerNode(options.createIdentity(NodeInfo.Role.WALLET));
         return node;
+    }
+
+    /** Creates, in {@code dataDirectory}, the first replica of a cluster that continues from {@code backup}. */
+    public static void restoreBackup(WalletBackup backup, Path dataDirectory, List<String> replicas)
+            throws IOException, InterruptedException {
+        LedgerSnapshot snapshot = PendingRestore.prepareSnapshot(backup.snapshot(), backup.timeMillis());
+        RaftBootstrap.formatWithSnapshot(dataDirectory, replicas, StorageFormat.SNAPSHOT_CODEC.encode(snapshot));
     }
 
     /** Prepares the exit. The log needs no closing, because it acknowledges nothing before it is synced. */

@@ -23,6 +23,9 @@ public record LedgerSnapshot(
         List<NodeInfo> nodes,
         PrunedReceipts prunedReceipts,
         PendingRestore pendingRestore) {
+    /** The version of the stored forms of the ledger: its snapshots, commands and backups. */
+    public static final int FORMAT_VERSION = 1;
+
     public static final Codec<LedgerSnapshot> CODEC = Codecs.deriveCodec(LedgerSnapshot.class);
 
     /** The state of a {@link CampaignTable}. */

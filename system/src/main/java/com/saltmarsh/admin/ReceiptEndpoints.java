@@ -1,0 +1,152 @@
+package com.saltmarsh.admin;
+
+import com.alibaba.fastjson2.JSON;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.saltmarsh.admin.format.ReceiptWriter;
+import com.saltmarsh.admin.format.TimeParser;
+import com.saltmarsh.http.HttpExchange;
+import com.saltmarsh.http.HttpProblem;
+import com.saltmarsh.protocol.Clock;
+import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.receipt.finance.ChargedReceipts;
+import com.saltmarsh.receipt.finance.PrunePlanner;
+import com.saltmarsh.receipt.finance.Reconciliation;
+import com.saltmarsh.receipt.storage.Extent;
+import com.saltmarsh.receipt.storage.TimeRange;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Exports, reconciles and prunes receipts. */
+final class ReceiptEndpoints {
+    private static final Logger LOG = LoggerFactory.getLogger(ReceiptEndpoints.class);
+    private static final ObjectMapper JSON =
+            new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+
+    private final LedgerClient ledgerClient;
+    private final ReceiptScans scans;
+    private final Clock clock;
+
+    ReceiptEndpoints(LedgerClient ledgerClient, ReceiptScans scans, Clock clock) {
+        this.ledgerClient = ledgerClient;
+        this.scans = scans;
+        this.clock = clock;
+    }
+
+    void exportReceipts(HttpExchange exchange) throws IOException {
+        Exchanges.requireKnownParameters(exchange, "from", "to", "campaign_id", "format", "allow_incomplete");
+        var timeRange = new TimeRange(
+                getTimeMillis(exchange, "from", Long.MIN_VALUE), getTimeMillis(exchange, "to", Long.MAX_VALUE));
+        if (timeRange.fromMillis() >= timeRange.toMillis()) {
+            throw new HttpProblem(
+                    400,
+                    "from=%s must be earlier than to=%s, which is excluded"
+                            .formatted(exchange.getQueryParameter("from"), exchange.getQueryParameter("to")));
+        }
+        boolean isCsv = Exchanges.getChoice(exchange, "format", "ndjson", "ndjson", "csv")
+                .equals("csv");
+        boolean allowIncomplete = Exchanges.getBoolean(exchange, "allow_incomplete");
+        String campaignId = exchange.getQueryParameter("campaign_id");
+        int campaignIndex = campaignId == null ? -1 : ledgerClient.requireCampaignIndex(campaignId);
+        Ledger ledger = copyCompleteLedger();
+        long undecidedCount = scans.runScan(_ -> {}, context -> {
+            var receipts = new ChargedReceipts(ledger, context, timeRange);
+            List<Extent> missingExtents = receipts.listMissingExtents();
+            if (!missingExtents.isEmpty() && !allowIncomplete) {
+                throw new HttpProblem(
+                        503,
+                        "no reachable node has %s; start the stopped nodes, or set allow_incomplete"
+                                .formatted(missingExtents.getFirst()),
+                        Map.of("missing_extents", missingExtents));
+            }
+            OutputStream output =
+                    exchange.openResponseStream(200, isCsv ? "text/csv; charset=utf-8" : Exchanges.NDJSON);
+            ReceiptWriter writer = isCsv ? new ReceiptWriter.Csv(output) : new ReceiptWriter.Ndjson(output);
+            long skippedCount = receipts.visitReceipts((kind, receipt) -> {
+                if (campaignIndex < 0 || receipt.campaignIndex() == campaignIndex) {
+                    writer.writeReceipt(
+                            kind,
+                            receipt,
+                            ledger.getCampaigns()
+                                    .getDefinition(receipt.campaignIndex())
+                                    .id());
+                }
+            });
+            writer.flush();
+            return skippedCount;
+        });
+        if (undecidedCount > 0 && !allowIncomplete) {
+            // The response has started, so the caller sees it end without its last chunk.
+            throw new HttpProblem(503, "the outcomes of %d reported offers are not on disk".formatted(undecidedCount));
+        }
+    }
+
+    void reconcileReceipts(HttpExchange exchange) throws IOException {
+        Exchanges.requireKnownParameters(exchange, "progress");
+        Ledger ledger = copyCompleteLedger();
+        scans.sendResult(exchange, context -> JSON.valueToTree(Reconciliation.reconcileReceipts(ledger, context)));
+    }
+
+    void pruneReceipts(HttpExchange exchange) throws IOException {
+        Exchanges.requireKnownParameters(exchange, "before", "dry_run", "allow_incomplete", "progress");
+        long beforeMillis = getTimeMillis(exchange, "before", Long.MAX_VALUE);
+        if (beforeMillis > clock.getEpochMillis()) {
+            throw new HttpProblem(
+                    400,
+                    "before is required, and must not be later than now="
+                            + Instant.ofEpochMilli(clock.getEpochMillis()));
+        }
+        boolean isDryRun = Exchanges.getBoolean(exchange, "dry_run");
+        boolean allowIncomplete = Exchanges.getBoolean(exchange, "allow_incomplete");
+        Ledger ledger = copyCompleteLedger();
+        scans.sendResult(exchange, context -> {
+            PrunePlanner.Plan plan = PrunePlanner.createPlan(ledger, context, beforeMillis);
+            Reconciliation reconciliation = plan.reconciliation();
+            if (!allowIncomplete
+                    && !(reconciliation.isReconciled()
+                            && reconciliation.missingExtents().isEmpty())) {
+                throw new HttpProblem(
+                        409,
+                        "nothing was pruned, because %d campaigns do not reconcile and %d parts of logs are unreachable; start the stopped nodes, or set allow_incomplete to make that loss permanent"
+                                .formatted(
+                                        reconciliation.mismatches().size(),
+                                        reconciliation.missingExtents().size()));
+            }
+            ObjectNode result = JSON.createObjectNode()
+                    .put("before", Instant.ofEpochMilli(beforeMillis).toString())
+                    .put("dry_run", isDryRun)
+                    .put("pruned_count", plan.receiptCount());
+            if (!isDryRun) {
+                ledgerClient.proposeCommand(plan.command());
+                LOG.warn("Pruned receipts: result={} token_name={}", result, exchange.getTokenName());
+            }
+            return result;
+        });
+    }
+
+    private Ledger copyCompleteLedger() {
+        Ledger ledger = ledgerClient.copyLedger();
+        if (ledger.getPendingRestore().isPending()) {
+            throw new HttpProblem(
+                    409, "the ledger lacks the bids since its backup; run `saltmarsh wallet finish-restore`");
+        }
+        return ledger;
+    }
+
+    private static long getTimeMillis(HttpExchange exchange, String name, long defaultMillis) {
+        String text = exchange.getQueryParameter(name);
+        try {
+            return text == null
+                    ? defaultMillis
+                    : TimeParser.parseSingleTime(text).toEpochMilli();
+        } catch (IllegalArgumentException | ArithmeticException exception) {
+            throw new HttpProblem(400, "%s=%s: %s".formatted(name, text, exception.getMessage()));
+        }
+    }
+}

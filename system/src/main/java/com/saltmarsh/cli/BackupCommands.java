@@ -1,0 +1,120 @@
+package com.saltmarsh.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.saltmarsh.admin.client.AdminClient;
+import com.saltmarsh.node.wallet.WalletNode;
+import com.saltmarsh.receipt.finance.WalletBackup;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The subcommands of {@code saltmarsh wallet} that recover from the loss of every replica's disk. */
+final class BackupCommands {
+    private BackupCommands() {}
+
+    @Command(
+            name = "backup",
+            description = "Save the ledger of a running cluster: campaigns, balances and the audit log.",
+            footer = {"", "Example:", "  saltmarsh wallet backup wallet.backup"})
+    static final class Backup extends AdminApiCommand {
+        @Parameters(paramLabel = "FILE", description = "The file to write.")
+        private Path file;
+
+        @Override
+        void runCommand(AdminClient client) throws IOException {
+            try (InputStream input = client.openStream("/v1/wallet:backup")) {
+                long byteCount = FileDownload.saveStream(input, file);
+                output.println(
+                        isJson
+                                ? JsonNodeFactory.instance
+                                        .objectNode()
+                                        .put("file", file.toString())
+                                        .put("byte_count", byteCount)
+                                : "Wrote %,d bytes to %s".formatted(byteCount, file));
+            }
+        }
+    }
+
+    @Command(
+            name = "restore",
+            description =
+                    "Create a cluster from a backup. Run it instead of 'wallet format', on one replica, with every node stopped.",
+            footer = {
+                "",
+                "Example:",
+                "  saltmarsh wallet restore wallet.backup --data-dir wallet-0 \\",
+                "    --replicas 127.0.0.1:7402,127.0.0.1:7405,127.0.0.1:7408"
+            })
+    static final class Restore implements Callable<Integer> {
+        @Parameters(paramLabel = "FILE", description = "A file that 'wallet backup' wrote.")
+        private Path file;
+
+        @Option(
+                names = "--data-dir",
+                required = true,
+                paramLabel = "DIR",
+                description = "The replica's data directory, which must belong to no cluster.")
+        private Path dataDirectory;
+
+        @Mixin
+        private ReplicaCommands.ReplicasOption replicas;
+
+        @Override
+        public Integer call() throws IOException, InterruptedException {
+            WalletBackup backup = WalletBackup.decode(Files.readAllBytes(file));
+            WalletNode.restoreBackup(backup, dataDirectory, replicas.listAddresses());
+            System.out.printf(
+                    "Restored the backup of %s. Start every node, and run 'saltmarsh wallet finish-restore'.%n",
+                    Instant.ofEpochMilli(backup.timeMillis()));
+            return 0;
+        }
+    }
+
+    @Command(
+            name = "finish-restore",
+            description =
+                    "Charge the bids since the backup from their receipts, and allow bidding again. First repeat every pause and budget decrease that the backup lacks.",
+            footer = {"", "Example:", "  saltmarsh wallet finish-restore --dry-run"})
+    static final class FinishRestore extends ReceiptScanCommand {
+        @Option(names = "--dry-run", description = "Show the result, and change nothing.")
+        private boolean isDryRun;
+
+        @Option(
+                names = "--allow-incomplete",
+                description = "Finish although receipts may be missing. Their spend can then be spent again.")
+        private boolean allowIncomplete;
+
+        @Override
+        void runCommand(AdminClient client) throws IOException {
+            runScan(
+                    client,
+                    "POST",
+                    "/v1/wallet:finish-restore",
+                    "&dry_run=" + isDryRun + "&allow_incomplete=" + allowIncomplete);
+        }
+
+        @Override
+        void printText(JsonNode result) {
+            output.printf(
+                    "Spend since the backup: %s confirmed, %s presumed.%n",
+                    CampaignText.formatDollars(result.path("confirmed_micros")),
+                    CampaignText.formatDollars(result.path("presumed_micros")));
+            result.path("problems").forEach(problem -> output.println("Warning: " + problem.asText()));
+            int lostCount = result.path("lost_campaign_ids").size();
+            if (lostCount > 0) {
+                output.printf(
+                        "%d campaigns were created after the backup, and become lost-campaign-N. Subtract their spend from the budgets when you create them again.%n",
+                        lostCount);
+            }
+            output.println(isDryRun ? "Dry run: nothing was changed." : "The cluster can bid again.");
+        }
+    }
+}

@@ -1,0 +1,43 @@
+package com.saltmarsh.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.MappingIterator;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.saltmarsh.admin.client.AdminClient;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.util.Map;
+
+/** A command for which a wallet replica reads the receipt logs. It shows the replica's progress on standard error. */
+abstract class ReceiptScanCommand extends AdminApiCommand {
+    abstract void printText(JsonNode result);
+
+    /** Prints and returns the result. {@code parameters} is empty or starts with an ampersand. */
+    JsonNode runScan(AdminClient client, String method, String path, String parameters) throws IOException {
+        String target = path + "?progress=true" + parameters;
+        try (InputStream body = client.sendRequest(method, target, Map.of(), BodyPublishers.noBody())
+                        .body();
+                MappingIterator<JsonNode> lines =
+                        new ObjectMapper().readerFor(JsonNode.class).readValues(body)) {
+            JsonNode line = lines.nextValue();
+            for (; line.has("records_read"); line = lines.nextValue()) {
+                long recordCount = line.path("records_read").asLong();
+                if (recordCount > 0) {
+                    System.err.printf("Read %,d log records%n", recordCount);
+                }
+            }
+            JsonNode problem = line.path("problem");
+            if (isJson) {
+                output.println(problem.isMissingNode() ? line.path("result") : problem);
+            } else if (problem.isMissingNode()) {
+                printText(line.path("result"));
+            }
+            if (!problem.isMissingNode()) {
+                throw new IOException(
+                        problem.path("detail").asText().replace("allow_incomplete", "--allow-incomplete"));
+            }
+            return line.path("result");
+        }
+    }
+}

@@ -1,0 +1,171 @@
+package com.saltmarsh.cli;
+
+import static com.saltmarsh.cli.CampaignText.formatDollars;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.saltmarsh.admin.client.AdminClient;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code saltmarsh receipts}. */
+@Command(
+        name = "receipts",
+        description = "Export, reconcile and prune the records of charged bids.",
+        subcommands = {ReceiptsCommand.Export.class, ReceiptsCommand.Reconcile.class, ReceiptsCommand.Prune.class},
+        footer = {
+            "",
+            "Examples:",
+            "  saltmarsh receipts export january.csv --from 2027-01-01 --to 2027-02-01",
+            "  saltmarsh receipts reconcile"
+        })
+final class ReceiptsCommand {
+    private ReceiptsCommand() {}
+
+    @Command(
+            name = "export",
+            description = "Write each charged bid once. Invoice the rows whose status is confirmed.",
+            footer = {
+                "",
+                "Examples:",
+                "  saltmarsh receipts export january.csv --from 2027-01-01 --to 2027-02-01",
+                "  saltmarsh receipts export --campaign spring-sale --json | gzip > bids.gz"
+            })
+    static final class Export extends CampaignFileCommands.FileCommand {
+        @Parameters(paramLabel = "FILE", arity = "0..1", description = "The file to write. Default: standard output.")
+        private String file = STANDARD_STREAM;
+
+        @Option(
+                names = "--from",
+                paramLabel = "TIME",
+                description = "The first time to include. UTC unless it has an offset.")
+        private @Nullable String fromTime;
+
+        @Option(
+                names = "--to",
+                paramLabel = "TIME",
+                description = "The first time to exclude. A date means the start of that day.")
+        private @Nullable String toTime;
+
+        @Option(names = "--campaign", paramLabel = "ID", description = "Only this campaign's bids.")
+        private @Nullable String campaignId;
+
+        @Option(
+                names = "--allow-incomplete",
+                description = "Skip receipts that no reachable node has, instead of failing.")
+        private boolean allowIncomplete;
+
+        @Override
+        void runCommand(AdminClient client) throws IOException {
+            String target = "/v1/receipts?format=" + (isCsv(file) && !isJson ? "csv" : "ndjson")
+                    + formatParameter("from", fromTime) + formatParameter("to", toTime)
+                    + formatParameter("campaign_id", campaignId) + "&allow_incomplete=" + allowIncomplete;
+            try (InputStream input = client.openStream(target)) {
+                if (file.equals(STANDARD_STREAM)) {
+                    // System.out would hide a closed pipe, and the export would run to its end.
+                    FileDownload.copyStream(input, new FileOutputStream(FileDescriptor.out));
+                } else {
+                    System.err.printf("Wrote %,d bytes to %s%n", FileDownload.saveStream(input, Path.of(file)), file);
+                }
+            }
+        }
+    }
+
+    @Command(
+            name = "reconcile",
+            description = "Check that every campaign's receipts equal its spend, to the micro. Exits with 1 if not.",
+            footer = {"", "Example:", "  saltmarsh receipts reconcile"})
+    static final class Reconcile extends ReceiptScanCommand {
+        @Override
+        void runCommand(AdminClient client) throws IOException {
+            JsonNode result = runScan(client, "GET", "/v1/receipts:reconcile", "");
+            if (!result.path("reconciled").asBoolean()) {
+                throw new IOException("campaigns whose receipts differ from the ledger: "
+                        + result.path("mismatches").size());
+            }
+        }
+
+        @Override
+        void printText(JsonNode result) {
+            output.printf(
+                    "Ledger:   %s in %,d campaigns%n",
+                    formatDollars(result.path("spent_micros")),
+                    result.path("campaign_count").asLong());
+            output.printf(
+                    "Receipts: %s in %,d receipts%n",
+                    formatDollars(result.path("receipt_micros")),
+                    result.path("receipt_count").asLong());
+            output.printf("Pruned:   %s%n", formatDollars(result.path("pruned_micros")));
+            for (JsonNode extent : result.path("missing_extents")) {
+                output.printf(
+                        "No reachable node has positions %s to %s of lease %s.%n",
+                        extent.path("first_position"), extent.path("last_position"), extent.path("lease_id"));
+            }
+            var table = new TextTable(
+                    "CAMPAIGN", "LEDGER_CONFIRMED", "RECEIPTS_CONFIRMED", "LEDGER_PRESUMED", "RECEIPTS_PRESUMED");
+            for (JsonNode mismatch : result.path("mismatches")) {
+                table.addRow(
+                        mismatch.path("campaign_id").asText(),
+                        formatDollars(mismatch.path("ledger_confirmed_micros")),
+                        formatDollars(mismatch.path("receipt_confirmed_micros")),
+                        formatDollars(mismatch.path("ledger_presumed_micros")),
+                        formatDollars(mismatch.path("receipt_presumed_micros")));
+            }
+            output.print(result.path("reconciled").asBoolean() ? "Every campaign reconciles.\n" : table);
+        }
+    }
+
+    @Command(
+            name = "prune",
+            description = "Delete old receipts, and keep their totals in the ledger.",
+            footer = {
+                "",
+                "Example:",
+                "  saltmarsh receipts export 2026.ndjson --to 2027-01-01",
+                "  saltmarsh receipts prune --before 2027-01-01",
+                "  saltmarsh wallet backup wallet.backup"
+            })
+    static final class Prune extends ReceiptScanCommand {
+        @Option(
+                names = "--before",
+                required = true,
+                paramLabel = "TIME",
+                description = "The first time to keep. UTC unless it has an offset.")
+        private String beforeTime;
+
+        @Option(names = "--dry-run", description = "Count the receipts, and delete nothing.")
+        private boolean isDryRun;
+
+        @Option(
+                names = "--allow-incomplete",
+                description =
+                        "Prune although receipts are missing, which makes the difference from the ledger permanent.")
+        private boolean allowIncomplete;
+
+        @Override
+        void runCommand(AdminClient client) throws IOException {
+            runScan(
+                    client,
+                    "POST",
+                    "/v1/receipts:prune",
+                    formatParameter("before", beforeTime) + "&dry_run=" + isDryRun + "&allow_incomplete="
+                            + allowIncomplete);
+        }
+
+        @Override
+        void printText(JsonNode result) {
+            output.printf(
+                    isDryRun
+                            ? "Dry run: %,d receipts before %s would be pruned.%n"
+                            : "Pruned %,d receipts before %s. Take a new wallet backup now.%n",
+                    result.path("pruned_count").asLong(),
+                    result.path("before").asText());
+        }
+    }
+}

@@ -1,0 +1,59 @@
+package com.saltmarsh.raft;
+
+import com.alipay.sofa.jraft.Closure;
+import com.alipay.sofa.jraft.Iterator;
+import com.alipay.sofa.jraft.JRaftUtils;
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.option.BootstrapOptions;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
+import com.alipay.sofa.jraft.util.Utils;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/** Creates a cluster whose log starts with a snapshot. The vote filter makes the other replicas copy it. */
+public final class RaftBootstrap {
+    private RaftBootstrap() {}
+
+    /** Like {@link ClusterIdentity#format}, with {@code snapshot} as the state machine's first state. */
+    public static void formatWithSnapshot(Path dataDirectory, List<String> replicas, byte[] snapshot)
+            throws IOException, InterruptedException {
+        ClusterIdentity identity = ClusterIdentity.generateIdentity(dataDirectory, replicas);
+        Path directory = Files.createDirectories(dataDirectory.resolve(JRaftNode.DIRECTORY_NAME));
+        var options = new BootstrapOptions();
+        options.setGroupId(JRaftNode.GROUP_ID);
+        options.setGroupConf(RaftAddresses.toConfiguration(identity.initialMembers()));
+        options.setLogUri(Files.createDirectories(directory.resolve("log")).toString());
+        options.setRaftMetaUri(
+                Files.createDirectories(directory.resolve("meta")).toString());
+        options.setSnapshotUri(
+                Files.createDirectories(directory.resolve("snapshot")).toString());
+        options.setLastLogIndex(1);
+        options.setFsm(new com.alipay.sofa.jraft.core.StateMachineAdapter() {
+            @Override
+            public void onApply(Iterator entries) {
+                throw new IllegalStateException("a bootstrap applies no entry");
+            }
+
+            @Override
+            public void onSnapshotSave(SnapshotWriter writer, Closure done) {
+                try {
+                    StateMachineAdapter.writeSnapshot(writer, new EntrySequence().encode(), snapshot);
+                    done.run(Status.OK());
+                } catch (IOException exception) {
+                    done.run(new Status(RaftError.EIO, "%s", exception));
+                }
+            }
+        });
+        if (!JRaftUtils.bootstrap(options)) {
+            throw new IOException(
+                    "cannot write the Raft storage in directory=%s; the preceding log lines name the cause"
+                            .formatted(directory));
+        }
+        Utils.fsync(directory.toFile());
+        // The identity is written last, because a replica refuses to start on a Raft log without one.
+        identity.store(dataDirectory);
+    }
+}

@@ -1,0 +1,361 @@
+package com.saltmarsh.admin;
+
+import static com.saltmarsh.admin.InMemoryWallet.createAmounts;
+import static com.saltmarsh.receipt.TestNode.createReceipt;
+import static com.saltmarsh.receipt.TestNode.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.saltmarsh.http.HttpBinding;
+import com.saltmarsh.http.HttpServer;
+import com.saltmarsh.http.Router;
+import com.saltmarsh.protocol.Timeouts;
+import com.saltmarsh.protocol.ledger.AdminCommand;
+import com.saltmarsh.protocol.ledger.CommandResult;
+import com.saltmarsh.protocol.ledger.LeaderCommand;
+import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.PendingRestore;
+import com.saltmarsh.protocol.message.BidderMessage;
+import com.saltmarsh.protocol.message.CellMessage;
+import com.saltmarsh.protocol.model.Amounts;
+import com.saltmarsh.protocol.model.LeaseTerms;
+import com.saltmarsh.protocol.model.NodeInfo;
+import com.saltmarsh.protocol.model.Receipt;
+import com.saltmarsh.protocol.model.RecoveredReceipt;
+import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;
+import com.saltmarsh.receipt.TestNode;
+import com.saltmarsh.receipt.finance.WalletBackup;
+import com.saltmarsh.security.Scope;
+import com.saltmarsh.security.TokenFile;
+import com.saltmarsh.security.TokenStore;
+import com.saltmarsh.transport.Address;
+import com.saltmarsh.transport.EventLoops;
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One cell with a real log and backup. Each test starts with bids 0 to 9 sent, backed up and charged. */
+class ReceiptApiTest {
+    private static final long LEASE_ID = 1;
+    private static final long STREAM_ID = 2;
+    private static final String RECONCILE = "/v1/receipts:reconcile";
+    private static final String FINISH_RESTORE = "/v1/wallet:finish-restore";
+
+    @TempDir
+    Path root;
+
+    private final InMemoryWallet wallet = new InMemoryWallet();
+    private final EventLoopGroup group = EventLoops.createGroup("test-http", 1);
+    private TestNode gateway;
+    private TestNode backup;
+    private TokenStore tokens;
+    private ApiCaller admin;
+    private long reportedSequence;
+
+    @BeforeEach
+    void startCell() throws Exception {
+        gateway = new TestNode(root, "gateway", NodeInfo.Role.GATEWAY);
+        backup = new TestNode(root, "backup", NodeInfo.Role.GATEWAY);
+        String token = new TokenFile(root.resolve("secrets"))
+                .addToken("finance", Scope.ADMIN)
+                .secret();
+        tokens = TokenStore.open(root.resolve("secrets"));
+        var router = new Router();
+        new AdminApi(wallet, wallet, Timeouts.DEFAULT).addRoutes(router);
+        new ReceiptApi(wallet, wallet, backup.node::createClients).addRoutes(router);
+        int port = HttpServer.start(group, new HttpBinding(new Address("127.0.0.1", 0), null), router, tokens)
+                .getPort();
+        admin = new ApiCaller("http://127.0.0.1:" + port, token);
+        admin.putCampaign("sale", "news.example", 30_000, 1000).expectStatus(201);
+
+        wallet.epochMillis = getBidTime(1000).toEpochMilli();
+        wallet.applyCommand(new AdminCommand.RegisterNode(backup.info));
+        openLease();
+        wallet.applyCommand(new LeaderCommand.OpenStream(
+                LEASE_ID, new NodeInfo(NodeInfo.Role.BIDDER, "bidder", 1, "host", "", "", "")));
+        gateway.log.assignBackups(List.of(backup.info));
+        gateway.log.openLog(LEASE_ID);
+        reportRange(0, 0);
+        long position = gateway.appendBids(STREAM_ID, 0, 10);
+        waitUntil(() -> gateway.backedUpPosition == position);
+        reportRange(10, 10_000);
+    }
+
+    @AfterEach
+    void stopCell() {
+        gateway.close();
+        backup.close();
+        tokens.close();
+        group.shutdownGracefully();
+    }
+
+    private CommandResult openLease() {
+        var terms = new LeaseTerms(gateway.info, LeaseTerms.Durability.LOCAL, LeaseTerms.GrantMode.COMMITTED);
+        return wallet.applyCommand(new LeaderCommand.OpenLease(terms, wallet.epochMillis));
+    }
+
+    private void reportRange(long toSequence, long spentMicros) {
+        var range = new CellMessage.StreamRange(
+                STREAM_ID, reportedSequence, toSequence, createAmounts(spentMicros), new Amounts(), false);
+        var progress = new CellMessage.CellProgress(
+                toSequence + 1,
+                wallet.epochMillis - 500,
+                1,
+                gateway.syncedPosition,
+                gateway.syncedPosition,
+                gateway.backedUpPosition);
+        var report = new CellMessage.CellReport(
+                LEASE_ID,
+                progress,
+                CellMessage.CellPhase.SERVING,
+                List.of(range),
+                new Amounts(),
+                new Amounts(),
+                0,
+                List.of());
+        wallet.applyCommand(new LeaderCommand.ApplyReport(report, createAmounts(30_000)));
+        reportedSequence = toSequence;
+    }
+
+    private void recoverStream(List<RecoveredReceipt> receipts) {
+        wallet.applyCommand(new LeaderCommand.FenceLease(LEASE_ID));
+        wallet.applyCommand(new LeaderCommand.RecoverStream(
+                new BidderMessage.RecoveryReport(STREAM_ID, 1, gateway.syncedPosition, receipts)));
+    }
+
+    private List<String> exportBids(String query) throws IOException {
+        ApiCaller.Reply reply = admin.sendGet("/v1/receipts?" + query);
+        reply.expectStatus(200);
+        return new ObjectMapper()
+                .readerFor(JsonNode.class).<JsonNode>readValues(reply.getBody()).readAll().stream()
+                        .map(line -> line.path("bid_id").asText() + " "
+                                + line.path("status").asText())
+                        .toList();
+    }
+
+    private static List<String> listConfirmedBids(long fromSequence, long toSequence) {
+        return LongStream.range(fromSequence, toSequence)
+                .mapToObj(sequence -> "2-" + sequence + " confirmed")
+                .toList();
+    }
+
+    private static Instant getBidTime(long sequence) {
+        return Instant.ofEpochMilli(createReceipt(STREAM_ID, sequence).timeMillis());
+    }
+
+    private JsonNode sendPost(String target, int expectedStatus) {
+        return admin.sendRequest("POST", target, "").expectStatus(expectedStatus);
+    }
+
+    private void assertReconciled(long receiptMicros, long prunedMicros) {
+        JsonNode result = admin.getJson(RECONCILE);
+        assertThat(result.path("reconciled").asBoolean()).as("%s", result).isTrue();
+        assertThat(result.path("receipt_micros").asLong()).isEqualTo(receiptMicros);
+        assertThat(result.path("pruned_micros").asLong()).isEqualTo(prunedMicros);
+    }
+
+    private byte[] createBackup() throws IOException {
+        return new WalletBackup(
+                        wallet.epochMillis,
+                        wallet.readLedger(Ledger::captureSnapshot).join())
+                .encode();
+    }
+
+    private void restoreBackup(byte[] bytes) throws IOException {
+        WalletBackup decoded = WalletBackup.decode(bytes);
+        wallet.restoreSnapshot(PendingRestore.prepareSnapshot(decoded.snapshot(), decoded.timeMillis()));
+        wallet.epochMillis = getBidTime(60_000).toEpochMilli();
+    }
+
+    private void restartGateway() throws Exception {
+        gateway.close();
+        gateway = new TestNode(root, "gateway", NodeInfo.Role.GATEWAY);
+        assertThat(openLease()).isInstanceOf(CommandResult.Refused.class);
+    }
+
+    @Test
+    void describesEveryRouteAndItsScopeInOpenApi() {
+        var router = new Router();
+        new ReceiptApi(wallet, wallet, backup.node::createClients).addRoutes(router);
+        assertThat(router.getRoutes())
+                .map(route -> route.method() + " " + route.pathTemplate() + " " + route.scope())
+                .containsExactlyInAnyOrderElementsOf(OpenApiDescription.INSTANCE.getOperations().entrySet().stream()
+                        .filter(operation ->
+                                operation.getValue().at("/tags/0").asText().equals("receipts"))
+                        .map(operation ->
+                                operation.getKey() + (operation.getValue().has("security") ? " ADMIN" : " READ_ONLY"))
+                        .toList());
+    }
+
+    @Test
+    void omitsVoidAndUnreportedBids() throws IOException {
+        gateway.log.appendReceipt(createReceipt(STREAM_ID, 10));
+        gateway.log.appendOutcome(STREAM_ID, 10, false);
+        gateway.appendBids(STREAM_ID, 11, 15);
+        reportRange(11, 0);
+        assertThat(exportBids("")).isEqualTo(listConfirmedBids(0, 10));
+        assertReconciled(10_000, 0);
+    }
+
+    @Test
+    void filtersSealedSegmentsByTimeAndCampaign() throws IOException {
+        gateway.node.close();
+        admin.putCampaign("other", "news.example", 1, 1).expectStatus(201);
+        assertThat(exportBids("campaign_id=sale&from=" + getBidTime(3) + "&to=" + getBidTime(5)))
+                .isEqualTo(listConfirmedBids(3, 5));
+        assertThat(exportBids("from=" + getBidTime(9))).isEqualTo(listConfirmedBids(9, 10));
+        assertThat(exportBids("to=" + getBidTime(1))).isEqualTo(listConfirmedBids(0, 1));
+        assertThat(exportBids("from=" + getBidTime(10))).isEmpty();
+        assertThat(exportBids("campaign_id=other")).isEmpty();
+        admin.sendGet("/v1/receipts?campaign_id=absent").expectStatus(404);
+        admin.sendGet("/v1/receipts?from=1/2/2027").expectStatus(400);
+        admin.sendGet("/v1/receipts?from=2027-01-01&to=2027-01-01").expectStatus(400);
+    }
+
+    @Test
+    void keepsRequestIdAsTextInCsv() {
+        recoverStream(
+                List.of(new RecoveredReceipt(Kind.PRESUMED, new Receipt(STREAM_ID, 10, 0, 1000, 0, "=1+1", "@x"))));
+        assertThat(admin.sendGet("/v1/receipts?format=csv").getBody())
+                .contains("\"'2-10\",\"sale\",\"'=1+1\",\"'@x\",\"0.001\",\"1970-01-01T00:00:00Z\",\"presumed\"\r\n");
+    }
+
+    @Test
+    void combinesBackupAndRecoveryReportAfterGatewayIsDestroyed() throws IOException {
+        // The backup gets receipt 10, but neither its void outcome nor bid 11.
+        long position = gateway.log.appendReceipt(createReceipt(STREAM_ID, 10));
+        gateway.log.requestSync();
+        waitUntil(() -> gateway.backedUpPosition == position);
+        gateway.log.assignBackups(List.of());
+        gateway.log.appendOutcome(STREAM_ID, 10, false);
+        gateway.appendBids(STREAM_ID, 11, 12);
+        reportRange(12, 1000);
+        gateway.close();
+
+        admin.sendGet("/v1/receipts").expectStatus(503);
+        assertThat(exportBids("allow_incomplete=true")).isEqualTo(listConfirmedBids(0, 10));
+        assertThat(admin.getJson(RECONCILE)
+                        .at("/mismatches/0/ledger_confirmed_micros")
+                        .asLong())
+                .isEqualTo(11_000);
+        sendPost("/v1/receipts:prune?before=" + getBidTime(5), 409);
+
+        recoverStream(List.of(
+                new RecoveredReceipt(Kind.CONFIRMED, createReceipt(STREAM_ID, 9)),
+                new RecoveredReceipt(Kind.CONFIRMED, createReceipt(STREAM_ID, 11)),
+                new RecoveredReceipt(Kind.PRESUMED, createReceipt(STREAM_ID, 12))));
+        assertThat(exportBids("from=" + getBidTime(8)))
+                .containsExactlyInAnyOrder("2-8 confirmed", "2-9 confirmed", "2-11 confirmed", "2-12 presumed");
+        assertReconciled(12_000, 0);
+        backup.close();
+        admin.sendGet("/v1/receipts").expectStatus(503);
+    }
+
+    @Test
+    void reconcilesAfterPrunesAndIgnoresLateCopyOfPrunedBid() throws IOException {
+        sendPost("/v1/receipts:prune", 400);
+        sendPost("/v1/receipts:prune?before=2099-01-01", 400);
+        sendPost("/v1/receipts:prune?dry_run=true&before=" + getBidTime(4), 200);
+        assertReconciled(10_000, 0);
+        assertThat(sendPost("/v1/receipts:prune?before=" + getBidTime(4), 200)
+                        .path("pruned_count")
+                        .asLong())
+                .isEqualTo(4);
+        assertThat(exportBids("")).isEqualTo(listConfirmedBids(4, 10));
+
+        // The presumed price exceeds what the cell holds, which adds an adjustment.
+        recoverStream(List.of(
+                new RecoveredReceipt(Kind.CONFIRMED, createReceipt(STREAM_ID, 3)),
+                new RecoveredReceipt(Kind.PRESUMED, new Receipt(STREAM_ID, 10, 0, 25_000, 0, "r", "1"))));
+        assertThat(exportBids("")).contains(" adjustment").doesNotContain("2-3 confirmed");
+        assertReconciled(26_000, 4000);
+        sendPost("/v1/receipts:prune?before=" + getBidTime(1000), 200);
+        assertThat(exportBids("")).isEmpty();
+        assertReconciled(0, 30_000);
+
+        gateway.node.close();
+        backup.node.startRepair(() -> Optional.of(
+                new Ledger(wallet.readLedger(Ledger::captureSnapshot).join())));
+        waitUntil(() -> Stream.of("gateway", "backup")
+                .allMatch(name ->
+                        root.resolve(name + "/receipts/lease-1").toFile().list().length == 0));
+        assertReconciled(0, 30_000);
+    }
+
+    @Test
+    void neverPrunesNewerBidWhenClockWentBack() throws IOException {
+        gateway.log.appendReceipt(new Receipt(STREAM_ID, 10, 0, 1000, 0, "r", "1"));
+        gateway.log.appendOutcome(STREAM_ID, 10, true);
+        gateway.appendBids(STREAM_ID, 11, 12);
+        reportRange(12, 2000);
+        sendPost("/v1/receipts:prune?before=" + getBidTime(4), 200);
+        assertThat(exportBids("")).isEqualTo(listConfirmedBids(4, 12));
+        assertReconciled(8000, 4000);
+    }
+
+    @Test
+    void chargesBidsSinceBackupBeforeRestoredLedgerOpensLease() throws Exception {
+        byte[] bytes = createBackup();
+        // After the backup the budget was raised, and the campaign with index 1 was created.
+        gateway.appendBids(STREAM_ID, 10, 35);
+        gateway.log.appendReceipt(new Receipt(3, 0, 1, 700, 0, "r", "1"));
+        gateway.appendBids(3, 1, 2);
+        restoreBackup(bytes);
+
+        assertThat(sendPost(FINISH_RESTORE + "?allow_incomplete=true", 409).toString())
+                .contains("restart every gateway");
+        restartGateway();
+        admin.sendGet("/v1/campaigns/sale/spend").expectStatus(503);
+        admin.sendGet(RECONCILE).expectStatus(409);
+        admin.putCampaign("new", "news.example", 1, 1).expectStatus(409);
+
+        assertThat(sendPost(FINISH_RESTORE, 200).path("confirmed_micros").asLong())
+                .isEqualTo(26_000);
+        sendPost(FINISH_RESTORE, 409);
+        JsonNode spend = admin.getJson("/v1/campaigns/sale/spend");
+        assertThat(spend.path("spent_micros").asLong()).isEqualTo(36_000);
+        assertThat(spend.path("available_micros").asLong()).isZero();
+        assertThat(admin.getJson("/v1/campaigns/lost-campaign-1/spend")
+                        .path("presumed_micros")
+                        .asLong())
+                .isEqualTo(700);
+        String placeholder = admin.getJson("/v1/campaigns/lost-campaign-1").toString();
+        admin.sendRequest("PUT", "/v1/campaigns/lost-campaign-1", placeholder).expectStatus(200);
+        assertReconciled(36_700, 0);
+        assertThat(((CommandResult.Opened) openLease()).id()).isGreaterThan(1_000_000);
+    }
+
+    @Test
+    void refusesToFinishRestoreFromBackupCopyAlone() throws Exception {
+        restoreBackup(createBackup());
+        gateway.close();
+        assertThat(sendPost(FINISH_RESTORE, 409).toString()).contains("node=gateway is unreachable");
+        Files.move(root.resolve("gateway"), root.resolve("destroyed"));
+        restartGateway();
+        assertThat(sendPost(FINISH_RESTORE, 409).toString()).contains("original log of lease_id=1");
+        sendPost(FINISH_RESTORE + "?allow_incomplete=true", 200);
+        assertReconciled(10_000, 0);
+    }
+
+    @Test
+    void refusesDamagedBackup() throws IOException {
+        byte[] bytes = createBackup();
+        assertThatThrownBy(() -> WalletBackup.decode(Arrays.copyOf(bytes, bytes.length - 1)))
+                .hasMessageContaining("truncated");
+        bytes[bytes.length / 2] ^= -1;
+        assertThatThrownBy(() -> WalletBackup.decode(bytes)).hasMessageContaining("damaged");
+    }
+}

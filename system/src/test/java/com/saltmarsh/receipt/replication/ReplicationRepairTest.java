@@ -1,0 +1,87 @@
+package com.saltmarsh.receipt.replication;
+
+import static com.saltmarsh.protocol.model.NodeInfo.Role.GATEWAY;
+import static com.saltmarsh.protocol.model.NodeInfo.Role.WALLET;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.saltmarsh.protocol.ledger.AdminCommand;
+import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerSnapshot;
+import com.saltmarsh.protocol.model.NodeInfo;
+import com.saltmarsh.receipt.TestNode;
+import com.saltmarsh.receipt.replication.Inventory.Part;
+import com.saltmarsh.receipt.storage.Extent;
+import com.saltmarsh.receipt.storage.TimeRange;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ReplicationRepairTest {
+    private static final Extent LOG = new Extent(7, 1, 201);
+
+    private static NodeInfo createNode(NodeInfo.Role role, String name, String hostId) {
+        return new NodeInfo(role, name, 1, hostId, "", name + ":1", "");
+    }
+
+    @Test
+    void keepsClosedLogWhileItsHoldersAreDestroyedOneAfterAnother(@TempDir Path root) throws Exception {
+        var ledger = new Ledger(LedgerSnapshot.createEmpty());
+        Map<NodeInfo, TestNode> nodes = new LinkedHashMap<>();
+        for (int index = 0; index < 5; index++) {
+            var node = new TestNode(root, "node-" + index, GATEWAY);
+            nodes.put(node.info, node);
+            ledger.applyCommand(index + 1, 1, new AdminCommand.RegisterNode(node.info));
+        }
+        TestNode writer = nodes.values().iterator().next();
+        writer.log.openLog(7);
+        writer.appendBids(8, 0, 100);
+        writer.log.closeLog();
+
+        var repair = new ReplicationRepair(writer.transport);
+        try (var clients = new StoreClients(writer.transport)) {
+            Supplier<Part> firstPart =
+                    () -> clients.fetchInventory(nodes.keySet(), TimeRange.ALL, Duration.ofSeconds(30))
+                            .listParts(ledger)
+                            .getFirst();
+            NodeInfo olderHolder = writer.info;
+            for (int round = 0; round < 4; round++) {
+                TestNode.waitUntil(() -> {
+                    repair.runRound(ledger);
+                    return firstPart.get().holders().size() >= 2 && repair.getUnderReplicatedCount() == 0;
+                });
+                assertThat(firstPart.get().extent()).isEqualTo(LOG);
+                nodes.remove(olderHolder).close();
+                olderHolder = firstPart.get().holders().getFirst();
+            }
+        }
+        nodes.values().forEach(TestNode::close);
+    }
+
+    @Test
+    void countsTwoCopiesOnOneHostAsOneUnlessThereIsNoOtherHost() {
+        List<NodeInfo> holders = List.of(createNode(GATEWAY, "a", "host-0"), createNode(GATEWAY, "b", "host-0"));
+        var part = new Part(LOG, holders);
+        assertThat(RepairPlanner.isUnderReplicated(part, holders)).isFalse();
+        assertThat(RepairPlanner.isUnderReplicated(
+                        part, List.of(holders.getFirst(), createNode(WALLET, "c", "host-1"))))
+                .isTrue();
+    }
+
+    @Test
+    void prefersWorkingGatewayOnAnotherHost() {
+        NodeInfo source = createNode(GATEWAY, "source", "host-0");
+        NodeInfo wallet = createNode(WALLET, "wallet", "host-1");
+        NodeInfo gateway = createNode(GATEWAY, "gateway", "host-2");
+        List<NodeInfo> stores = List.of(source, createNode(GATEWAY, "local", "host-0"), wallet, gateway);
+        List<Part> parts = List.of(new Part(LOG, List.of(source)));
+        assertThat(RepairPlanner.planTransfers(parts, stores, Set.of())).containsOnlyKeys(gateway);
+        assertThat(RepairPlanner.planTransfers(parts, stores, Set.of(gateway.peerAddress())))
+                .containsOnlyKeys(wallet);
+    }
+}
