@@ -283,6 +283,21 @@ paths:
             text/csv:
               schema: {type: string}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/receipts:status:
+    get:
+      operationId: getReplicationStatus
+      tags: [receipts]
+      summary: Count the receipt log records that have one reachable copy, or none
+      responses:
+        "200":
+          description: Both counts are 0 when any one node may be retired
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [under_replicated_records, unreachable_records]
+                properties: {under_replicated_records: {type: integer}, unreachable_records: {type: integer}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/receipts:reconcile:
     get:
       operationId: reconcileReceipts

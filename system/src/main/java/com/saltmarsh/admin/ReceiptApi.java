@@ -22,6 +22,7 @@ public final class ReceiptApi {
 
     public void addRoutes(Router router) {
         router.addRoute("GET", "/v1/receipts", READ_ONLY, receipts::exportReceipts)
+                .addRoute("GET", "/v1/receipts:status", READ_ONLY, receipts::getReplicationStatus)
                 .addRoute("GET", "/v1/receipts:reconcile", READ_ONLY, receipts::reconcileReceipts)
                 .addRoute("POST", "/v1/receipts:prune", ADMIN, receipts::pruneReceipts)
                 .addRoute("GET", "/v1/wallet:backup", ADMIN, backups::getBackup)

@@ -13,6 +13,7 @@ import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.receipt.finance.ChargedReceipts;
 import com.saltmarsh.receipt.finance.PrunePlanner;
 import com.saltmarsh.receipt.finance.Reconciliation;
+import com.saltmarsh.receipt.replication.ReplicationStatus;
 import com.saltmarsh.receipt.storage.Extent;
 import com.saltmarsh.receipt.storage.TimeRange;
 import java.io.IOException;
@@ -55,36 +56,39 @@ final class ReceiptEndpoints {
         String campaignId = exchange.getQueryParameter("campaign_id");
         int campaignIndex = campaignId == null ? -1 : ledgerClient.requireCampaignIndex(campaignId);
         Ledger ledger = copyCompleteLedger();
-        long undecidedCount = scans.runScan(_ -> {}, context -> {
-            var receipts = new ChargedReceipts(ledger, context, timeRange);
-            List<Extent> missingExtents = receipts.listMissingExtents();
-            if (!missingExtents.isEmpty() && !allowIncomplete) {
-                throw new HttpProblem(
-                        503,
-                        "no reachable node has %s; start the stopped nodes, or set allow_incomplete"
-                                .formatted(missingExtents.getFirst()),
-                        Map.of("missing_extents", missingExtents));
-            }
-            OutputStream output =
-                    exchange.openResponseStream(200, isCsv ? "text/csv; charset=utf-8" : Exchanges.NDJSON);
-            ReceiptWriter writer = isCsv ? new ReceiptWriter.Csv(output) : new ReceiptWriter.Ndjson(output);
-            long skippedCount = receipts.visitReceipts((kind, receipt) -> {
-                if (campaignIndex < 0 || receipt.campaignIndex() == campaignIndex) {
-                    writer.writeReceipt(
-                            kind,
-                            receipt,
-                            ledger.getCampaigns()
-                                    .getDefinition(receipt.campaignIndex())
-                                    .id());
-                }
-            });
-            writer.flush();
-            return skippedCount;
-        });
-        if (undecidedCount > 0 && !allowIncomplete) {
-            // The response has started, so the caller sees it end without its last chunk.
-            throw new HttpProblem(503, "the outcomes of %d reported offers are not on disk".formatted(undecidedCount));
-        }
+        scans.runScan(_ -> {}, context -> {
+                    var receipts = new ChargedReceipts(ledger, context, timeRange);
+                    List<Extent> missingExtents = receipts.listMissingExtents();
+                    if (!missingExtents.isEmpty() && !allowIncomplete) {
+                        throw new HttpProblem(
+                                503,
+                                "no reachable node has %s; start the stopped nodes, or set allow_incomplete"
+                                        .formatted(missingExtents.getFirst()),
+                                Map.of("missing_extents", missingExtents));
+                    }
+                    OutputStream output =
+                            exchange.openResponseStream(200, isCsv ? "text/csv; charset=utf-8" : Exchanges.NDJSON);
+                    ReceiptWriter writer = isCsv ? new ReceiptWriter.Csv(output) : new ReceiptWriter.Ndjson(output);
+                    receipts.visitReceipts((kind, receipt) -> {
+                        if (campaignIndex < 0 || receipt.campaignIndex() == campaignIndex) {
+                            writer.writeReceipt(
+                                    kind,
+                                    receipt,
+                                    ledger.getCampaigns()
+                                            .getDefinition(receipt.campaignIndex())
+                                            .id());
+                        }
+                    });
+                    return writer;
+                })
+                .flush();
+    }
+
+    void getReplicationStatus(HttpExchange exchange) throws IOException {
+        Exchanges.requireKnownParameters(exchange);
+        Ledger ledger = ledgerClient.copyLedger();
+        scans.sendResult(
+                exchange, context -> JSON.valueToTree(ReplicationStatus.fetchStatus(ledger, context.clients())));
     }
 
     void reconcileReceipts(HttpExchange exchange) throws IOException {

@@ -18,7 +18,12 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "receipts",
         description = "Export, reconcile and prune the records of charged bids.",
-        subcommands = {ReceiptsCommand.Export.class, ReceiptsCommand.Reconcile.class, ReceiptsCommand.Prune.class},
+        subcommands = {
+            ReceiptsCommand.Export.class,
+            ReceiptsCommand.Reconcile.class,
+            ReceiptsCommand.Prune.class,
+            ReceiptsCommand.Status.class
+        },
         footer = {
             "",
             "Examples:",
@@ -166,6 +171,28 @@ final class ReceiptsCommand {
                             : "Pruned %,d receipts before %s. Take a new wallet backup now.%n",
                     result.path("pruned_count").asLong(),
                     result.path("before").asText());
+        }
+    }
+
+    @Command(
+            name = "status",
+            description =
+                    "Check that every receipt has two copies, so that another node may be retired. Exits with 1 if not.",
+            footer = {"", "Example:", "  until saltmarsh receipts status; do sleep 10; done"})
+    static final class Status extends AdminApiCommand {
+        @Override
+        void runCommand(AdminClient client) throws IOException {
+            JsonNode status = client.getJson("/v1/receipts:status");
+            long underReplicatedCount = status.path("under_replicated_records").asLong();
+            long unreachableCount = status.path("unreachable_records").asLong();
+            output.println(
+                    isJson
+                            ? status
+                            : "Log records with one reachable copy: %,d. With none: %,d."
+                                    .formatted(underReplicatedCount, unreachableCount));
+            if (underReplicatedCount + unreachableCount > 0) {
+                throw new IOException("not every receipt has two copies");
+            }
         }
     }
 }

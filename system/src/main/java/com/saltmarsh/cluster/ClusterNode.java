@@ -52,7 +52,7 @@ public record ClusterNode(String name, NodeRole role, long pid, String httpUrl, 
         return getHttpPort() + 1;
     }
 
-    int getRaftPort() {
+    public int getRaftPort() {
         return getHttpPort() + 2;
     }
 

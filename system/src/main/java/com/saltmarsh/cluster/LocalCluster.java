@@ -1,11 +1,13 @@
 package com.saltmarsh.cluster;
 
+import com.saltmarsh.admin.client.AdminClient;
 import com.saltmarsh.security.SecretsDirectory;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -158,9 +160,31 @@ public final class LocalCluster {
         nodes.removeAll(stoppedNodes);
         nodes.addAll(stoppedNodes);
         List<ClusterNode> surplusNodes = nodes.stream().skip(nodeCount).toList();
-        stopNodes(surplusNodes);
+        if (role == NodeRole.GATEWAY) {
+            // Two gateways can hold the only two copies of a receipt, so they leave one at a time.
+            for (ClusterNode gateway : surplusNodes) {
+                awaitReceiptReplication();
+                stopNodes(List.of(gateway));
+            }
+        } else {
+            stopNodes(surplusNodes);
+        }
         surplusNodes.forEach(layout::removeNode);
         layout.save();
+    }
+
+    private void awaitReceiptReplication() throws IOException, InterruptedException {
+        ClusterManifest manifest = readManifest();
+        try (var client = new AdminClient(manifest.getHttpUrls(NodeRole.WALLET), manifest.adminToken())) {
+            long recordCount;
+            while ((recordCount = client.getJson("/v1/receipts:status")
+                            .path("under_replicated_records")
+                            .asLong())
+                    > 0) {
+                progress.accept("Waiting for the second copy of %,d receipt records".formatted(recordCount));
+                Thread.sleep(Duration.ofSeconds(1));
+            }
+        }
     }
 
     private void startNodes(ClusterLayout layout, List<ClusterNode> nodes) throws IOException, InterruptedException {

@@ -30,7 +30,8 @@ public final class RaftBootstrap {
                 Files.createDirectories(directory.resolve("meta")).toString());
         options.setSnapshotUri(
                 Files.createDirectories(directory.resolve("snapshot")).toString());
-        options.setLastLogIndex(1);
+        // Index 1 is the configuration. A snapshot beyond it empties the log, so no follower can replay it instead.
+        options.setLastLogIndex(2);
         options.setFsm(new com.alipay.sofa.jraft.core.StateMachineAdapter() {
             @Override
             public void onApply(Iterator entries) {

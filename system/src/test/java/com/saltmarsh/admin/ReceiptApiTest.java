@@ -109,7 +109,7 @@ class ReceiptApiTest {
 
     private void reportRange(long toSequence, long spentMicros) {
         var range = new CellMessage.StreamRange(
-                STREAM_ID, reportedSequence, toSequence, createAmounts(spentMicros), new Amounts(), false);
+                STREAM_ID, reportedSequence, toSequence, createAmounts(spentMicros), new Amounts(), List.of(), false);
         var progress = new CellMessage.CellProgress(
                 toSequence + 1,
                 wallet.epochMillis - 500,
@@ -254,6 +254,7 @@ class ReceiptApiTest {
         sendPost("/v1/receipts:prune?before=" + getBidTime(5), 409);
 
         recoverStream(List.of(
+                new RecoveredReceipt(Kind.CONFIRMED, createReceipt(STREAM_ID, 9)),
                 new RecoveredReceipt(Kind.CONFIRMED, createReceipt(STREAM_ID, 9)),
                 new RecoveredReceipt(Kind.CONFIRMED, createReceipt(STREAM_ID, 11)),
                 new RecoveredReceipt(Kind.PRESUMED, createReceipt(STREAM_ID, 12))));

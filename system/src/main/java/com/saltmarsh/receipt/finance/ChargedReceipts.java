@@ -1,7 +1,6 @@
 package com.saltmarsh.receipt.finance;
 
 import com.saltmarsh.protocol.ledger.CellLease;
-import com.saltmarsh.protocol.ledger.ClosedStream;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
@@ -18,7 +17,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -72,19 +70,13 @@ public final class ChargedReceipts {
                 .toList();
     }
 
-    /**
-     * Visits each receipt once. Returns the number of reported offers that were skipped because their outcome is on no
-     * disk yet, which happens while a gateway's disk stalls.
-     */
-    public long visitReceipts(Visitor visitor) throws IOException {
-        var undecidedCount = new AtomicLong();
+    public void visitReceipts(Visitor visitor) throws IOException {
         Set<BidId> recoveredIds = new HashSet<>();
         for (RecoveredReceipt recovered : ledger.getRecoveredReceipts()) {
             Receipt receipt = recovered.receipt();
-            if (recovered.kind() != Kind.ADJUSTMENT) {
-                recoveredIds.add(new BidId(receipt));
-            }
-            if (isSelected(receipt)) {
+            // The ledger can get a confirmed receipt twice: from a gateway with a stalled disk, and from its bidder.
+            boolean isRepeated = recovered.kind() != Kind.ADJUSTMENT && !recoveredIds.add(new BidId(receipt));
+            if (isSelected(receipt) && !(isRepeated && recovered.kind() == Kind.CONFIRMED)) {
                 visitor.onReceipt(recovered.kind(), receipt);
             }
         }
@@ -96,18 +88,10 @@ public final class ChargedReceipts {
             var reader = new LogReader(context, filter, (receipt, position, delivery) -> {
                 if (delivery == LogReader.Delivery.SENT) {
                     visitor.onLogReceipt(receipt, leaseId, position);
-                } else if (delivery == LogReader.Delivery.UNKNOWN && !isReplicated(receipt.streamId())) {
-                    undecidedCount.incrementAndGet();
                 }
             });
             reader.readParts(log.getValue(), inventory.listExtentsOutsideTimeRange(leaseId));
         }
-        return undecidedCount.get();
-    }
-
-    private boolean isReplicated(long streamId) {
-        ClosedStream stream = ledger.getLeaseTable().findClosedStream(streamId);
-        return stream != null && stream.replicated();
     }
 
     /** Returns the last position that {@link #visitReceipts} covers in each log, by lease id. */

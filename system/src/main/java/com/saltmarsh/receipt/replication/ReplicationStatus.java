@@ -1,0 +1,33 @@
+package com.saltmarsh.receipt.replication;
+
+import com.saltmarsh.protocol.ledger.CellLease;
+import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.receipt.storage.Extent;
+import com.saltmarsh.receipt.storage.TimeRange;
+import java.time.Duration;
+
+/** The number of receipt records that have too few copies on the reachable stores. */
+public record ReplicationStatus(long underReplicatedRecords, long unreachableRecords) {
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
+
+    /** Asks the stores. Records that no backup has acknowledged yet are not counted: their bidders retain them. */
+    public static ReplicationStatus fetchStatus(Ledger ledger, StoreClients clients) {
+        Inventory inventory = clients.fetchInventory(ledger.getNodes(), TimeRange.ALL, REQUEST_TIMEOUT);
+        long underReplicatedCount = 0;
+        long unreachableCount = 0;
+        for (Inventory.Part part : inventory.listParts(ledger)) {
+            Extent extent = part.extent();
+            CellLease lease = ledger.getLeaseTable().findOpenLease(extent.leaseId());
+            boolean isRetained = lease != null
+                    && extent.firstPosition() > lease.getProgress().backupPosition();
+            if (part.holders().isEmpty()) {
+                unreachableCount += extent.countRecords();
+            } else if (!isRetained
+                    && RepairPlanner.isUnderReplicated(
+                            part, inventory.extentsByStore().keySet())) {
+                underReplicatedCount += extent.countRecords();
+            }
+        }
+        return new ReplicationStatus(underReplicatedCount, unreachableCount);
+    }
+}

@@ -1,0 +1,210 @@
+package com.saltmarsh.cli;
+
+import static com.saltmarsh.receipt.TestNode.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.alibaba.fastjson2.JSON;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.saltmarsh.admin.ApiCaller;
+import com.saltmarsh.cluster.ClusterManifest;
+import com.saltmarsh.cluster.ClusterNode;
+import com.saltmarsh.cluster.LocalCluster;
+import com.saltmarsh.cluster.NodeRole;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Destroys the disks of a real cluster, and compares its receipts and spend with the bids that a caller received. */
+class ReceiptsIT {
+    private static final ObjectMapper JSON = new ObjectMapper();
+    private static final long PRICE_MICROS = 2_500;
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path directory;
+
+    private final Set<String> receivedBidIds = ConcurrentHashMap.newKeySet();
+    private LocalCluster cluster;
+    private ClusterManifest manifest;
+    private ApiCaller wallet;
+
+    @BeforeEach
+    void startCluster() throws Exception {
+        cluster = LocalCluster.create(directory, 3, 2, 2, LocalCluster.findFreeBasePort(), _ -> {});
+        cluster.start(Map.of(
+                NodeRole.GATEWAY,
+                List.of("--deadline-ms=2000", "--warm-up-ms=0"),
+                NodeRole.BIDDER,
+                List.of("--warm-up-ms=0")));
+        manifest = cluster.readManifest();
+        wallet = new ApiCaller(manifest.getHttpUrls(NodeRole.WALLET).getLast(), manifest.adminToken());
+        wallet.putCampaign("sale", "news.example", 1_000_000_000, PRICE_MICROS).expectStatus(201);
+    }
+
+    @AfterEach
+    void killCluster() throws Exception {
+        cluster.kill();
+    }
+
+    @Test
+    void accountsForEveryBidWhileDisksAreDestroyed() throws Exception {
+        for (ClusterNode gateway : manifest.getNodes(NodeRole.GATEWAY)) {
+            destroyGatewayUnderLoad(gateway);
+        }
+        Path file = directory.resolve("bids.csv");
+        runCommand("receipts export --campaign sale", file).expectSuccess();
+        assertThat(Files.readAllLines(file))
+                .hasSize(1 + assertEachBidExportedOnce().size());
+
+        runCommand("receipts prune --before", Instant.now()).expectSuccess();
+        assertThat(runCommand("receipts export --json").expectSuccess()).isEmpty();
+        assertThat(runCommand("receipts reconcile").expectSuccess())
+                .contains("in 0 receipts", "Every campaign reconciles");
+        receivedBidIds.clear();
+
+        restoreDestroyedWallet();
+    }
+
+    private void destroyGatewayUnderLoad(ClusterNode gateway) throws Exception {
+        var isStopped = new AtomicBoolean();
+        CompletableFuture<Void> traffic =
+                CompletableFuture.runAsync(() -> sendRequestsUntil(isStopped::get), Thread.ofPlatform()::start);
+        try {
+            receiveBids(200);
+            assertThat(isReconciled()).isTrue();
+            gateway.findProcess().orElseThrow().destroyForcibly();
+            waitUntil(() -> gateway.findProcess().isEmpty());
+            PathUtils.deleteDirectory(Path.of(gateway.dataDir()));
+        } finally {
+            isStopped.set(true);
+        }
+        traffic.join();
+        waitUntil(() -> wallet.getJson("/v1/cluster").path("leases").size() == 1);
+        cluster.start();
+        assertEachBidExportedOnce();
+        waitUntil(() -> wallet.getJson("/v1/receipts:status")
+                        .path("under_replicated_records")
+                        .asLong()
+                == 0);
+        runCommand("receipts status").expectSuccess();
+    }
+
+    private void restoreDestroyedWallet() throws Exception {
+        long budgetMicros = getSpendReport().path("spent_micros").asLong() + 300 * PRICE_MICROS;
+        wallet.putCampaign("sale", "news.example", budgetMicros, PRICE_MICROS).expectStatus(200);
+        receiveBids(50);
+        Path backup = directory.resolve("wallet.backup");
+        runCommand("wallet backup", backup).expectSuccess();
+        receiveBids(100);
+        cluster.kill();
+
+        List<ClusterNode> replicas = manifest.getNodes(NodeRole.WALLET);
+        for (ClusterNode replica : replicas) {
+            PathUtils.deleteDirectory(Path.of(replica.dataDir()));
+        }
+        String addresses =
+                replicas.stream().map(node -> "127.0.0.1:" + node.getRaftPort()).collect(Collectors.joining(","));
+        runCommand("wallet restore", backup, "--data-dir", replicas.getFirst().dataDir(), "--replicas", addresses)
+                .expectSuccess();
+        try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
+            Future<CommandRun> clusterUp = executor.submit(() -> runCommand("cluster up --data-dir", directory));
+            waitUntil(() -> trySendRequest(wallet, "/v1/wallet:finish-restore?dry_run=true", "")
+                    .isPresent());
+            assertThat(sendRequests()).isZero();
+            runCommand("wallet finish-restore").expectSuccess();
+            clusterUp.get().expectSuccess();
+        }
+
+        sendRequestsUntil(() -> getSpendReport().path("spent_micros").asLong() == budgetMicros);
+        assertThat(sendRequests()).isZero();
+        assertThat(receivedBidIds).hasSize(300);
+        assertThat(assertEachBidExportedOnce()).hasSize(300);
+    }
+
+    private List<JsonNode> assertEachBidExportedOnce() throws IOException {
+        Instant now = Instant.now();
+        waitUntil(() -> Instant.parse(getSpendReport().path("as_of").asText()).isAfter(now));
+        List<JsonNode> receipts = JSON.readerFor(JsonNode.class)
+                .<JsonNode>readValues(runCommand("receipts export --json").expectSuccess())
+                .readAll();
+        assertThat(receipts)
+                .map(receipt -> receipt.path("bid_id").asText())
+                .doesNotHaveDuplicates()
+                .containsAll(receivedBidIds);
+        assertThat(isReconciled()).isTrue();
+        return receipts;
+    }
+
+    private JsonNode getSpendReport() {
+        return wallet.getJson("/v1/campaigns/sale/spend?allow_stale=true");
+    }
+
+    private boolean isReconciled() {
+        return wallet.getJson("/v1/receipts:reconcile").path("reconciled").asBoolean();
+    }
+
+    private void receiveBids(int bidCount) {
+        int expectedCount = receivedBidIds.size() + bidCount;
+        sendRequestsUntil(() -> receivedBidIds.size() >= expectedCount);
+    }
+
+    private void sendRequestsUntil(BooleanSupplier condition) {
+        waitUntil(() -> {
+            sendRequests();
+            return condition.getAsBoolean();
+        });
+    }
+
+    /** Sends one request to each gateway, and returns the number of bids. */
+    private int sendRequests() {
+        List<JsonNode> responses = manifest.getHttpUrls(NodeRole.GATEWAY).stream()
+                .map(url -> new ApiCaller(url, manifest.bidToken()))
+                .flatMap(gateway ->
+                        trySendRequest(gateway, "/openrtb2/bid", ApiCaller.formatBidRequest("news.example", "0"))
+                                .stream())
+                .toList();
+        for (JsonNode response : responses) {
+            assertThat(receivedBidIds.add(
+                            response.requiredAt("/seatbid/0/bid/0/id").asText()))
+                    .as("the bid id is new")
+                    .isTrue();
+        }
+        return responses.size();
+    }
+
+    /** Returns nothing if the node is down, or responds with another status than 200. */
+    private static Optional<JsonNode> trySendRequest(ApiCaller node, String target, String body) {
+        try {
+            ApiCaller.Reply reply = node.sendRequest("POST", target, body);
+            return reply.getStatus() == 200 ? Optional.of(reply.expectStatus(200)) : Optional.empty();
+        } catch (IllegalStateException _) {
+            return Optional.empty();
+        }
+    }
+
+    private CommandRun runCommand(String words, Object... arguments) throws IOException {
+        Stream<Object> command =
+                Stream.concat(Stream.of(("../bin/saltmarsh " + words).split(" ")), Stream.of(arguments));
+        return CommandRun.runProcess(Map.of("SALTMARSH_DATA_DIR", directory.toString()), command.toArray());
+    }
+}
