@@ -11,12 +11,19 @@ public final class SlicePolicy {
 
     /** Turns recent demand into about ten seconds of traffic. */
     private static final int DEMAND_MULTIPLIER = 3;
+    /** Turns recent demand into under a second of steady traffic. Demand that has just begun is underestimated. */
+    private static final int URGENT_DEMAND_DIVISOR = 4;
 
     private SlicePolicy() {}
 
+    /** Returns the remaining budget, 5%, down to which a campaign must never lack funding. */
+    public static long computeStallThreshold(long budget) {
+        return budget / 20;
+    }
+
     /** Returns the most unspent money that may be below the wallet. While 5% is left, the wallet can fund a bid. */
     public static long computeCap(long budget, long remaining, long price) {
-        long cap = Math.min(budget / 20 - price - 1, remaining / 2);
+        long cap = Math.min(computeStallThreshold(budget) - price - 1, remaining / 2);
         return cap < price ? 0 : cap;
     }
 
@@ -25,10 +32,10 @@ public final class SlicePolicy {
         return Math.min(cap, Math.max(computeShare(cap, cellCount, price), price));
     }
 
-    /** Returns one holder's equal share of {@code total}, or 0 if that is too thin to bid with. */
+    /** Returns one holder's equal share of {@code total} in whole prices, because a fraction of one cannot bid. */
     public static long computeShare(long total, int holderCount, long price) {
         long share = total / Math.max(1, holderCount);
-        return share < price ? 0 : share;
+        return share - share % price;
     }
 
     /** Returns the slice that a holder would have if there were no limit. */
@@ -39,5 +46,10 @@ public final class SlicePolicy {
     /** A slice is refilled at half of its target, or when it cannot pay the price. */
     public static boolean needsRefill(long balance, long target, long price) {
         return balance <= target / 2 || balance < price;
+    }
+
+    /** An early report is worth its message if the slice has room for a price and may run out before a regular one. */
+    public static boolean isRefillUrgent(long balance, long target, long recentDemand, long price) {
+        return balance + price <= Math.min(target, recentDemand / URGENT_DEMAND_DIVISOR);
     }
 }

@@ -69,6 +69,7 @@ final class InMemoryWallet implements WalletAccess, Clock {
                 List.of(range),
                 createAmounts(returnedMicros),
                 new Amounts(),
+                new Amounts(),
                 0,
                 List.of());
         applyCommand(new LeaderCommand.ApplyReport(report, createAmounts(refillMicros)));

@@ -90,6 +90,7 @@ final class WalletFixture {
                     ranges,
                     new Amounts(),
                     new Amounts(),
+                    new Amounts(),
                     grantTerm,
                     receivedGrants);
         }

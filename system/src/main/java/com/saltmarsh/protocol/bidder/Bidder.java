@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 /** One bidder incarnation: at most one active stream, and the ended streams that the wallet has not released yet. */
 public final class Bidder implements ProtocolNode {
     private static final Duration UNREACHABLE_TIMEOUT = Duration.ofSeconds(5);
+    /** A draining bidder serves for this long, while the wallet moves other bidders into a cell that would be empty. */
+    private static final Duration DRAIN_DELAY = Duration.ofMillis(500);
 
     private final NodeInfo node;
     private final Timeouts timeouts;
@@ -47,6 +49,7 @@ public final class Bidder implements ProtocolNode {
     private long unreachableLeaseId;
     private long unreachableNanos;
     private long lastStatusNanos;
+    private long drainStartNanos;
     private boolean draining;
 
     public Bidder(
@@ -131,6 +134,9 @@ public final class Bidder implements ProtocolNode {
         } else if (stream != null && stream.isSilent(timeouts.streamTimeout())) {
             endStream(stream, "the gateway is silent");
         } else if (stream != null) {
+            if (draining && ticker.hasElapsed(drainStartNanos, DRAIN_DELAY)) {
+                stream.startLeaving();
+            }
             stream.sendHeartbeatIfDue();
         }
         // In the steady state a status only has to arrive within the wallet's isolation timeout.
@@ -141,13 +147,11 @@ public final class Bidder implements ProtocolNode {
         return ticker.getNanosUntilTick();
     }
 
-    /** Leaves the cell after the requests in flight, and accepts no new stream. */
+    /** Leaves the cell after {@link #DRAIN_DELAY} and the requests then in flight, and accepts no new stream. */
     public void startDrain() {
         draining = true;
+        drainStartNanos = ticker.getRunningNanos();
         sendStatus();
-        if (stream != null) {
-            stream.startLeaving();
-        }
     }
 
     /** Returns whether the process can exit without losing the only copy of an offer. */

@@ -108,11 +108,14 @@ final class CellWallet {
         account.addDemand(getDemandPeriod(), priceMicros);
         refillBidder(bidder, account);
         long targetMicros = Math.min(computeCellTarget(account), account.limitMicros);
-        if (SlicePolicy.needsRefill(account.heldMicros, targetMicros, account.maxPriceMicros)) {
+        boolean urgent = SlicePolicy.isRefillUrgent(
+                account.heldMicros,
+                targetMicros,
+                account.getRecentDemandMicros(getDemandPeriod()),
+                account.maxPriceMicros);
+        if (urgent || SlicePolicy.needsRefill(account.heldMicros, targetMicros, account.maxPriceMicros)) {
             queueRefill(account);
-            // Waiting for the next regular report is harmless unless the slice may run out before it.
-            reportUrgent |= targetMicros >= 2 * account.maxPriceMicros
-                    && account.heldMicros < account.getRecentDemandMicros(getDemandPeriod()) / 2;
+            reportUrgent |= urgent;
         }
     }
 
@@ -126,11 +129,16 @@ final class CellWallet {
         return taken;
     }
 
-    Amounts takeRefillRequests() {
+    /** Returns the shortfalls of the queued campaigns, and adds what the cell holds of each to {@code balances}. */
+    Amounts takeRefillRequests(Amounts balances) {
         var requests = new Amounts();
-        while (!refillQueue.isEmpty() && requests.size() < MAX_REFILLS_PER_REPORT) {
+        while (!refillQueue.isEmpty() && balances.size() < MAX_REFILLS_PER_REPORT) {
             CellAccount account = refillQueue.remove();
             account.refillQueued = false;
+            if (account.exhausted && account.heldMicros > 0) {
+                returnExcess(account, 0);
+            }
+            balances.add(account.campaignIndex, account.heldMicros);
             long shortfallMicros = computeCellTarget(account) - account.heldMicros;
             if (shortfallMicros > 0 && account.acceptsMoney()) {
                 requests.add(account.campaignIndex, shortfallMicros);
@@ -175,6 +183,7 @@ final class CellWallet {
             CellAccount account = accounts.get(idleCheckIndex);
             if (account != null && account.heldMicros / EXCESS_FACTOR > computeCellTarget(account)) {
                 returnExcess(account, computeCellTarget(account));
+                queueRefill(account);
             }
         }
     }
@@ -193,15 +202,20 @@ final class CellWallet {
 
     private void updateEligibility(CellAccount account) {
         account.exhausted = exhaustedCampaigns.get(account.campaignIndex);
-        if (account.acceptsMoney()) {
-            queueRefill(account);
-        } else {
+        if (account.paused) {
             recallMoney(account, 0);
+        } else {
+            // Offers in flight can still spend an exhausted campaign's slice, so it is returned only by the next
+            // report.
+            queueRefill(account);
+            reportUrgent |= account.exhausted && account.heldMicros > 0;
         }
     }
 
     private void recallMoney(CellAccount account, long keptMicros) {
         account.limitMicros = keptMicros;
+        queueRefill(account); // The wallet repeats a recall until it learns the balance.
+
         if (account.heldMicros > keptMicros) {
             returnExcess(account, keptMicros);
             reportUrgent = true;

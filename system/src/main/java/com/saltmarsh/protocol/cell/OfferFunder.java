@@ -20,6 +20,8 @@ final class OfferFunder {
     private static final int CANDIDATE_LIMIT = 3;
     private static final int CANDIDATE_LIMIT_AFTER_REFUSAL = 16;
     private static final long REFUSAL_WINDOW_NANOS = 200_000_000;
+    /** This many grants in flight predict a refusal, which would arrive too late to lengthen the next offers. */
+    private static final int GRANT_BURST_SIZE = 8;
 
     private record AwaitedGrant(PendingRequest request, PendingOffer pending, GrantRequest message) {}
 
@@ -27,6 +29,7 @@ final class OfferFunder {
     private final SpendReporter reporter;
     private final Ticker ticker;
     private final WalletBatcher<AwaitedGrant> batcher;
+    private final ArrayDeque<AwaitedGrant> fallbackQueue = new ArrayDeque<>();
     private long refusalWindowEndNanos;
 
     OfferFunder(
@@ -58,28 +61,44 @@ final class OfferFunder {
         boolean fromBidder = collectDebit(pending);
         List<Candidate> candidates = pending.offer.candidates();
         int localIndex = findLocalCandidate(candidates);
-        var prices = new Amounts();
-        // Waiting for a wallet that does not answer would lose a runner-up's bid as well.
-        if (localIndex > 0 && (localIndex == candidates.size() || reporter.isWalletResponsive())) {
-            for (Candidate candidate : candidates.subList(0, localIndex)) {
-                CellAccount account = findCurrentAccount(candidate);
-                if (account != null && !account.exhausted) {
-                    prices.add(candidate.campaignIndex(), candidate.priceMicros());
-                }
-            }
-        }
-        if (prices.isEmpty()) {
+        // Waiting for a wallet that does not answer would only delay the runner-up's bid.
+        if (localIndex == 0
+                || (localIndex < candidates.size() && !reporter.isWalletResponsive())
+                || listGrantablePrices(candidates.subList(0, localIndex)).isEmpty()) {
             fundLocally(pending, localIndex, fromBidder ? FundingSource.BIDDER : FundingSource.CELL);
         } else {
-            request.awaitedGrantCount++;
-            batcher.addItem(new AwaitedGrant(
-                    request, pending, new GrantRequest(pending.stream.id, pending.offer.sequence(), prices)));
+            requestGrant(request, pending);
         }
         CellAccount winner = findCurrentAccount(candidates.getFirst());
         if (winner != null) {
             wallet.recordDemand(
                     pending.stream.slices, winner, candidates.getFirst().priceMicros());
         }
+    }
+
+    /** Candidates that the cell can pay for are listed too, because other offers may use up their slices first. */
+    private void requestGrant(PendingRequest request, PendingOffer pending) {
+        request.awaitedGrantCount++;
+        pending.awaitingGrant = true;
+        Amounts prices = listGrantablePrices(pending.offer.candidates());
+        var awaited = new AwaitedGrant(
+                request, pending, new GrantRequest(pending.stream.id, pending.offer.sequence(), prices));
+        batcher.addItem(awaited);
+        fallbackQueue.add(awaited);
+        if (fallbackQueue.size() >= GRANT_BURST_SIZE) {
+            extendRefusalWindow();
+        }
+    }
+
+    private Amounts listGrantablePrices(List<Candidate> candidates) {
+        var prices = new Amounts();
+        for (Candidate candidate : candidates) {
+            CellAccount account = findCurrentAccount(candidate);
+            if (account != null && !account.exhausted) {
+                prices.add(candidate.campaignIndex(), candidate.priceMicros());
+            }
+        }
+        return prices;
     }
 
     /** Voids an offer that arrives when its request no longer needs it. */
@@ -115,16 +134,46 @@ final class OfferFunder {
                     next != null && next.streamId() == pending.stream.id && next.sequence() == pending.offer.sequence()
                             ? grants.remove()
                             : null;
-            if (pending.decided) {
-                reporter.requestEarlyReport(); // The grant stays leased until the void offer is reported.
+            if (pending.decided || !pending.awaitingGrant) {
+                reporter.requestEarlyReport(); // The grant stays leased until the offer is reported.
                 continue;
             }
             if (grant == null || !tryUseGrant(pending, grant)) {
                 fundLocally(pending, findLocalCandidate(pending.offer.candidates()), FundingSource.CELL);
             }
-            if (--awaited.request().awaitedGrantCount == 0) {
-                continuation.accept(awaited.request());
+            stopAwaitingGrant(awaited, continuation);
+        }
+    }
+
+    /**
+     * Funds a runner-up from the cell's slices for each offer whose grant would come too late to be stored, so that a slow wallet does not cost the whole bid. Returns the delay until the next offer is due.
+     *
+     * @param storedNanos the time by which a receipt that is appended now will be stored
+     */
+    long fundOverdueOffers(long storedNanos, Consumer<PendingRequest> continuation) {
+        for (; !fallbackQueue.isEmpty(); fallbackQueue.remove()) {
+            AwaitedGrant awaited = fallbackQueue.element();
+            PendingOffer pending = awaited.pending();
+            if (pending.decided || !pending.awaitingGrant) {
+                continue;
             }
+            long delayNanos = awaited.request().cutoffNanos - storedNanos;
+            if (delayNanos > 0) {
+                return delayNanos;
+            }
+            int localIndex = findLocalCandidate(pending.offer.candidates());
+            if (localIndex < pending.offer.candidates().size()) {
+                fundLocally(pending, localIndex, FundingSource.CELL);
+                stopAwaitingGrant(awaited, continuation);
+            }
+        }
+        return Long.MAX_VALUE;
+    }
+
+    private static void stopAwaitingGrant(AwaitedGrant awaited, Consumer<PendingRequest> continuation) {
+        awaited.pending().awaitingGrant = false;
+        if (--awaited.request().awaitedGrantCount == 0) {
+            continuation.accept(awaited.request());
         }
     }
 
@@ -178,8 +227,12 @@ final class OfferFunder {
 
     private void recordRefusals(int refusedCandidateCount) {
         if (refusedCandidateCount > 0) {
-            refusalWindowEndNanos = ticker.getRunningNanos() + REFUSAL_WINDOW_NANOS;
+            extendRefusalWindow();
         }
+    }
+
+    private void extendRefusalWindow() {
+        refusalWindowEndNanos = ticker.getRunningNanos() + REFUSAL_WINDOW_NANOS;
     }
 
     /** A candidate that matched another revision is never funded, so a pause binds as soon as the gateway has it. */

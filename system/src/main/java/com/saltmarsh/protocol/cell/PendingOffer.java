@@ -22,6 +22,9 @@ final class PendingOffer {
     Receipt receipt;
 
     boolean decided;
+
+    /** The offer has asked for an on-demand grant, and has not been funded otherwise. */
+    boolean awaitingGrant;
     /** The log positions of the receipt and of its outcome; 0 if there is none. */
     long receiptPosition;
 

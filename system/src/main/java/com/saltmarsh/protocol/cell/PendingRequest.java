@@ -28,6 +28,10 @@ final class PendingRequest {
     int awaitedStoreCount;
 
     long logPosition;
+
+    /** When the receipts were appended. */
+    long appendNanos;
+
     private @Nullable Caller caller;
 
     PendingRequest(byte[] body, long arrivalNanos, long cutoffNanos, Caller caller) {

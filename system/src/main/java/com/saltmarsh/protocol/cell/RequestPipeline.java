@@ -44,6 +44,9 @@ final class RequestPipeline {
             new PriorityQueue<>((first, second) -> Long.signum(first.cutoffNanos - second.cutoffNanos));
 
     private final ArrayDeque<PendingRequest> syncQueue = new ArrayDeque<>();
+    /** The moving average of the time from appending a receipt until its bid may be sent. */
+    private long averageStoreNanos;
+
     private int inFlightCount;
     private int hedgeCredit = MAX_HEDGE_CREDIT;
 
@@ -151,6 +154,7 @@ final class RequestPipeline {
             return;
         }
         request.awaitedStoreCount = quorumDurability ? 2 : 1;
+        request.appendNanos = clock.getNanos();
         syncQueue.add(request);
         if (quorumDurability) {
             pendingBatcher.addItem(request);
@@ -172,6 +176,7 @@ final class RequestPipeline {
             return;
         }
         long nowNanos = clock.getNanos();
+        averageStoreNanos += (nowNanos - request.appendNanos - averageStoreNanos) / 64;
         if (nowNanos - request.cutoffNanos >= 0) {
             sendNoBid(request, NoBidReason.TIMEOUT);
         } else if (!reporter.isLeaseValid(nowNanos)) {
@@ -218,6 +223,8 @@ final class RequestPipeline {
     long runTimers(long nowNanos) {
         long delayNanos = Math.min(expireRequests(cutoffQueue, nowNanos), expireRequests(earlyCutoffQueue, nowNanos));
         delayNanos = Math.min(delayNanos, hedgeRequests(nowNanos));
+        long storeNanos = Math.min(2 * averageStoreNanos, deadlineNanos / 4);
+        delayNanos = Math.min(delayNanos, funder.fundOverdueOffers(nowNanos + storeNanos, this::recordReceipts));
         router.endBatch();
         return Math.min(delayNanos, Math.min(funder.sendBatchIfDue(nowNanos), pendingBatcher.sendBatchIfDue(nowNanos)));
     }

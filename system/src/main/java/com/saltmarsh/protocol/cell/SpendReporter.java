@@ -8,6 +8,7 @@ import com.saltmarsh.protocol.message.CellMessage.CellProgress;
 import com.saltmarsh.protocol.message.CellMessage.CellReport;
 import com.saltmarsh.protocol.message.CellMessage.ReportReply;
 import com.saltmarsh.protocol.message.CellMessage.StreamRange;
+import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.Grant;
 import com.saltmarsh.protocol.model.LeaseState;
 import com.saltmarsh.protocol.model.LeaseTerms;
@@ -162,13 +163,17 @@ final class SpendReporter {
         }
         grantTerm = getCurrentGrantTerm();
         CellPhase reportedPhase = phase == CellPhase.DRAINING && streams.isEmpty() ? CellPhase.FINISHED : phase;
+        var balances = new Amounts();
+        Amounts refillRequests = wallet.takeRefillRequests(balances); // It can add returns.
+
         return new CellReport(
                 leaseId,
                 progress,
                 reportedPhase,
                 ranges,
                 wallet.takeReturns(),
-                wallet.takeRefillRequests(),
+                balances,
+                refillRequests,
                 grantTerm,
                 receivedGrants);
     }

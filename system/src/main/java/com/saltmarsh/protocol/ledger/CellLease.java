@@ -70,6 +70,10 @@ public final class CellLease {
         return holdings.get(campaignIndex);
     }
 
+    public LongColumn copyHoldings() {
+        return holdings.copy();
+    }
+
     public Collection<LedgerStream> getStreams() {
         return Collections.unmodifiableCollection(streams.values());
     }

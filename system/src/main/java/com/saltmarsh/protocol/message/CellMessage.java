@@ -59,6 +59,7 @@ public sealed interface CellMessage extends Message {
      * Spend, returns, refill requests and the lease renewal in one message. One is in flight at a time, and it is sent
      * unchanged to each new leader until it is answered.
      *
+     * @param balances what the cell holds now of each campaign that it requests or was asked to return; for sizing only
      * @param grantTerm the term from which the cell accepts uncommitted grants; 0 if it accepts none
      * @param receivedGrants when {@code grantTerm} changes, the grants of all offers that are still unreported
      */
@@ -68,6 +69,7 @@ public sealed interface CellMessage extends Message {
             CellPhase phase,
             List<StreamRange> ranges,
             Amounts returns,
+            Amounts balances,
             Amounts refillRequests,
             long grantTerm,
             List<Grant> receivedGrants)

@@ -53,29 +53,28 @@ final class Allocator {
         return Math.max(0, getUnreservedMicros(campaignIndex) - accounts.getPendingDecreaseMicros(campaignIndex));
     }
 
-    /** The holdback does not count, so that an election recalls no slice. */
     boolean isExhausted(int campaignIndex) {
-        return accounts.getAvailableMicros(campaignIndex)
-                        - reservations.get(campaignIndex)
-                        - accounts.getPendingDecreaseMicros(campaignIndex)
+        return getUnpromisedMicros(campaignIndex)
                 < campaigns.getDefinition(campaignIndex).bidPriceMicros();
     }
 
-    /** Returns the most that all cells together may hold in slices; 0 for a paused or ended campaign. */
-    long getCapMicros(int campaignIndex) {
+    /** Returns the most that all cells, which hold {@code sliceMicros}, may hold; 0 for a paused or ended campaign. */
+    long getCapMicros(int campaignIndex, long sliceMicros) {
         CampaignDefinition definition = campaigns.getDefinition(campaignIndex);
         if (definition.isPaused() || clock.getEpochMillis() > definition.activeUntilMillis()) {
             return 0;
         }
-        long budgetMicros = accounts.get(campaignIndex, Field.REQUESTED_BUDGET);
-        long remainingMicros =
-                budgetMicros - accounts.get(campaignIndex, Field.SPENT) - accounts.get(campaignIndex, Field.IN_DOUBT);
-        return SlicePolicy.computeCap(budgetMicros, remainingMicros, definition.maxPriceMicros());
+        return SlicePolicy.computeCap(
+                accounts.get(campaignIndex, Field.REQUESTED_BUDGET),
+                getUnpromisedMicros(campaignIndex) + sliceMicros,
+                definition.maxPriceMicros());
     }
 
-    /** Returns the money that is leased or promised. */
-    long getOutstandingMicros(int campaignIndex) {
-        return accounts.get(campaignIndex, Field.LEASED) + reservations.get(campaignIndex);
+    /** The holdback does not count, so that an election recalls no slice. */
+    private long getUnpromisedMicros(int campaignIndex) {
+        return accounts.getAvailableMicros(campaignIndex)
+                - reservations.get(campaignIndex)
+                - accounts.getPendingDecreaseMicros(campaignIndex);
     }
 
     /** Promises {@code micros}, and adds it to the amounts that {@link #appendReserved} later takes. */

@@ -10,7 +10,6 @@ import com.saltmarsh.protocol.ledger.LeaseTable;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.message.CellMessage.CellReport;
 import com.saltmarsh.protocol.model.Amounts;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.BitSet;
 
 /** Keeps each campaign within its cap: sizes refills, recalls slices, announces exhaustion and binds lower budgets. */
@@ -23,6 +22,7 @@ final class BudgetReviewer {
     private final LeaseTable leases;
     private final Allocator allocator;
     private final CellSessions sessions;
+    private final SliceBalances slices;
     private final BitSet scheduled = new BitSet();
     /** Campaigns for which a cell got less than its limit, because other cells hold more than theirs. */
     private final BitSet contended = new BitSet();
@@ -37,6 +37,7 @@ final class BudgetReviewer {
         this.leases = ledger.getLeaseTable();
         this.allocator = allocator;
         this.sessions = sessions;
+        this.slices = new SliceBalances(ledger);
         for (int campaignIndex = 0; campaignIndex < campaigns.size(); campaignIndex++) {
             exhausted.set(campaignIndex, allocator.isExhausted(campaignIndex));
         }
@@ -54,24 +55,29 @@ final class BudgetReviewer {
     }
 
     /** Reserves the refills that a report requests, and adds the cell's limit for each request to {@code limits}. */
-    Amounts reserveRefills(CellLease lease, CellReport report, Amounts limits) {
-        // The report's own spend is not applied yet, but it is no longer unspent money.
-        var reportedSpend = new Int2LongOpenHashMap();
-        report.ranges().forEach(range -> range.sliceSpend().forEach(reportedSpend::addTo));
+    Amounts reserveRefills(CellSession session, CellLease lease, CellReport report, Amounts limits) {
+        long sequence = report.progress().reportSequence();
+        if (sequence
+                <= Math.max(session.sizedReportSequence, lease.getProgress().reportSequence())) {
+            return new Amounts(); // The ledger answers a repeated report with the first one's refills.
+        }
+        session.sizedReportSequence = sequence;
+        report.balances().forEach((campaignIndex, micros) -> slices.setBalance(lease, campaignIndex, micros));
         int cellCount = countOpenLeases();
         var refills = new Amounts();
         report.refillRequests().forEach((campaignIndex, requestedMicros) -> {
             long priceMicros = campaigns.getDefinition(campaignIndex).maxPriceMicros();
-            long capMicros = allocator.getCapMicros(campaignIndex);
+            long totalMicros = slices.getTotalMicros(campaignIndex);
+            long capMicros = getCapMicros(campaignIndex);
             long limitMicros = SlicePolicy.computeCellLimit(capMicros, cellCount, priceMicros);
-            long heldMicros = lease.getHeldMicros(campaignIndex) - reportedSpend.get(campaignIndex);
-            long headroomMicros =
-                    capMicros - allocator.getOutstandingMicros(campaignIndex) + reportedSpend.get(campaignIndex);
+            long heldMicros = slices.getBalanceMicros(lease, campaignIndex);
+            long headroomMicros = capMicros - totalMicros;
             long allowedMicros = Math.min(requestedMicros, limitMicros - heldMicros);
             long refillMicros =
                     Math.min(allowedMicros, Math.min(headroomMicros, allocator.getGrantableMicros(campaignIndex)));
             if (refillMicros > 0 && heldMicros + refillMicros >= priceMicros) {
                 allocator.reserveMoney(refills, campaignIndex, refillMicros);
+                slices.setBalance(lease, campaignIndex, heldMicros + refillMicros);
             }
             if (refillMicros < allowedMicros) {
                 limitMicros = Math.clamp(heldMicros + Math.max(0, refillMicros), 0, limitMicros);
@@ -84,6 +90,7 @@ final class BudgetReviewer {
     }
 
     void reviewCampaigns() {
+        slices.removeEndedLeases();
         int sweepEnd = Math.min(sweepIndex + SWEEP_CAMPAIGNS_PER_TICK, campaigns.size());
         scheduled.set(sweepIndex, sweepEnd);
         sweepIndex = sweepEnd == campaigns.size() ? 0 : sweepEnd;
@@ -107,7 +114,7 @@ final class BudgetReviewer {
 
     /** A cell returns all that it holds of an exhausted campaign, which may end the exhaustion. */
     void updateExhaustion(int campaignIndex) {
-        boolean isExhausted = allocator.isExhausted(campaignIndex);
+        boolean isExhausted = allocator.isExhausted(campaignIndex) || isCollectingRemainder(campaignIndex);
         // An uncommitted decrease counts twice: as reserved and as pending.
         if (isExhausted != exhausted.get(campaignIndex) && !uncommittedDecreases.get(campaignIndex)) {
             exhausted.set(campaignIndex, isExhausted);
@@ -116,20 +123,38 @@ final class BudgetReviewer {
         }
     }
 
+    /**
+     * The last 5% is offered again only when every cell has returned its part. Otherwise each return would revive the
+     * campaign for one bid, and such campaigns would fill the runner-up lists in a cascade.
+     */
+    private boolean isCollectingRemainder(int campaignIndex) {
+        return exhausted.get(campaignIndex)
+                && slices.getTotalMicros(campaignIndex) > 0
+                && accounts.getAvailableMicros(campaignIndex)
+                        < SlicePolicy.computeStallThreshold(accounts.get(campaignIndex, Field.REQUESTED_BUDGET));
+    }
+
+    private long getCapMicros(int campaignIndex) {
+        return exhausted.get(campaignIndex)
+                ? 0
+                : allocator.getCapMicros(campaignIndex, slices.getTotalMicros(campaignIndex));
+    }
+
     private void recallExcess(int campaignIndex, int cellCount) {
-        long capMicros = allocator.getCapMicros(campaignIndex);
-        boolean overCap = accounts.get(campaignIndex, Field.LEASED) > capMicros;
-        if (!overCap && !contended.get(campaignIndex)) {
+        long capMicros = getCapMicros(campaignIndex);
+        if (slices.getTotalMicros(campaignIndex) <= capMicros && !contended.get(campaignIndex)) {
             return;
         }
         long priceMicros = campaigns.getDefinition(campaignIndex).maxPriceMicros();
-        // Recalling to half of the cap leaves room, so that the next on-demand grant causes no further recall.
-        long keptMicros = overCap
-                ? SlicePolicy.computeShare(capMicros / 2, cellCount, priceMicros)
-                : SlicePolicy.computeCellLimit(capMicros, cellCount, priceMicros);
+        long limitMicros = SlicePolicy.computeCellLimit(capMicros, cellCount, priceMicros);
+        // Under a thin cap, the cells that come after the cap is used up keep nothing.
+        long unassignedMicros = capMicros;
         for (CellSession session : sessions.getAll()) {
             CellLease lease = sessions.findGrantableLease(session);
-            if (lease != null && lease.getHeldMicros(campaignIndex) > keptMicros) {
+            long heldMicros = lease == null ? 0 : slices.getBalanceMicros(lease, campaignIndex);
+            long keptMicros = Math.min(heldMicros, limitMicros) <= unassignedMicros ? limitMicros : 0;
+            unassignedMicros -= Math.min(heldMicros, keptMicros);
+            if (heldMicros > keptMicros) {
                 session.notice.recalls().add(campaignIndex, keptMicros);
             }
         }

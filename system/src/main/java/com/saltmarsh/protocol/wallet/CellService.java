@@ -161,9 +161,7 @@ final class CellService {
 
     private void onReport(CellSession session, @Nullable CellLease lease, Connection connection, CellReport report) {
         var limits = new Amounts();
-        Amounts refills = lease == null || report.refillRequests().isEmpty()
-                ? new Amounts()
-                : reviewer.reserveRefills(lease, report, limits);
+        Amounts refills = lease == null ? new Amounts() : reviewer.reserveRefills(session, lease, report, limits);
         session.serving = report.phase() == CellPhase.SERVING;
         session.uncommittedReportCount++;
         allocator.appendReserved(new LeaderCommand.ApplyReport(report, refills), refills, result -> {

@@ -24,6 +24,9 @@ final class CellSession {
     /** While a report waits for its commit, the cell's silence is the wallet's fault. */
     int uncommittedReportCount;
 
+    /** The latest report whose refills were sized. */
+    long sizedReportSequence;
+
     boolean serving;
     boolean fenceAppended;
     boolean inDoubtAppended;

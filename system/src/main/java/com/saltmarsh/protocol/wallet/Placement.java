@@ -7,6 +7,8 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
 
 /**
  * One round of assigning bidders to cells. In order of priority: a bidder can reach its gateway, no cell is empty, a
@@ -16,6 +18,10 @@ final class Placement {
     private static final int UNREACHABLE_RANK = 3;
     /** A swap takes one bidder out of each cell for a moment, which a smaller cell would notice. */
     private static final int MIN_SWAP_CELL_SIZE = 4;
+    /** A swap must add this many pairs of bidders that share both a host and a cell. */
+    private static final int MIN_SWAP_GAIN = 2;
+    /** Each bidder is considered for a swap once in this many rounds. */
+    private static final int ROUNDS_PER_SWAP_PASS = 10;
 
     private static final class Group {
         final CellSession cell;
@@ -94,8 +100,13 @@ final class Placement {
                 moveBestMember(source, target);
             }
         }
-        if (!bidders.isEmpty()) {
-            swapTowardHost(bidders.get(Math.floorMod(round, bidders.size())));
+        Map<String, List<BidderSession>> byHost = bidders.stream()
+                .collect(Collectors.groupingBy(bidder -> bidder.getNode().hostId()));
+        for (int index = Math.floorMod(round, ROUNDS_PER_SWAP_PASS);
+                index < bidders.size();
+                index += ROUNDS_PER_SWAP_PASS) {
+            BidderSession bidder = bidders.get(index);
+            swapTowardHost(bidder, byHost.getOrDefault(bidder.getNode().hostId(), List.of()));
         }
     }
 
@@ -113,16 +124,21 @@ final class Placement {
     }
 
     /** Each swap raises the number of bidder pairs that share both a host and a cell, so swapping terminates. */
-    private void swapTowardHost(BidderSession bidder) {
+    private void swapTowardHost(BidderSession bidder, List<BidderSession> sameHostBidders) {
         Group source = groups.get(bidder.leaseId);
         if (source == null || !bidder.isSettled() || !source.allowsSwap()) {
             return;
         }
-        int bestGain = 0;
+        int bestGain = MIN_SWAP_GAIN - 1;
         Runnable bestSwap = () -> {};
-        for (Group target : groups.values()) {
+        List<Group> targets = sameHostBidders.stream()
+                .map(other -> groups.get(other.leaseId))
+                .filter(Objects::nonNull)
+                .distinct()
+                .toList();
+        for (Group target : targets) {
             if (target.equals(source)
-                    || target.countOnHost(bidder) == 0
+                    || computeHostGain(bidder, source, target) <= 0
                     || !target.allowsSwap()
                     || target.rankRisk(bidder) > source.rankRisk(bidder)) {
                 continue;

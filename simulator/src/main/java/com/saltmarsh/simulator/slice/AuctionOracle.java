@@ -1,0 +1,132 @@
+package com.saltmarsh.simulator.slice;
+
+import com.saltmarsh.auction.CampaignIndex;
+import com.saltmarsh.auction.MatchCursor;
+import com.saltmarsh.campaign.Campaign;
+import com.saltmarsh.openrtb.BidRequest;
+import com.saltmarsh.protocol.model.Candidate;
+import com.saltmarsh.simulator.cluster.CheckFailure;
+import com.saltmarsh.simulator.cluster.Scheduler;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Compares each response with the auction that the true remaining budgets imply at the time of the response. */
+final class AuctionOracle {
+    /** Bids that the wallet funds in one order leave different gateways up to one group sync out of order. */
+    private static final long REORDERING_NANOS = 1_000_000;
+
+    final MissCounter missesAtFivePercent;
+    /** Omits a miss if the campaign's last 5% is reached by responses that are already on their way. */
+    final MissCounter settledMisses;
+
+    final MissCounter missesAtOnePercent;
+
+    private final CampaignIndex index = new CampaignIndex(0);
+    private final Scheduler scheduler;
+    private final Campaign[] campaigns;
+    private final long[] spentMicros;
+    /** The prices of the impressions that each campaign should have won and did not, whatever it had left. */
+    private final long[] lostMicros;
+
+    private final long[] lastLossNanos;
+
+    AuctionOracle(List<Campaign> initialCampaigns, Scheduler scheduler) {
+        this.scheduler = scheduler;
+        campaigns = new Campaign[initialCampaigns.size()];
+        spentMicros = new long[campaigns.length];
+        lostMicros = new long[campaigns.length];
+        lastLossNanos = new long[campaigns.length];
+        missesAtFivePercent = new MissCounter(campaigns.length, 5);
+        settledMisses = new MissCounter(campaigns.length, 5);
+        missesAtOnePercent = new MissCounter(campaigns.length, 1);
+        for (int campaignIndex = 0; campaignIndex < campaigns.length; campaignIndex++) {
+            putCampaign(campaignIndex, initialCampaigns.get(campaignIndex));
+        }
+    }
+
+    void putCampaign(int campaignIndex, Campaign campaign) {
+        campaigns[campaignIndex] = campaign;
+        index.put(campaignIndex, campaign);
+        updateExhaustion(campaignIndex);
+    }
+
+    /**
+     * Charges {@code winner}, which is null for a no-bid. The best campaign with a higher price and 5% (1%) left has a
+     * miss, even if a still better one with less left should have won.
+     */
+    void recordResponse(BidRequest request, @Nullable Candidate winner) {
+        long winningMicros = winner == null ? 0 : winner.priceMicros();
+        MatchCursor cursor = index.match(request, 0, scheduler.getEpochMillis());
+        boolean lossCounted = false;
+        boolean countedAtOnePercent = false;
+        boolean countedAtFivePercent = false;
+        while (!countedAtFivePercent && cursor.next() && cursor.priceMicros() > winningMicros) {
+            int campaignIndex = cursor.campaignIndex();
+            if (getRemainingMicros(campaignIndex) >= cursor.priceMicros()) {
+                lostMicros[campaignIndex] += lossCounted ? 0 : cursor.priceMicros();
+                lossCounted = true;
+                lastLossNanos[campaignIndex] = scheduler.getNanos();
+                countedAtOnePercent =
+                        countedAtOnePercent || tryCountImpression(missesAtOnePercent, campaignIndex, true);
+                countedAtFivePercent = tryCountImpression(missesAtFivePercent, campaignIndex, true);
+                if (countedAtFivePercent) {
+                    scheduler.scheduleAfter(
+                            REORDERING_NANOS, () -> tryCountImpression(settledMisses, campaignIndex, true));
+                }
+            }
+        }
+        if (winner != null) {
+            chargeWinner(winner.campaignIndex(), winningMicros);
+        }
+    }
+
+    /** Returns the campaigns whose wins and lost impressions so far would have used up their budgets. */
+    int[] listCampaignsWithEnoughDemand() {
+        return IntStream.range(0, campaigns.length)
+                .filter(campaignIndex -> getRemainingMicros(campaignIndex) - lostMicros[campaignIndex]
+                        < campaigns[campaignIndex].bidPriceMicros())
+                .toArray();
+    }
+
+    /**
+     * Returns the largest remaining budget of {@code campaignIndexes}, in maximum prices. A remainder above one price is skipped if the campaign has lost no impression since {@code sinceNanos}, because its demand has then ended.
+     */
+    double findMaxRemainingPrices(int[] campaignIndexes, long sinceNanos) {
+        double maxPrices = 0;
+        for (int campaignIndex : campaignIndexes) {
+            double prices = (double) getRemainingMicros(campaignIndex) / campaigns[campaignIndex].maxBidPriceMicros();
+            if (prices <= 1 || lastLossNanos[campaignIndex] >= sinceNanos) {
+                maxPrices = Math.max(maxPrices, prices);
+            }
+        }
+        return maxPrices;
+    }
+
+    private void chargeWinner(int campaignIndex, long priceMicros) {
+        tryCountImpression(missesAtFivePercent, campaignIndex, false);
+        tryCountImpression(settledMisses, campaignIndex, false);
+        tryCountImpression(missesAtOnePercent, campaignIndex, false);
+        spentMicros[campaignIndex] += priceMicros;
+        if (getRemainingMicros(campaignIndex) < 0) {
+            throw new CheckFailure(
+                    "overspend: campaignIndex=%d has remainingMicros=%d",
+                    campaignIndex, getRemainingMicros(campaignIndex));
+        }
+        updateExhaustion(campaignIndex);
+    }
+
+    private boolean tryCountImpression(MissCounter counter, int campaignIndex, boolean missed) {
+        return counter.tryCountImpression(
+                campaignIndex, getRemainingMicros(campaignIndex), campaigns[campaignIndex].budgetMicros(), missed);
+    }
+
+    private void updateExhaustion(int campaignIndex) {
+        index.setExhausted(
+                campaignIndex, getRemainingMicros(campaignIndex) < campaigns[campaignIndex].bidPriceMicros());
+    }
+
+    private long getRemainingMicros(int campaignIndex) {
+        return campaigns[campaignIndex].budgetMicros() - spentMicros[campaignIndex];
+    }
+}

@@ -1,0 +1,123 @@
+package com.saltmarsh.simulator.slice;
+
+import com.saltmarsh.openrtb.BidRequest;
+import com.saltmarsh.openrtb.InvalidRequestException;
+import com.saltmarsh.protocol.bidder.IndexMatcher;
+import com.saltmarsh.protocol.bidder.Matcher;
+import com.saltmarsh.protocol.model.Candidate;
+import com.saltmarsh.protocol.model.Catalog;
+import com.saltmarsh.protocol.model.CatalogEntry;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.BitSet;
+import java.util.IdentityHashMap;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One production campaign index for all bidders. Before each match it is set to the catalog version and the exhausted
+ * campaigns of the calling bidder, so a bidder learns of an edit or an exhaustion only through the protocol.
+ */
+final class SharedIndex {
+    private record Change(CatalogEntry previous, CatalogEntry next) {}
+
+    private final IndexMatcher index;
+    private final Catalog latestCatalog = new Catalog();
+    private final NavigableMap<Integer, Change> changesByRevision = new TreeMap<>();
+    private final IdentityHashMap<byte[], BidRequest> parsedRequests = new IdentityHashMap<>();
+    private final BitSet indexedExhausted = new BitSet();
+    private long indexedExhaustedHash;
+    private int indexedVersion;
+
+    SharedIndex(long tieSeed) {
+        index = new IndexMatcher(tieSeed);
+    }
+
+    Matcher createMatcher() {
+        return new BidderView();
+    }
+
+    /** Parses a valid {@code body}, and keeps the result for the bidders until {@link #removeRequest}. */
+    BidRequest addRequest(byte[] body) {
+        try {
+            BidRequest request = index.parseRequest(body);
+            parsedRequests.put(body, request);
+            return request;
+        } catch (InvalidRequestException exception) {
+            throw new IllegalArgumentException("body is not a valid bid request", exception);
+        }
+    }
+
+    void removeRequest(byte[] body) {
+        parsedRequests.remove(body);
+    }
+
+    private final class BidderView implements Matcher {
+        private final BitSet exhausted = new BitSet();
+        /** The Zobrist hash of {@link #exhausted}, which saves comparing the sets for each request. */
+        private long exhaustedHash;
+
+        private int version;
+
+        @Override
+        public void putCampaign(CatalogEntry entry) {
+            version = entry.revision();
+            if (version > latestCatalog.getVersion()) {
+                boolean isEdit = entry.campaignIndex() < latestCatalog.size();
+                changesByRevision.put(
+                        version, new Change(isEdit ? latestCatalog.getEntry(entry.campaignIndex()) : entry, entry));
+                latestCatalog.putEntry(entry);
+            }
+        }
+
+        @Override
+        public void setExhausted(int campaignIndex, boolean isExhausted) {
+            if (exhausted.get(campaignIndex) != isExhausted) {
+                exhausted.flip(campaignIndex);
+                exhaustedHash ^= HashCommon.murmurHash3(campaignIndex + 1L);
+            }
+        }
+
+        @Override
+        public BidRequest parseRequest(byte[] body) throws InvalidRequestException {
+            BidRequest request = parsedRequests.get(body);
+            return request == null ? index.parseRequest(body) : request;
+        }
+
+        @Override
+        public void startMatch(BidRequest request, int impressionIndex, long epochMillis) {
+            if (version > indexedVersion) {
+                changesByRevision
+                        .subMap(indexedVersion, false, version, true)
+                        .values()
+                        .forEach(change -> index.putCampaign(change.next()));
+            } else if (version < indexedVersion) {
+                changesByRevision
+                        .subMap(version, false, indexedVersion, true)
+                        .reversed()
+                        .values()
+                        .forEach(change -> index.putCampaign(change.previous()));
+            }
+            indexedVersion = version;
+            if (exhaustedHash != indexedExhaustedHash) {
+                indexedExhausted.xor(exhausted);
+                indexedExhausted.stream()
+                        .forEach(campaignIndex -> index.setExhausted(campaignIndex, exhausted.get(campaignIndex)));
+                indexedExhausted.clear();
+                indexedExhausted.or(exhausted);
+                indexedExhaustedHash = exhaustedHash;
+            }
+            index.startMatch(request, impressionIndex, epochMillis);
+        }
+
+        @Override
+        public @Nullable Candidate nextCandidate() {
+            return index.nextCandidate();
+        }
+
+        @Override
+        public boolean hasExhaustedMatch() {
+            return index.hasExhaustedMatch();
+        }
+    }
+}

@@ -1,0 +1,133 @@
+package com.saltmarsh.simulator.slice;
+
+import com.saltmarsh.protocol.model.FundingSource;
+import java.util.ArrayList;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+
+/**
+ * What one {@link SliceSimulation} measured.
+ *
+ * @param settledMisses those of {@code missesAtFivePercent} whose campaign still had 5% left 1 ms later
+ * @param exhaustedCount the campaigns that had enough demand for their budgets one second before the end
+ * @param maxRemainingPrices the most that one of them had left at the end, in maximum prices
+ * @param lostRequestCount the requests without an answer, or with a timeout, overload or unavailable no-bid
+ * @param inactiveLeasedMicros the most that campaigns held from one second after their pause or end
+ */
+record SliceResult(
+        SliceWorkload workload,
+        SliceConfig config,
+        MissCounter.Summary missesAtFivePercent,
+        MissCounter.Summary settledMisses,
+        MissCounter.Summary missesAtOnePercent,
+        int exhaustedCount,
+        double maxRemainingPrices,
+        long requestCount,
+        long lostRequestCount,
+        Map<FundingSource, Long> bidCounts,
+        long inactiveLeasedMicros,
+        WalletLoad walletLoad,
+        Layout layout) {
+
+    /** The wallet's work in each second of traffic, and the money that is leased at the end. */
+    record WalletLoad(Map<String, Long> messageRates, long spendEntryRate, long sliceEntryRate, long leasedMicros) {
+        long sumMessageRates() {
+            return messageRates.values().stream().mapToLong(Long::longValue).sum();
+        }
+    }
+
+    /**
+     * The cells at the end, and the moves of bidders that led to them.
+     *
+     * @param lastMoveSeconds counted from the start of the cluster
+     */
+    record Layout(
+            IntSummaryStatistics biddersPerCell,
+            IntSummaryStatistics hostsPerCell,
+            int moveCount,
+            double lastMoveSeconds) {}
+
+    long countBids() {
+        return bidCounts.values().stream().mapToLong(Long::longValue).sum();
+    }
+
+    double computeFundedPercent(FundingSource source) {
+        return 100.0 * bidCounts.getOrDefault(source, 0L) / countBids();
+    }
+
+    /** Returns the targets of docs/slices.md that the run did not meet. */
+    List<String> listMissedTargets() {
+        List<String> missed = new ArrayList<>();
+        checkTarget(missed, settledMisses.overallPercent() < 0.01, "misses under 0.01%");
+        checkTarget(missed, settledMisses.worstPercent() < 1, "each campaign's misses under 1%");
+        checkTarget(missed, maxRemainingPrices <= 1, "at most one price left");
+        checkTarget(missed, lostRequestCount == 0, "no lost request");
+        checkTarget(missed, inactiveLeasedMicros == 0, "no slice of a paused or ended campaign");
+        if (workload.hasOnlyZipfDemand()) {
+            checkTarget(missed, computeFundedPercent(FundingSource.BIDDER) >= 80, "80% bidder-funded");
+            checkTarget(missed, computeFundedPercent(FundingSource.ON_DEMAND) < 0.5, "under 0.5% on demand");
+            checkTarget(missed, walletLoad.sumMessageRates() < 3000, "under 3,000 wallet messages/s");
+        }
+        return missed;
+    }
+
+    String formatReport() {
+        List<String> missed = listMissedTargets();
+        return String.format(
+                Locale.ROOT,
+                """
+                %s, %s grants, seed %d: %s
+                  misses     at 5%% left %s; net of responses in flight %s
+                             at 1%% left %s
+                  exhausted  %d campaigns, at most %.2f prices left; paused or ended campaigns hold %d micros
+                  requests   %d, %d lost, %.2f%% bid; funded by bidder %.2f%%, cell %.2f%%, on demand %.3f%%
+                  wallet     %d messages/s %s
+                  ledger     %d spend and %d slice entries/s; %d USD leased
+                  cells      %d-%d bidders on %.1f hosts (at most %d); %d moves, the last at %.1f s
+                """,
+                workload,
+                config.grantMode(),
+                config.seed(),
+                missed.isEmpty() ? "all targets met" : "NOT MET: " + String.join("; ", missed),
+                formatMisses(missesAtFivePercent),
+                formatMisses(settledMisses),
+                formatMisses(missesAtOnePercent),
+                exhaustedCount,
+                maxRemainingPrices,
+                inactiveLeasedMicros,
+                requestCount,
+                lostRequestCount,
+                100.0 * countBids() / requestCount,
+                computeFundedPercent(FundingSource.BIDDER),
+                computeFundedPercent(FundingSource.CELL),
+                computeFundedPercent(FundingSource.ON_DEMAND),
+                walletLoad.sumMessageRates(),
+                walletLoad.messageRates(),
+                walletLoad.spendEntryRate(),
+                walletLoad.sliceEntryRate(),
+                walletLoad.leasedMicros() / 1_000_000,
+                layout.biddersPerCell().getMin(),
+                layout.biddersPerCell().getMax(),
+                layout.hostsPerCell().getAverage(),
+                layout.hostsPerCell().getMax(),
+                layout.moveCount(),
+                layout.lastMoveSeconds());
+    }
+
+    private static String formatMisses(MissCounter.Summary misses) {
+        return String.format(
+                Locale.ROOT,
+                "%d (%.4f%%, worst campaign %.2f%%)",
+                misses.missCount(),
+                misses.overallPercent(),
+                misses.worstPercent());
+    }
+
+    private static void checkTarget(List<String> missed, boolean isMet, String target) {
+        if (!isMet) {
+            missed.add(target);
+        }
+    }
+}

@@ -1,0 +1,276 @@
+package com.saltmarsh.simulator.slice;
+
+import com.saltmarsh.campaign.Campaign;
+import com.saltmarsh.load.workload.CampaignEdit;
+import com.saltmarsh.load.workload.GatewayWeights;
+import com.saltmarsh.load.workload.GeneratedRequest;
+import com.saltmarsh.load.workload.Workload;
+import com.saltmarsh.openrtb.BidRequest;
+import com.saltmarsh.protocol.Timeouts;
+import com.saltmarsh.protocol.cell.Caller;
+import com.saltmarsh.protocol.ledger.Accounts.Field;
+import com.saltmarsh.protocol.ledger.CampaignTable;
+import com.saltmarsh.protocol.ledger.CellLease;
+import com.saltmarsh.protocol.model.Candidate;
+import com.saltmarsh.protocol.model.FundingSource;
+import com.saltmarsh.protocol.model.LeaseTerms.Durability;
+import com.saltmarsh.protocol.model.NoBidReason;
+import com.saltmarsh.protocol.model.NodeInfo.Role;
+import com.saltmarsh.simulator.cluster.CheckFailure;
+import com.saltmarsh.simulator.cluster.ClusterConfig;
+import com.saltmarsh.simulator.cluster.MessageCounter;
+import com.saltmarsh.simulator.cluster.Scheduler;
+import com.saltmarsh.simulator.cluster.SimulatedCluster;
+import com.saltmarsh.simulator.cluster.SimulatedNode;
+import com.saltmarsh.simulator.cluster.SimulatedProcess;
+import com.saltmarsh.wire.WireWriter;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Sends one workload to a healthy simulated cluster, from the moment at which its last node is ready. */
+final class SliceSimulation {
+    private static final int BIDDERS_PER_HOST = 8;
+    private static final Duration DEADLINE = Duration.ofMillis(10);
+    /** Nodes that are added together start at random times within this interval. */
+    private static final long START_SPREAD_NANOS = 1_000_000_000;
+
+    private static final long RECALL_TIMEOUT_MILLIS = 1000;
+
+    private final SliceWorkload kind;
+    private final SliceConfig config;
+    private final Workload workload;
+    private final Scheduler scheduler;
+    private final SharedIndex sharedIndex;
+    private final AuctionOracle oracle;
+    private final SimulatedCluster cluster;
+    private final WalletObserver walletObserver;
+    private final MessageCounter walletMessages = new MessageCounter(Role.WALLET);
+    private final Map<FundingSource, Long> bidCounts = new EnumMap<>(FundingSource.class);
+    /** When each campaign that is paused or ended became so, by campaign index. */
+    private final Map<Integer, Long> inactiveSinceMillis = new HashMap<>();
+
+    private List<SimulatedNode> gateways = List.of();
+    private GatewayWeights gatewayWeights = new GatewayWeights(1, 0);
+    private long trafficStartNanos;
+    private long requestCount;
+
+    private long answeredCount;
+    private long inactiveLeasedMicros;
+
+    SliceSimulation(SliceWorkload kind, SliceConfig config) {
+        this.kind = kind;
+        this.config = config;
+        workload = new Workload(kind.createSpec(config));
+        scheduler = new Scheduler(config.seed());
+        sharedIndex = new SharedIndex(config.seed());
+        oracle = new AuctionOracle(workload.getCampaigns(), scheduler);
+        // Followers would only repeat the leader's work; the commit latency stands for them.
+        cluster = new SimulatedCluster(
+                scheduler,
+                new ClusterConfig(
+                        1,
+                        Durability.LOCAL,
+                        config.grantMode(),
+                        DEADLINE,
+                        Timeouts.DEFAULT,
+                        config.createLatencies(),
+                        _ -> sharedIndex.createMatcher(),
+                        false));
+        walletObserver = new WalletObserver(scheduler);
+    }
+
+    SliceResult runWorkload() {
+        startCluster();
+        trafficStartNanos = scheduler.getNanos();
+        walletObserver.sliceEntryCount = 0;
+        cluster.addObserver(walletMessages);
+        Instant startTime = Instant.ofEpochMilli(scheduler.getEpochMillis());
+        workload.getEdits()
+                .forEach(edit ->
+                        scheduler.scheduleAfter(edit.offsetMillis() * 1_000_000, () -> applyEdit(edit, startTime)));
+        int[] exhaustedCampaigns = {};
+        for (int second = 0; second < workload.getSpec().durationSeconds(); second++) {
+            exhaustedCampaigns = oracle.listCampaignsWithEnoughDemand();
+            if (kind == SliceWorkload.SCALING) {
+                scaleFleet(second);
+            }
+            updateGateways();
+            scheduleRequest(workload.computeSendOffsetsNanos(0, second), 0);
+            scheduler.runFor(Duration.ofSeconds(1));
+
+            inactiveLeasedMicros = Math.max(inactiveLeasedMicros, sumLeasedMicros(streamInactiveCampaigns()));
+        }
+        scheduler.runFor(DEADLINE);
+
+        return new SliceResult(
+                kind,
+                config,
+                oracle.missesAtFivePercent.createSummary(),
+                oracle.settledMisses.createSummary(),
+                oracle.missesAtOnePercent.createSummary(),
+                exhaustedCampaigns.length,
+                oracle.findMaxRemainingPrices(exhaustedCampaigns, scheduler.getNanos() - 1_000_000_000),
+                requestCount,
+                requestCount - answeredCount,
+                bidCounts,
+                inactiveLeasedMicros,
+                measureWalletLoad(),
+                measureLayout());
+    }
+
+    private void startCluster() {
+        cluster.addObserver(walletObserver);
+        cluster.putCampaigns(workload.getCampaigns());
+        addNodes(Role.GATEWAY, config.cellCount());
+        addNodes(Role.BIDDER, config.bidderCount() * (kind == SliceWorkload.DOUBLE_BIDDERS ? 2 : 1));
+        scheduler.runUntil(
+                "every node is ready",
+                Duration.ofMinutes(1),
+                () -> scheduler.getNanos() > START_SPREAD_NANOS
+                        && cluster.listNodes().stream()
+                                .allMatch(node -> node.getProcess().isReady()));
+    }
+
+    private void addNodes(Role role, int nodeCount) {
+        int firstIndex = cluster.listNodes(role).size();
+        for (int index = firstIndex; index < firstIndex + nodeCount; index++) {
+            String hostId = role + "-host-" + index / (role == Role.BIDDER ? BIDDERS_PER_HOST : 1);
+            scheduler.scheduleAfter(
+                    scheduler.getRandom().nextLong(START_SPREAD_NANOS), () -> cluster.addNode(role, hostId));
+        }
+    }
+
+    private void scaleFleet(int second) {
+        int stepSize = config.bidderCount() / 4;
+        if (second == SliceWorkload.SCALE_OUT_SECOND) {
+            addNodes(Role.GATEWAY, 1);
+            addNodes(Role.BIDDER, stepSize);
+        } else if (second == SliceWorkload.SCALE_IN_SECOND) {
+            cluster.listNodes(Role.GATEWAY).getFirst().getProcess().startDrain();
+            // Whole hosts drain, which can be all the bidders of a cell.
+            cluster.listNodes(Role.BIDDER).stream()
+                    .map(SimulatedNode::getProcess)
+                    .sorted(Comparator.comparing(process -> process.getInfo().hostId()))
+                    .limit(stepSize)
+                    .forEach(SimulatedProcess::startDrain);
+        }
+    }
+
+    /** Models a load balancer that checks the gateways' readiness once a second, and before a gateway drains. */
+    private void updateGateways() {
+        gateways = cluster.listNodes(Role.GATEWAY).stream()
+                .filter(node -> node.isUp()
+                        && !node.getProcess().isDraining()
+                        && node.getProcess().isReady())
+                .toList();
+        gatewayWeights = new GatewayWeights(gateways.size(), kind == SliceWorkload.UNEVEN ? 1 : 0);
+    }
+
+    private void applyEdit(CampaignEdit edit, Instant startTime) {
+        Campaign edited = edit.applyTo(workload.getCampaigns().get(edit.campaignIndex()), startTime);
+        cluster.putCampaigns(List.of(edited));
+        scheduler.scheduleAfter(config.commitMicros() * 1000, () -> oracle.putCampaign(edit.campaignIndex(), edited));
+        switch (edit.kind()) {
+            case PAUSE, END -> inactiveSinceMillis.put(edit.campaignIndex(), scheduler.getEpochMillis());
+            case RESUME -> inactiveSinceMillis.remove(edit.campaignIndex());
+            case RAISE_BUDGET, LOWER_BUDGET -> {}
+        }
+    }
+
+    /** Each request schedules the next, which keeps the scheduler's queue short. */
+    private void scheduleRequest(long[] offsetsNanos, int index) {
+        if (index < offsetsNanos.length) {
+            scheduler.scheduleAfter(trafficStartNanos + offsetsNanos[index] - scheduler.getNanos(), () -> {
+                GeneratedRequest request = workload.createRequest(0, requestCount++);
+                var json = new WireWriter(1536);
+                workload.writeJson(request, json);
+                byte[] body = json.toByteArray();
+                cluster.sendRequest(
+                        gateways.get(gatewayWeights.selectGatewayIndex(request)), body, new OracleCaller(body));
+                scheduleRequest(offsetsNanos, index + 1);
+            });
+        }
+    }
+
+    private IntStream streamInactiveCampaigns() {
+        return inactiveSinceMillis.entrySet().stream()
+                .filter(entry -> scheduler.getEpochMillis() - entry.getValue() >= RECALL_TIMEOUT_MILLIS)
+                .mapToInt(Map.Entry::getKey);
+    }
+
+    private long sumLeasedMicros(IntStream campaignIndexes) {
+        CampaignTable campaigns = cluster.getLedger().getCampaigns();
+        return campaignIndexes
+                .mapToLong(index -> campaigns.getAccounts().get(index, Field.LEASED))
+                .sum();
+    }
+
+    private SliceResult.WalletLoad measureWalletLoad() {
+        int seconds = workload.getSpec().durationSeconds();
+        Map<String, Long> messageRates = walletMessages.getCounts();
+        messageRates.replaceAll((_, count) -> count / seconds);
+        return new SliceResult.WalletLoad(
+                messageRates,
+                walletObserver.spendEntryCount / seconds,
+                walletObserver.sliceEntryCount / seconds,
+                sumLeasedMicros(IntStream.range(0, workload.getCampaigns().size())));
+    }
+
+    private SliceResult.Layout measureLayout() {
+        Collection<CellLease> leases = cluster.getLedger().getLeaseTable().getLeases();
+        return new SliceResult.Layout(
+                leases.stream().mapToInt(lease -> lease.getStreams().size()).summaryStatistics(),
+                leases.stream().mapToInt(SliceSimulation::countHosts).summaryStatistics(),
+                walletObserver.moveCount,
+                walletObserver.lastMoveNanos / 1e9);
+    }
+
+    private static int countHosts(CellLease lease) {
+        return (int) lease.getStreams().stream()
+                .map(stream -> stream.getBidder().hostId())
+                .distinct()
+                .count();
+    }
+
+    private final class OracleCaller implements Caller {
+        private final byte[] body;
+        private final BidRequest request;
+
+        OracleCaller(byte[] body) {
+            this.body = body;
+            this.request = sharedIndex.addRequest(body);
+        }
+
+        @Override
+        public void sendBids(String requestId, List<Bid> bids) {
+            answeredCount++;
+            bidCounts.merge(bids.getFirst().source(), 1L, Long::sum);
+
+            recordResponse(bids.getFirst().candidate());
+        }
+
+        @Override
+        public void sendNoBid(NoBidReason reason) {
+            answeredCount += reason == NoBidReason.NO_MATCH || reason == NoBidReason.BUDGET ? 1 : 0;
+            recordResponse(null);
+        }
+
+        @Override
+        public void sendRejection(String error) {
+            throw new CheckFailure("answers: a valid request was rejected with error=%s", error);
+        }
+
+        private void recordResponse(@Nullable Candidate winner) {
+            sharedIndex.removeRequest(body);
+            oracle.recordResponse(request, winner);
+        }
+    }
+}

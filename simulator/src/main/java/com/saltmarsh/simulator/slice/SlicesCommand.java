@@ -1,0 +1,74 @@
+package com.saltmarsh.simulator.slice;
+
+import com.saltmarsh.protocol.model.LeaseTerms.GrantMode;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine;
+import picocli.CommandLine.Option;
+
+/** Runs workloads one after another, and exits with status 1 if any misses a target. */
+@CommandLine.Command(
+        name = "slices",
+        description = "Runs a healthy cluster at full size, and measures misses, funding sources and wallet load.",
+        showDefaultValues = true,
+        sortOptions = false)
+public final class SlicesCommand implements Callable<Integer> {
+    @Option(names = "--workload", split = ",", description = "Any of ${COMPLETION-CANDIDATES}.")
+    private List<SliceWorkload> workloads = List.of(SliceWorkload.values());
+
+    @Option(names = "--grant-mode", split = ",", description = "Any of ${COMPLETION-CANDIDATES}.")
+    private List<GrantMode> grantModes = List.of(GrantMode.MEMORY, GrantMode.COMMITTED);
+
+    @Option(names = "--seed", description = "The seed of the campaigns, the traffic and the delays.")
+    private long seed = 1;
+
+    @Option(names = "--rate", description = "Requests per second.")
+    private int requestsPerSecond = 250_000;
+
+    @Option(names = "--seconds", description = "Simulated seconds of traffic. SCALING always takes 26.")
+    private int durationSeconds = 10;
+
+    @Option(names = "--cells", description = "The number of gateways.")
+    private int cellCount = 32;
+
+    @Option(names = "--bidders", description = "The number of bidders, 8 on each host.")
+    private int bidderCount = 400;
+
+    @Option(names = "--campaigns", description = "The number of campaigns under Zipf demand.")
+    private int campaignCount = 40_000;
+
+    @Option(names = "--round-trip-us", description = "The round trip between two nodes, in microseconds.")
+    private long roundTripMicros = 2000;
+
+    @Option(names = "--commit-us", description = "The time from the leader's append to the commit, in microseconds.")
+    private long commitMicros = 5000;
+
+    @Option(
+            names = "--constant-delays",
+            description = "Remove jitter, sync time and CPU time, which reorder responses.")
+    private boolean constantDelays;
+
+    @Override
+    public Integer call() {
+        boolean allTargetsMet = true;
+        for (GrantMode grantMode : grantModes) {
+            var config = new SliceConfig(
+                    seed,
+                    grantMode,
+                    requestsPerSecond,
+                    durationSeconds,
+                    cellCount,
+                    bidderCount,
+                    campaignCount,
+                    roundTripMicros,
+                    commitMicros,
+                    constantDelays);
+            for (SliceWorkload workload : workloads) {
+                SliceResult result = new SliceSimulation(workload, config).runWorkload();
+                System.out.print(result.formatReport());
+                allTargetsMet &= result.listMissedTargets().isEmpty();
+            }
+        }
+        return allTargetsMet ? 0 : 1;
+    }
+}

@@ -1,0 +1,64 @@
+package com.saltmarsh.simulator.slice;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.saltmarsh.protocol.model.FundingSource;
+import com.saltmarsh.protocol.model.LeaseTerms.GrantMode;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class SliceSimulationTest {
+    private static SliceResult runSmallCluster(SliceWorkload workload, GrantMode grantMode, long commitMicros) {
+        int requestsPerSecond = workload == SliceWorkload.CASCADE ? 15_000 : 2500;
+        var config = new SliceConfig(1, grantMode, requestsPerSecond, 5, 3, 12, 400, 2000, commitMicros, false);
+        return new SliceSimulation(workload, config).runWorkload();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void neverStallsWithMemoryGrants(SliceWorkload workload) {
+        SliceResult result = runSmallCluster(workload, GrantMode.MEMORY, 5000);
+        // The first seconds of a cold start have a higher on-demand share, because the small budgets run out then.
+        assertThat(result.listMissedTargets()).as(result::formatReport).isSubsetOf("under 0.5% on demand");
+        if (workload.hasOnlyZipfDemand()) {
+            assertThat(result.computeFundedPercent(FundingSource.ON_DEMAND)).isLessThan(1.5);
+        }
+    }
+
+    @Test
+    void exhaustsCascadeWithCommittedGrantsWhenCommitFitsDeadline() {
+        SliceResult result = runSmallCluster(SliceWorkload.CASCADE, GrantMode.COMMITTED, 2000);
+        assertThat(result.listMissedTargets()).as(result::formatReport).isEmpty();
+        assertThat(result.exhaustedCount()).isPositive();
+    }
+
+    @Test
+    void fundsRunnerUpAndCountsMissWhenCommitExceedsDeadline() {
+        SliceResult timely = runSmallCluster(SliceWorkload.FLASH_5, GrantMode.COMMITTED, 2000);
+        SliceResult late = runSmallCluster(SliceWorkload.FLASH_5, GrantMode.COMMITTED, 20_000);
+        assertThat(timely.exhaustedCount()).isPositive();
+        assertThat(late.missesAtOnePercent().missCount())
+                .isGreaterThan(timely.missesAtOnePercent().missCount());
+        assertThat(late.countBids()).isGreaterThan(timely.countBids() * 99 / 100);
+    }
+
+    @Test
+    void gathersHostsInCellsAndStopsMoving() {
+        var config = new SliceConfig(1, GrantMode.MEMORY, 100, 15, 8, 96, 100, 2000, 5000, false);
+        SliceResult result = new SliceSimulation(SliceWorkload.ZIPF, config).runWorkload();
+        assertThat(result.lostRequestCount()).isZero();
+        assertThat(result.layout().biddersPerCell().getMin()).isEqualTo(12);
+        assertThat(result.layout().hostsPerCell().getAverage()).isLessThan(3);
+        assertThat(result.layout().lastMoveSeconds()).isLessThan(10);
+    }
+
+    @Test
+    void losesNoRequestWhenAllBiddersOfCellDrain() {
+        var config = new SliceConfig(1, GrantMode.MEMORY, 1000, 1, 19, 64, 100, 2000, 5000, false);
+        assertThat(new SliceSimulation(SliceWorkload.SCALING, config)
+                        .runWorkload()
+                        .lostRequestCount())
+                .isZero();
+    }
+}
