@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.saltmarsh.http.HttpExchange;
+import com.saltmarsh.http.HttpProblem;
 import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.CellLease;
@@ -67,7 +68,13 @@ final class ClusterEndpoints {
     }
 
     void removeNode(HttpExchange exchange) {
-        applyCommand(exchange, new AdminCommand.RemoveNode(exchange.getPathParameter("name")));
+        String name = exchange.getPathParameter("name");
+        if (ledgerClient.readLedger(ledger -> ledger.getLeaseTable().getLeases().stream()
+                .anyMatch(lease -> lease.getTerms().gateway().name().equals(name)))) {
+            throw new HttpProblem(
+                    409, "gateway %s still has a lease; drain the gateway, or settle the lease".formatted(name));
+        }
+        applyCommand(exchange, new AdminCommand.RemoveNode(name));
     }
 
     private void applyCommand(HttpExchange exchange, AdminCommand command) {

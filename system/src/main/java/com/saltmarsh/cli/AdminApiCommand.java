@@ -11,7 +11,9 @@ import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** A command that calls the admin API, and prints text or JSON. */
 abstract class AdminApiCommand implements Callable<Integer> {
@@ -26,10 +28,20 @@ abstract class AdminApiCommand implements Callable<Integer> {
     @Mixin
     private AdminClientOptions clientOptions;
 
+    @Spec
+    private CommandSpec spec;
+
     abstract void runCommand(AdminClient client) throws IOException;
 
     @Override
     public final Integer call() throws IOException {
+        // The JVM decodes arguments in the locale's encoding, and silently replaces what does not fit.
+        if (spec.commandLine().getParseResult().originalArgs().stream()
+                .anyMatch(argument -> argument.contains("\uFFFD"))) {
+            throw new IllegalArgumentException(
+                    "an argument is not valid in the locale's encoding=%s; set LC_ALL=C.UTF-8"
+                            .formatted(System.getProperty("native.encoding")));
+        }
         try (AdminClient client = clientOptions.createClient()) {
             runCommand(client);
         } catch (AdminApiException exception) {

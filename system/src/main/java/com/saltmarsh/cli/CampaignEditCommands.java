@@ -6,6 +6,7 @@ import com.saltmarsh.admin.client.AdminClient;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -35,6 +36,11 @@ final class CampaignEditCommands {
         void runCommand(AdminClient client) throws IOException {
             ObjectNode campaign =
                     fields.applyOptions(JsonNodeFactory.instance.objectNode().put("id", campaignId));
+            if (!Stream.of("advertiser_id", "budget_micros", "bid_price_micros", "creatives")
+                    .allMatch(campaign::has)) {
+                throw new IllegalArgumentException(
+                        "a new campaign needs --advertiser, --budget, --bid-cpm, --size and --markup, or their fields in --file");
+            }
             Map<String, String> headers = Map.of("Content-Type", "application/json", "If-None-Match", "*");
             printCampaign(requestCampaign(client, "PUT", "", headers, campaign.toString()));
         }

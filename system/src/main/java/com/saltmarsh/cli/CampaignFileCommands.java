@@ -118,8 +118,7 @@ final class CampaignFileCommands {
                         error.path("field").asText(),
                         error.path("message").asText()));
                 System.err.print(table);
-                throw new IOException(
-                        "nothing was imported; errors in %s: %d".formatted(file, errors.size()), exception);
+                throw new IOException("nothing was imported; errors: " + errors.size(), exception);
             }
         }
     }
@@ -149,7 +148,10 @@ final class CampaignFileCommands {
                 output.write(content);
             } else {
                 Files.write(Path.of(file), content);
-                System.err.printf("Wrote %,d bytes to %s%n", content.length, file);
+                output.println(
+                        isJson
+                                ? JsonOutput.formatJson(Map.of("file", file, "bytes", content.length))
+                                : "Wrote %,d bytes to %s".formatted(content.length, file));
             }
         }
 

@@ -170,9 +170,14 @@ class AdminApiTest {
                 .isEqualTo(40_000);
         assertThat(explainCampaign("sale").findValuesAsText("code")).containsExactly("in_doubt", "no_traffic");
         putBudget(39_999).expectStatus(409);
+        admin.sendRequest("DELETE", "/v1/nodes/gateway-0", "").expectStatus(409);
         assertThat(admin.sendRequest("POST", writeOffPath, "").expectStatus(200).path("leases"))
                 .isEmpty();
         assertThat(getSpend("presumed_micros")).isEqualTo(40_000);
+        assertThat(admin.sendRequest("DELETE", "/v1/nodes/gateway-0", "")
+                        .expectStatus(200)
+                        .path("nodes"))
+                .isEmpty();
     }
 
     @Test

@@ -241,7 +241,8 @@ class ClusterIT {
         assertThat(runCommand("cluster up --node-option gateway:--unknown=1").expectFailure())
                 .contains("exited with status 2", "--unknown=1");
         assertThat(readManifest().nodes()).allMatch(node -> node.findProcess().isEmpty());
-        assertThat(readManifest().nodeOptions().get(NodeRole.GATEWAY)).containsExactly("--deadline-ms=2000");
+        assertThat(readManifest().nodeOptions().get(NodeRole.GATEWAY))
+                .containsExactly("--warm-up-ms=0", "--deadline-ms=2000");
         runCommand("cluster down").expectSuccess();
     }
 

@@ -24,7 +24,7 @@ public enum Dollars {
     /** Converts a plain decimal number to micros, or throws {@link IllegalArgumentException} with the broken rule. */
     public long parseMicros(String dollars) {
         if (!dollars.matches("\\d{1,30}\\.?|\\d{0,30}\\.\\d{1,30}")) {
-            throw new IllegalArgumentException("must be dollars without a sign or an exponent, such as 1250.50");
+            throw new IllegalArgumentException("must be a plain number of dollars, such as 1250.50");
         }
         try {
             return new BigDecimal(dollars).movePointRight(scale).longValueExact();
