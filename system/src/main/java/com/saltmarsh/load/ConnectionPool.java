@@ -83,6 +83,7 @@ final class ConnectionPool {
                         releaseConnection(connection, true);
                     } else {
                         gateway.isHealthy = false;
+                        gateway.isRefusing = false;
                         connections.remove(connection);
                         connection.close();
                     }

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Sends every {@code senderCount}th request when it is due, whatever became of earlier ones. Runs on one event loop. */
@@ -178,7 +179,7 @@ final class Sender {
         }
     }
 
-    /** Spreads a failed gateway's requests evenly over the healthy ones. With none healthy, nothing moves. */
+    /** Spreads a failed gateway's requests evenly over the healthy ones, or else over those that still answer. */
     private int selectGateway(PendingRequest pending) {
         List<Gateway> gateways = pending.batch().gateways;
         int preferredIndex = pending.batch().weights.selectGatewayIndex(pending.request());
@@ -189,14 +190,24 @@ final class Sender {
                 || (preferred.isRefusing && randomBits % TRICKLE_PERIOD == 0)) {
             return preferredIndex;
         }
-        int[] healthyIndexes = new int[gateways.size()];
-        int healthyCount = 0;
-        for (int index = 0; index < healthyIndexes.length; index++) {
-            if (gateways.get(index).isHealthy) {
-                healthyIndexes[healthyCount++] = index;
+        int selector = randomBits / TRICKLE_PERIOD;
+        int index = selectAmong(gateways, gateway -> gateway.isHealthy, selector);
+        if (index < 0) {
+            index = selectAmong(gateways, gateway -> gateway.isRefusing, selector);
+        }
+        return index < 0 ? preferredIndex : index;
+    }
+
+    /** Returns the index of a gateway that {@code filter} accepts, or -1. */
+    private static int selectAmong(List<Gateway> gateways, Predicate<Gateway> filter, int selector) {
+        int[] indexes = new int[gateways.size()];
+        int count = 0;
+        for (int index = 0; index < indexes.length; index++) {
+            if (filter.test(gateways.get(index))) {
+                indexes[count++] = index;
             }
         }
-        return healthyCount == 0 ? preferredIndex : healthyIndexes[randomBits / TRICKLE_PERIOD % healthyCount];
+        return count == 0 ? -1 : indexes[selector % count];
     }
 
     private void checkProgress() {
