@@ -124,6 +124,7 @@ class ReceiptApiTest {
                 List.of(range),
                 new Amounts(),
                 new Amounts(),
+                new Amounts(),
                 0,
                 List.of());
         wallet.applyCommand(new LeaderCommand.ApplyReport(report, createAmounts(30_000)));
