@@ -14,7 +14,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
 
-/** Runs a gateway's or bidder's protocol logic on the event loop of its sockets, and polls it after every event. */
+/** Runs a node's protocol logic on one event loop, and polls it after every event. */
 public final class ProtocolDriver implements Executor {
     private static final Duration WAIT_INTERVAL = Duration.ofMillis(10);
 

@@ -67,11 +67,13 @@ public final class WalletDialer implements AutoCloseable {
             sockets.put(
                     address,
                     transport.connect(
-                            address, WalletLink.SERVICE, new WalletLink(Runnable::run, new ReplicaHandler(address))));
+                            address,
+                            WalletConnection.SERVICE,
+                            new WalletConnection(Runnable::run, new ReplicaHandler(address))));
         }
     }
 
-    private final class ReplicaHandler implements WalletLink.Handler {
+    private final class ReplicaHandler implements WalletConnection.Handler {
         private final Address address;
 
         ReplicaHandler(Address address) {
@@ -79,7 +81,7 @@ public final class WalletDialer implements AutoCloseable {
         }
 
         @Override
-        public void onConnected(WalletLink link) {
+        public void onConnected(WalletConnection link) {
             connectedAddresses.add(address);
             if (failedAddresses.remove(address)) {
                 LOG.info("Connected to wallet address={}", address);
@@ -87,7 +89,7 @@ public final class WalletDialer implements AutoCloseable {
         }
 
         @Override
-        public void onMessage(WalletLink link, Message message) {
+        public void onMessage(WalletConnection link, Message message) {
             if (message instanceof LeaderAnnouncement announcement && announcement.term() >= announcedTerm) {
                 announcedTerm = announcement.term();
                 announcedAddresses = announcement.walletAddresses().stream()
@@ -99,7 +101,7 @@ public final class WalletDialer implements AutoCloseable {
         }
 
         @Override
-        public void onClosed(WalletLink link) {
+        public void onClosed(WalletConnection link) {
             sockets.remove(address);
             connectedAddresses.remove(address);
             driver.deliverClose(link);

@@ -1,63 +1,67 @@
 package com.saltmarsh.raft;
 
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.DSYNC;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
-import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.alipay.sofa.jraft.util.Utils;
+import com.github.luben.zstd.ZstdIOException;
+import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
+import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
+import com.saltmarsh.wire.WireFormatException;
+import com.saltmarsh.wire.WireReader;
+import com.saltmarsh.wire.WireWriter;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.zip.CRC32C;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.apache.commons.io.function.Uncheck;
 
-/** A file that is replaced atomically and durably: format version, CRC32C of the content, content. */
+/**
+ * A file that is replaced atomically and durably: one Zstandard frame with a checksum, which holds a format version
+ * and the content. The content is streamed, so its size has no limit.
+ */
 final class ChecksummedFile {
-    private static final int HEADER_BYTES = 2 * Integer.BYTES;
+    private static final int COMPRESSION_LEVEL = 1;
     /** Bounds the dirty pages behind which an fdatasync of the Raft log can wait. */
     private static final int SYNC_INTERVAL_BYTES = 1 << 20;
 
     private ChecksummedFile() {}
 
-    static void write(Path file, int formatVersion, byte[] content) throws IOException {
+    static void write(Path file, int formatVersion, Consumer<WireWriter> contentWriter) throws IOException {
         Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
-        try (FileChannel channel = FileChannel.open(temporaryFile, CREATE, TRUNCATE_EXISTING, WRITE)) {
-            OutputStream output = Channels.newOutputStream(channel);
-            output.write(ByteBuffer.allocate(HEADER_BYTES)
-                    .putInt(formatVersion)
-                    .putInt(computeChecksum(content))
-                    .array());
-            for (int offset = 0; offset < content.length; offset += SYNC_INTERVAL_BYTES) {
-                output.write(content, offset, Math.min(SYNC_INTERVAL_BYTES, content.length - offset));
-                channel.force(false);
-            }
-            channel.force(true);
+        try (OutputStream fileOutput = Files.newOutputStream(temporaryFile, CREATE, TRUNCATE_EXISTING, DSYNC);
+                var output = new ZstdOutputStreamNoFinalizer(
+                        new BufferedOutputStream(fileOutput, SYNC_INTERVAL_BYTES), COMPRESSION_LEVEL)) {
+            output.setChecksum(true);
+            var writer = new WireWriter((bytes, length) -> Uncheck.run(() -> output.write(bytes, 0, length)));
+            writer.writeInt(formatVersion);
+            contentWriter.accept(writer);
+            writer.flush();
         }
         Utils.atomicMoveFile(temporaryFile.toFile(), file.toAbsolutePath().toFile(), true);
     }
 
-    static byte[] read(Path file, int expectedVersion) throws IOException {
-        try (InputStream input = Files.newInputStream(file)) {
-            ByteBuffer header = ByteBuffer.wrap(input.readNBytes(HEADER_BYTES));
-            byte[] content = input.readAllBytes();
-            if (header.remaining() < HEADER_BYTES || header.getInt(Integer.BYTES) != computeChecksum(content)) {
-                throw new IOException("file=%s is corrupt: its checksum does not match".formatted(file));
-            }
-            if (header.getInt(0) != expectedVersion) {
+    /** Verifies the whole file before {@code contentReader} sees any of it. */
+    static <T> T read(Path file, int expectedVersion, Function<WireReader, T> contentReader) throws IOException {
+        try (InputStream verifiedInput = new ZstdInputStreamNoFinalizer(Files.newInputStream(file));
+                InputStream input = new ZstdInputStreamNoFinalizer(Files.newInputStream(file))) {
+            verifiedInput.transferTo(OutputStream.nullOutputStream());
+            var reader = new WireReader(
+                    (bytes, offset, length) -> Uncheck.getAsInt(() -> input.readNBytes(bytes, offset, length)));
+            int version = reader.readInt();
+            if (version != expectedVersion) {
                 throw new IOException(
-                        "file=%s has formatVersion=%d, expected %d".formatted(file, header.getInt(0), expectedVersion));
+                        "file=%s has formatVersion=%d, expected %d".formatted(file, version, expectedVersion));
             }
-            return content;
+            return contentReader.apply(reader);
+        } catch (ZstdIOException | WireFormatException exception) {
+            throw new IOException(
+                    "file=%s is corrupt or of another version: %s".formatted(file, exception.getMessage()), exception);
         }
-    }
-
-    private static int computeChecksum(byte[] content) {
-        var checksum = new CRC32C();
-        checksum.update(content);
-        return (int) checksum.getValue();
     }
 }

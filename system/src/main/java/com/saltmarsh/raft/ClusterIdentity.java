@@ -37,7 +37,7 @@ public record ClusterIdentity(long clusterId, List<String> initialMembers) {
     static @Nullable ClusterIdentity load(Path dataDirectory) throws IOException {
         Path file = dataDirectory.resolve(FILE_NAME);
         if (Files.exists(file)) {
-            return read(new WireReader(ChecksummedFile.read(file, FORMAT_VERSION)));
+            return ChecksummedFile.read(file, FORMAT_VERSION, ClusterIdentity::read);
         }
         if (Files.exists(dataDirectory.resolve(JRaftNode.DIRECTORY_NAME))) {
             throw new IOException("dataDirectory=%s has a Raft log but no %s file, so the log's cluster is unknown"
@@ -47,9 +47,7 @@ public record ClusterIdentity(long clusterId, List<String> initialMembers) {
     }
 
     void store(Path dataDirectory) throws IOException {
-        var writer = new WireWriter();
-        write(writer);
-        ChecksummedFile.write(dataDirectory.resolve(FILE_NAME), FORMAT_VERSION, writer.toByteArray());
+        ChecksummedFile.write(dataDirectory.resolve(FILE_NAME), FORMAT_VERSION, this::write);
     }
 
     void write(WireWriter writer) {

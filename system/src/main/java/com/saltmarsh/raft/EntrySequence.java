@@ -1,5 +1,7 @@
 package com.saltmarsh.raft;
 
+import com.saltmarsh.wire.WireReader;
+import com.saltmarsh.wire.WireWriter;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -37,18 +39,22 @@ final class EntrySequence {
         return data;
     }
 
-    byte[] encode() {
-        return ByteBuffer.allocate(2 * Long.BYTES)
-                .putLong(term)
-                .putLong(expectedSequence)
-                .array();
+    EntrySequence copy() {
+        var copy = new EntrySequence();
+        copy.term = term;
+        copy.expectedSequence = expectedSequence;
+        return copy;
     }
 
-    static EntrySequence decode(byte[] bytes) {
-        ByteBuffer buffer = ByteBuffer.wrap(bytes);
+    void write(WireWriter writer) {
+        writer.writeLong(term);
+        writer.writeLong(expectedSequence);
+    }
+
+    static EntrySequence read(WireReader reader) {
         var sequence = new EntrySequence();
-        sequence.term = buffer.getLong();
-        sequence.expectedSequence = buffer.getLong();
+        sequence.term = reader.readLong();
+        sequence.expectedSequence = reader.readLong();
         return sequence;
     }
 }

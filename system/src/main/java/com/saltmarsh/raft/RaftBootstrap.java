@@ -8,17 +8,19 @@ import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.option.BootstrapOptions;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import com.alipay.sofa.jraft.util.Utils;
+import com.saltmarsh.wire.WireWriter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Creates a cluster whose log starts with a snapshot. The vote filter makes the other replicas copy it. */
 public final class RaftBootstrap {
     private RaftBootstrap() {}
 
     /** Like {@link ClusterIdentity#format}, with {@code snapshot} as the state machine's first state. */
-    public static void formatWithSnapshot(Path dataDirectory, List<String> replicas, byte[] snapshot)
+    public static void formatWithSnapshot(Path dataDirectory, List<String> replicas, Consumer<WireWriter> snapshot)
             throws IOException, InterruptedException {
         ClusterIdentity identity = ClusterIdentity.generateIdentity(dataDirectory, replicas);
         Path directory = Files.createDirectories(dataDirectory.resolve(JRaftNode.DIRECTORY_NAME));
@@ -41,7 +43,7 @@ public final class RaftBootstrap {
             @Override
             public void onSnapshotSave(SnapshotWriter writer, Closure done) {
                 try {
-                    StateMachineAdapter.writeSnapshot(writer, new EntrySequence().encode(), snapshot);
+                    StateMachineAdapter.writeSnapshot(writer, new EntrySequence(), snapshot);
                     done.run(Status.OK());
                 } catch (IOException exception) {
                     done.run(new Status(RaftError.EIO, "%s", exception));

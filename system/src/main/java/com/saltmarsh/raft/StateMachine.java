@@ -1,6 +1,8 @@
 package com.saltmarsh.raft;
 
-import java.util.function.Supplier;
+import com.saltmarsh.wire.WireReader;
+import com.saltmarsh.wire.WireWriter;
+import java.util.function.Consumer;
 
 /**
  * The application behind a {@link RaftLog}. The two decode methods run on a Raft thread and must not touch the
@@ -12,7 +14,7 @@ import java.util.function.Supplier;
 public interface StateMachine<E, S> {
     E decodeEntry(byte[] entry);
 
-    S decodeSnapshot(byte[] snapshot);
+    S decodeSnapshot(WireReader snapshot);
 
     /** Applies a committed entry. Indexes increase but are not consecutive. */
     void applyEntry(long index, long term, E entry);
@@ -23,8 +25,8 @@ public interface StateMachine<E, S> {
     /** Ends the last {@link #startLeading}. Entries appended in that term may still be applied afterwards. */
     void stopLeading();
 
-    /** Returns an immutable view of the state, which another thread encodes. */
-    Supplier<byte[]> captureSnapshot();
+    /** Returns an immutable view of the state, which another thread writes. */
+    Consumer<WireWriter> captureSnapshot();
 
     /** Replaces the whole state. */
     void restoreSnapshot(S snapshot);

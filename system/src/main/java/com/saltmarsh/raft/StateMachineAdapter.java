@@ -9,11 +9,12 @@ import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.error.RaftException;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
+import com.saltmarsh.wire.WireWriter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
-import java.util.function.Supplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,7 +24,6 @@ final class StateMachineAdapter<E, S> implements com.alipay.sofa.jraft.StateMach
     private static final Logger LOG = LoggerFactory.getLogger(StateMachineAdapter.class);
     private static final int SNAPSHOT_VERSION = 1;
     private static final String STATE_FILE = "state";
-    private static final String SEQUENCE_FILE = "sequence";
     /** Backpressure: JRaft's thread waits while this many callbacks are queued on the executor. */
     private static final int MAX_QUEUED_CALLBACKS = 64;
 
@@ -77,12 +77,12 @@ final class StateMachineAdapter<E, S> implements com.alipay.sofa.jraft.StateMach
 
     @Override
     public void onSnapshotSave(SnapshotWriter writer, Closure done) {
-        byte[] encodedSequence = sequence.encode();
+        EntrySequence capturedSequence = sequence.copy();
         queueCallback(() -> {
-            Supplier<byte[]> view = stateMachine.captureSnapshot();
+            Consumer<WireWriter> view = stateMachine.captureSnapshot();
             blockingExecutor.execute(() -> {
                 try {
-                    writeSnapshot(writer, encodedSequence, view.get());
+                    writeSnapshot(writer, capturedSequence, view);
                     done.run(Status.OK());
                 } catch (IOException | RuntimeException exception) {
                     listener.handleFailure(exception);
@@ -92,24 +92,22 @@ final class StateMachineAdapter<E, S> implements com.alipay.sofa.jraft.StateMach
         });
     }
 
-    static void writeSnapshot(SnapshotWriter writer, byte[] encodedSequence, byte[] state) throws IOException {
-        writeFile(writer, SEQUENCE_FILE, encodedSequence);
-        writeFile(writer, STATE_FILE, state);
-    }
-
-    private static void writeFile(SnapshotWriter writer, String fileName, byte[] content) throws IOException {
-        ChecksummedFile.write(Path.of(writer.getPath(), fileName), SNAPSHOT_VERSION, content);
-        writer.addFile(fileName);
+    static void writeSnapshot(SnapshotWriter writer, EntrySequence sequence, Consumer<WireWriter> stateWriter)
+            throws IOException {
+        ChecksummedFile.write(Path.of(writer.getPath(), STATE_FILE), SNAPSHOT_VERSION, output -> {
+            sequence.write(output);
+            stateWriter.accept(output);
+        });
+        writer.addFile(STATE_FILE);
     }
 
     @Override
     public boolean onSnapshotLoad(SnapshotReader reader) {
         try {
-            sequence = EntrySequence.decode(
-                    ChecksummedFile.read(Path.of(reader.getPath(), SEQUENCE_FILE), SNAPSHOT_VERSION));
-
-            S snapshot = stateMachine.decodeSnapshot(
-                    ChecksummedFile.read(Path.of(reader.getPath(), STATE_FILE), SNAPSHOT_VERSION));
+            S snapshot = ChecksummedFile.read(Path.of(reader.getPath(), STATE_FILE), SNAPSHOT_VERSION, input -> {
+                sequence = EntrySequence.read(input);
+                return stateMachine.decodeSnapshot(input);
+            });
             queueCallback(() -> stateMachine.restoreSnapshot(snapshot));
             return true;
         } catch (IOException | RuntimeException exception) {

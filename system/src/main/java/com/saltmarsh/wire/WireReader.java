@@ -5,14 +5,21 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads what {@link WireWriter} wrote. Malformed input throws {@link WireFormatException}, and a length is checked
  * against the remaining input before anything is allocated for it.
  */
 public final class WireReader {
-    private final byte[] buffer;
-    private final int limit;
+    /** Fills part of a buffer, and returns the byte count, which is below {@code length} only at the end. */
+    public interface Source {
+        int readBytes(byte[] bytes, int offset, int length);
+    }
+
+    private final @Nullable Source source;
+    private byte[] buffer;
+    private int limit;
     private int position;
 
     public WireReader(byte[] buffer) {
@@ -23,6 +30,13 @@ public final class WireReader {
         this.buffer = buffer;
         this.position = offset;
         this.limit = offset + length;
+        this.source = null;
+    }
+
+    /** Reads a trusted source, whose remaining length is unknown. {@link #position} is then relative to a buffer. */
+    public WireReader(Source source) {
+        this.source = source;
+        this.buffer = new byte[WireWriter.STREAM_BUFFER_BYTES];
     }
 
     public long readLong() {
@@ -107,9 +121,22 @@ public final class WireReader {
     }
 
     private void requireBytes(int byteCount) {
-        if (byteCount < 0 || byteCount > limit - position) {
+        if (byteCount < 0 || (byteCount > limit - position && !tryFillBuffer(byteCount))) {
             throw new WireFormatException(
                     "byteCount=%d at position=%d exceeds limit=%d".formatted(byteCount, position, limit));
         }
+    }
+
+    private boolean tryFillBuffer(int byteCount) {
+        if (source == null) {
+            return false;
+        }
+        byte[] target = byteCount > buffer.length ? new byte[byteCount] : buffer;
+        limit -= position;
+        System.arraycopy(buffer, position, target, 0, limit);
+        buffer = target;
+        position = 0;
+        limit += source.readBytes(buffer, limit, buffer.length - limit);
+        return byteCount <= limit;
     }
 }

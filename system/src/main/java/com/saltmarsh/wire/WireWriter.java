@@ -7,12 +7,20 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** A growable buffer that writes the primitives of every binary format. {@link WireReader} reads them back. */
 public final class WireWriter {
     static final VarHandle LONG_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final int MAX_VARINT_BYTES = 10;
+    static final int STREAM_BUFFER_BYTES = 128 << 10;
 
+    /** Consumes the first {@code length} bytes of a buffer. */
+    public interface Sink {
+        void writeBytes(byte[] bytes, int length);
+    }
+
+    private final @Nullable Sink sink;
     private byte[] buffer;
     private int size;
 
@@ -21,7 +29,14 @@ public final class WireWriter {
     }
 
     public WireWriter(int initialCapacity) {
+        sink = null;
         buffer = new byte[initialCapacity];
+    }
+
+    /** Creates a writer that passes each full buffer to {@code sink}. Call {@link #flush} at the end. */
+    public WireWriter(Sink sink) {
+        this.sink = sink;
+        buffer = new byte[STREAM_BUFFER_BYTES];
     }
 
     /** Writes an unsigned LEB128 integer. A negative value takes ten bytes. */
@@ -96,7 +111,22 @@ public final class WireWriter {
         size = 0;
     }
 
+    /** Moves the buffered bytes to the sink, if this writer has one. */
+    public void flush() {
+        if (sink != null) {
+            sink.writeBytes(buffer, size);
+            size = 0;
+        }
+    }
+
     private void ensureCapacity(int byteCount) {
+        if (buffer.length - size < byteCount) {
+            flushOrGrow(byteCount);
+        }
+    }
+
+    private void flushOrGrow(int byteCount) {
+        flush();
         if (buffer.length - size < byteCount) {
             buffer = Arrays.copyOf(buffer, Math.max(Math.addExact(size, byteCount), buffer.length * 2));
         }

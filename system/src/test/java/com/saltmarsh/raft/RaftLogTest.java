@@ -174,7 +174,7 @@ class RaftLogTest {
                 Files.writeString(snapshot.toPath().resolve("state"), "corrupt content");
             }
             assertThatThrownBy(member::start).isInstanceOf(IOException.class);
-            assertThat(member.failure.getNow(null)).hasMessageContaining("checksum does not match");
+            assertThat(member.failure.getNow(null)).hasMessageContaining("is corrupt");
         }
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.error.RaftError;
+import com.saltmarsh.wire.Codec;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -26,7 +27,8 @@ class TermAppenderTest {
 
         var sequence = new EntrySequence();
         assertThat(sequence.acceptEntry(3, tasks.get(0).getData())).containsExactly(0);
-        var restored = EntrySequence.decode(sequence.encode());
+        var codec = new Codec<>(EntrySequence::write, EntrySequence::read);
+        var restored = codec.decode(codec.encode(sequence));
         assertThat(restored.acceptEntry(3, tasks.get(2).getData())).isNull();
         assertThat(restored.acceptEntry(4, EntrySequence.addPrefix(0, new byte[] {9})))
                 .containsExactly(9);

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.saltmarsh.security.ClusterTls;
 import com.saltmarsh.security.SecretsDirectory;
 import com.saltmarsh.transport.Address;
+import com.saltmarsh.wire.WireReader;
+import com.saltmarsh.wire.WireWriter;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -18,7 +20,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
+import java.util.function.Consumer;
 import org.apache.commons.io.FileUtils;
 
 /** Replicas with real sockets and disks in one JVM. Their state is the list of applied entries. */
@@ -149,8 +151,8 @@ final class TestGroup implements AutoCloseable {
         }
 
         @Override
-        public List<String> decodeSnapshot(byte[] snapshot) {
-            return new String(snapshot, UTF_8).lines().toList();
+        public List<String> decodeSnapshot(WireReader snapshot) {
+            return snapshot.readList(WireReader::readString);
         }
 
         @Override
@@ -169,10 +171,10 @@ final class TestGroup implements AutoCloseable {
         }
 
         @Override
-        public synchronized Supplier<byte[]> captureSnapshot() {
+        public synchronized Consumer<WireWriter> captureSnapshot() {
             snapshotCount++;
             List<String> view = List.copyOf(entries);
-            return () -> String.join("\n", view).getBytes(UTF_8);
+            return output -> output.writeList(view, (entry, _) -> output.writeString(entry));
         }
 
         @Override

@@ -3,8 +3,8 @@ package com.saltmarsh.node.wallet;
 import com.saltmarsh.admin.WalletAccess;
 import com.saltmarsh.node.EventRecorder;
 import com.saltmarsh.node.Halt;
-import com.saltmarsh.node.PollScheduler;
-import com.saltmarsh.node.WalletLink;
+import com.saltmarsh.node.ProtocolDriver;
+import com.saltmarsh.node.WalletConnection;
 import com.saltmarsh.protocol.Clock;
 import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.ledger.AdminCommand;
@@ -21,6 +21,8 @@ import com.saltmarsh.raft.ReplicaStatus;
 import com.saltmarsh.raft.StateMachine;
 import com.saltmarsh.transport.ConnectionListener;
 import com.saltmarsh.transport.EventLoops;
+import com.saltmarsh.wire.WireReader;
+import com.saltmarsh.wire.WireWriter;
 import io.netty.channel.EventLoop;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.security.SecureRandom;
@@ -33,8 +35,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /**
  * A {@link WalletReplica} on the Raft log. The replica is confined to one event loop, which has no sockets and does no
@@ -46,17 +48,17 @@ final class ReplicatedWallet implements WalletAccess {
     private final Map<Long, CompletableFuture<CommandResult>> pendingProposals = new ConcurrentHashMap<>();
     private final WalletReplica replica;
     private final RaftLog log;
-    private final PollScheduler pollScheduler;
+    private final ProtocolDriver driver;
     private final WalletMetrics metrics;
 
     ReplicatedWallet(
             RaftConfig config, RaftTransport transport, Timeouts timeouts, Clock clock, PrometheusRegistry registry) {
         replica = new WalletReplica(timeouts, clock, this::appendCommand, new EventRecorder(registry));
-        log = new RaftLog(config, transport, new LedgerStateMachine(), this::runOnLoop, Halt::halt);
-        pollScheduler = new PollScheduler(loop, replica);
+        driver = new ProtocolDriver(loop, replica);
+        log = new RaftLog(config, transport, new LedgerStateMachine(), driver, Halt::halt);
         metrics = new WalletMetrics(registry, log);
         var _ = loop.scheduleWithFixedDelay(
-                () -> runOnLoop(() -> metrics.sampleLedger(replica.getLedger(), clock.getEpochMillis())),
+                () -> driver.execute(() -> metrics.sampleLedger(replica.getLedger(), clock.getEpochMillis())),
                 0,
                 WalletMetrics.SAMPLE_INTERVAL_MILLIS,
                 TimeUnit.MILLISECONDS);
@@ -67,7 +69,7 @@ final class ReplicatedWallet implements WalletAccess {
     }
 
     ConnectionListener createPeerListener() {
-        return new WalletLink(this::runOnLoop, new PeerHandler());
+        return new WalletConnection(driver, new PeerHandler());
     }
 
     @Override
@@ -109,7 +111,7 @@ final class ReplicatedWallet implements WalletAccess {
     @Override
     public CompletableFuture<List<byte[]>> requestSamples() {
         var samples = new CompletableFuture<List<byte[]>>();
-        runOnLoop(() -> replica.requestSamples(samples::complete));
+        driver.execute(() -> replica.requestSamples(samples::complete));
         return samples;
     }
 
@@ -122,30 +124,23 @@ final class ReplicatedWallet implements WalletAccess {
         log.appendEntry(term, StorageFormat.ENTRY_CODEC.encode(new LogEntry(0, command)));
     }
 
-    private void runOnLoop(Runnable task) {
-        loop.execute(Halt.guardTask(() -> {
-            pollScheduler.requestPoll();
-            task.run();
-        }));
-    }
-
-    private final class PeerHandler implements WalletLink.Handler {
+    private final class PeerHandler implements WalletConnection.Handler {
         @Override
-        public void onConnected(WalletLink link) {
+        public void onConnected(WalletConnection connection) {
             metrics.peerConnections.inc();
-            replica.onConnected(link);
+            replica.onConnected(connection);
         }
 
         @Override
-        public void onMessage(WalletLink link, Message message) {
+        public void onMessage(WalletConnection connection, Message message) {
             metrics.countMessage(message);
-            replica.onMessage(link, message);
+            replica.onMessage(connection, message);
         }
 
         @Override
-        public void onClosed(WalletLink link) {
+        public void onClosed(WalletConnection connection) {
             metrics.peerConnections.dec();
-            replica.onClosed(link);
+            replica.onClosed(connection);
         }
     }
 
@@ -158,8 +153,8 @@ final class ReplicatedWallet implements WalletAccess {
         }
 
         @Override
-        public LedgerSnapshot decodeSnapshot(byte[] snapshot) {
-            return StorageFormat.SNAPSHOT_CODEC.decode(snapshot);
+        public LedgerSnapshot decodeSnapshot(WireReader snapshot) {
+            return StorageFormat.SNAPSHOT_CODEC.read(snapshot);
         }
 
         @Override
@@ -185,13 +180,13 @@ final class ReplicatedWallet implements WalletAccess {
         }
 
         @Override
-        public Supplier<byte[]> captureSnapshot() {
+        public Consumer<WireWriter> captureSnapshot() {
             LedgerSnapshot snapshot = replica.getLedger().captureSnapshot();
-            return () -> {
-                byte[] encoded = StorageFormat.SNAPSHOT_CODEC.encode(snapshot);
+            return output -> {
+                long startNanos = System.nanoTime();
+                StorageFormat.SNAPSHOT_CODEC.write(snapshot, output);
                 metrics.snapshots.inc();
-                metrics.snapshotBytes.set(encoded.length);
-                return encoded;
+                metrics.snapshotSeconds.set((System.nanoTime() - startNanos) / 1e9);
             };
         }
 

@@ -25,7 +25,7 @@ final class WalletMetrics {
 
     final Gauge isLeader;
     final Gauge peerConnections;
-    final Gauge snapshotBytes;
+    final Gauge snapshotSeconds;
     final Counter electionsWon;
     final Counter entries;
     final Counter entryBytes;
@@ -62,7 +62,7 @@ final class WalletMetrics {
         appliedIndex = addGauge("applied_index", "Index of the last applied log entry");
         uncommittedBytes = addGauge("uncommitted_bytes", "Size of the leader's entries that wait for a quorum");
         snapshots = addCounter("snapshots_total", "Snapshots taken");
-        snapshotBytes = addGauge("snapshot_bytes", "Size of the last snapshot taken");
+        snapshotSeconds = addGauge("snapshot_seconds", "Time that a background thread took to write the last snapshot");
         loopCpuSeconds =
                 addCounter("loop_cpu_seconds_total", "CPU time of the ledger's thread; a rate of 1 is saturation");
         campaigns = addGauge("campaigns", "Campaigns in the ledger");

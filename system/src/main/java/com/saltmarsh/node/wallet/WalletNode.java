@@ -8,7 +8,7 @@ import com.saltmarsh.http.Router;
 import com.saltmarsh.node.NodeOptions;
 import com.saltmarsh.node.NodeProcess;
 import com.saltmarsh.node.SystemClock;
-import com.saltmarsh.node.WalletLink;
+import com.saltmarsh.node.WalletConnection;
 import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.Ledger;
@@ -70,7 +70,7 @@ public final class WalletNode {
                 .listen(
                         peerAddress,
                         Map.of(
-                                WalletLink.SERVICE,
+                                WalletConnection.SERVICE,
                                 wallet::createPeerListener,
                                 ReceiptNode.SERVICE,
                                 receipts::createListener));
@@ -92,7 +92,8 @@ public final class WalletNode {
     public static void restoreBackup(WalletBackup backup, Path dataDirectory, List<String> replicas)
             throws IOException, InterruptedException {
         LedgerSnapshot snapshot = PendingRestore.prepareSnapshot(backup.snapshot(), backup.timeMillis());
-        RaftBootstrap.formatWithSnapshot(dataDirectory, replicas, StorageFormat.SNAPSHOT_CODEC.encode(snapshot));
+        RaftBootstrap.formatWithSnapshot(
+                dataDirectory, replicas, output -> StorageFormat.SNAPSHOT_CODEC.write(snapshot, output));
     }
 
     /** Prepares the exit. The log needs no closing, because it acknowledges nothing before it is synced. */

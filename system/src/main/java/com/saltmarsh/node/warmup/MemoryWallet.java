@@ -3,7 +3,7 @@ package com.saltmarsh.node.warmup;
 import com.saltmarsh.campaign.Campaign;
 import com.saltmarsh.node.ProtocolDriver;
 import com.saltmarsh.node.SystemClock;
-import com.saltmarsh.node.WalletLink;
+import com.saltmarsh.node.WalletConnection;
 import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.ledger.AdminCommand.CampaignChange;
 import com.saltmarsh.protocol.ledger.AdminCommand.PutCampaigns;
@@ -15,7 +15,7 @@ import io.netty.channel.EventLoop;
 import java.util.List;
 
 /** A wallet leader with no Raft and no disk, which holds the warm-up's campaigns. */
-final class MemoryWallet implements WalletLink.Handler {
+final class MemoryWallet implements WalletConnection.Handler {
     private static final long TERM = 1;
 
     private final WalletReplica replica;
@@ -33,22 +33,22 @@ final class MemoryWallet implements WalletLink.Handler {
     }
 
     ConnectionListener createListener() {
-        return new WalletLink(driver, this);
+        return new WalletConnection(driver, this);
     }
 
     @Override
-    public void onConnected(WalletLink link) {
-        replica.onConnected(link);
+    public void onConnected(WalletConnection connection) {
+        replica.onConnected(connection);
     }
 
     @Override
-    public void onMessage(WalletLink link, Message message) {
-        replica.onMessage(link, message);
+    public void onMessage(WalletConnection connection, Message message) {
+        replica.onMessage(connection, message);
     }
 
     @Override
-    public void onClosed(WalletLink link) {
-        replica.onClosed(link);
+    public void onClosed(WalletConnection connection) {
+        replica.onClosed(connection);
     }
 
     private void commitCommand(Command command) {

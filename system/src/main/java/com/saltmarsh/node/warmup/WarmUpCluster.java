@@ -3,7 +3,7 @@ package com.saltmarsh.node.warmup;
 import com.saltmarsh.campaign.Campaign;
 import com.saltmarsh.node.NodeContext;
 import com.saltmarsh.node.StreamConnection;
-import com.saltmarsh.node.WalletLink;
+import com.saltmarsh.node.WalletConnection;
 import com.saltmarsh.node.bidder.BidderNode;
 import com.saltmarsh.node.gateway.CellNode;
 import com.saltmarsh.protocol.Timeouts;
@@ -58,7 +58,7 @@ final class WarmUpCluster implements AutoCloseable {
         peerSocket = transport.listen(
                 ANY_LOOPBACK_PORT,
                 Map.of(
-                        WalletLink.SERVICE,
+                        WalletConnection.SERVICE,
                         wallet::createListener,
                         StreamConnection.SERVICE,
                         () -> getCell().createStreamListener()));

@@ -22,23 +22,23 @@ import org.slf4j.LoggerFactory;
  * <p>A silent connection is closed, because TCP's retransmission backoff would outlast the partition. Silence is
  * counted in timer runs, so a local pause of any length counts once.
  */
-public final class WalletLink implements com.saltmarsh.protocol.Connection, ConnectionListener {
+public final class WalletConnection implements com.saltmarsh.protocol.Connection, ConnectionListener {
     public static final Service SERVICE = new Service("wallet", 1);
-    private static final Logger LOG = LoggerFactory.getLogger(WalletLink.class);
+    private static final Logger LOG = LoggerFactory.getLogger(WalletConnection.class);
     private static final byte[] PING = new byte[0];
     private static final long PING_INTERVAL_MILLIS = 500;
     private static final int MAX_SILENT_INTERVALS = 4;
     private static final int MAX_QUEUED_MESSAGES = 4096;
 
-    /** Receives a link's events, in order, on the link's executor. */
+    /** Receives a connection's events, in order, on the connection's executor. */
     public interface Handler {
-        /** The link may be used from here on. */
-        default void onConnected(WalletLink link) {}
+        /** The connection may be used from here on. */
+        default void onConnected(WalletConnection connection) {}
 
-        void onMessage(WalletLink link, Message message);
+        void onMessage(WalletConnection connection, Message message);
 
-        /** Called exactly once, also for a link that never connected. */
-        void onClosed(WalletLink link);
+        /** Called exactly once, also for a connection that never connected. */
+        void onClosed(WalletConnection connection);
     }
 
     private final Executor executor;
@@ -50,18 +50,18 @@ public final class WalletLink implements com.saltmarsh.protocol.Connection, Conn
     /** Confined to the executor. */
     private boolean isClosed;
 
-    public WalletLink(Executor executor, Handler handler) {
+    public WalletConnection(Executor executor, Handler handler) {
         this.executor = executor;
         this.handler = handler;
     }
 
     @Override
     public void send(Message message) {
-        Connection connection = Objects.requireNonNull(socket);
-        if (connection.getEventLoop().inEventLoop()) {
-            writeMessage(connection, message);
+        Connection openSocket = Objects.requireNonNull(socket);
+        if (openSocket.getEventLoop().inEventLoop()) {
+            writeMessage(openSocket, message);
         } else {
-            connection.getEventLoop().execute(Halt.guardTask(() -> writeMessage(connection, message)));
+            openSocket.getEventLoop().execute(Halt.guardTask(() -> writeMessage(openSocket, message)));
         }
     }
 
@@ -72,14 +72,14 @@ public final class WalletLink implements com.saltmarsh.protocol.Connection, Conn
     }
 
     @Override
-    public void onOpen(Connection connection) {
-        socket = connection;
-        scheduleLivenessCheck(connection);
+    public void onOpen(Connection openSocket) {
+        socket = openSocket;
+        scheduleLivenessCheck(openSocket);
         executor.execute(() -> handler.onConnected(this));
     }
 
     @Override
-    public void onFrame(Connection connection, byte[] bytes, int offset, int length) {
+    public void onFrame(Connection openSocket, byte[] bytes, int offset, int length) {
         silentIntervalCount = 0;
         if (length == 0) {
             return;
@@ -88,9 +88,9 @@ public final class WalletLink implements com.saltmarsh.protocol.Connection, Conn
         if (queuedMessageCount.incrementAndGet() > MAX_QUEUED_MESSAGES) {
             LOG.warn(
                     "Closing connection to peer={}: it has more than {} unprocessed messages",
-                    connection,
+                    openSocket,
                     MAX_QUEUED_MESSAGES);
-            connection.close();
+            openSocket.close();
             return;
         }
         executor.execute(() -> {
@@ -103,37 +103,37 @@ public final class WalletLink implements com.saltmarsh.protocol.Connection, Conn
 
     /** Part of a large frame also ends the silence. */
     @Override
-    public void onReadComplete(Connection connection) {
+    public void onReadComplete(Connection openSocket) {
         silentIntervalCount = 0;
     }
 
     @Override
-    public void onClose(Connection connection) {
+    public void onClose(Connection openSocket) {
         executor.execute(() -> handler.onClosed(this));
     }
 
-    private void writeMessage(Connection connection, Message message) {
+    private void writeMessage(Connection openSocket, Message message) {
         var frame = new WireWriter();
         MessageCodec.INSTANCE.write(message, frame);
-        connection.send(frame);
+        openSocket.send(frame);
         hasSentInInterval = true;
     }
 
-    private void scheduleLivenessCheck(Connection connection) {
-        var _ = connection
+    private void scheduleLivenessCheck(Connection openSocket) {
+        var _ = openSocket
                 .getEventLoop()
-                .schedule(() -> checkLiveness(connection), PING_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+                .schedule(() -> checkLiveness(openSocket), PING_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
 
-    private void checkLiveness(Connection connection) {
-        if (connection.isClosed() || ++silentIntervalCount > MAX_SILENT_INTERVALS) {
-            connection.close();
+    private void checkLiveness(Connection openSocket) {
+        if (openSocket.isClosed() || ++silentIntervalCount > MAX_SILENT_INTERVALS) {
+            openSocket.close();
             return;
         }
         if (!hasSentInInterval) {
-            connection.send(PING);
+            openSocket.send(PING);
         }
         hasSentInInterval = false;
-        scheduleLivenessCheck(connection);
+        scheduleLivenessCheck(openSocket);
     }
 }
