@@ -1,0 +1,268 @@
+package com.saltmarsh.benchmarks.wallet;
+
+import com.saltmarsh.protocol.Timeouts;
+import com.saltmarsh.protocol.message.CellMessage.CellHello;
+import com.saltmarsh.protocol.message.CellMessage.CellPhase;
+import com.saltmarsh.protocol.message.CellMessage.CellProgress;
+import com.saltmarsh.protocol.message.CellMessage.CellReport;
+import com.saltmarsh.protocol.message.CellMessage.GrantBatch;
+import com.saltmarsh.protocol.message.CellMessage.GrantReply;
+import com.saltmarsh.protocol.message.CellMessage.GrantRequest;
+import com.saltmarsh.protocol.message.CellMessage.LeaseOpened;
+import com.saltmarsh.protocol.message.CellMessage.ReportReply;
+import com.saltmarsh.protocol.message.CellMessage.StreamRange;
+import com.saltmarsh.protocol.message.Message;
+import com.saltmarsh.protocol.model.Amounts;
+import com.saltmarsh.protocol.model.LeaseState;
+import com.saltmarsh.protocol.model.LeaseTerms;
+import com.saltmarsh.protocol.model.NodeInfo;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends the wallet what a cell would send under Zipf 1.0 demand, without requests, receipts or bidders: spend merged
+ * per stream and report, refills at half of a slice, and on-demand grants. Confined to one event loop.
+ */
+final class SyntheticCell extends SyntheticNode {
+    private static final long PRICE_MICROS = 2_500;
+    private static final int STANDING_PRICES = 128;
+    private static final int SLICE_SECONDS = 10;
+    private static final int MAX_REFILLS_PER_REPORT = 2048;
+    private static final long URGENT_INTERVAL_NANOS = 25_000_000;
+    private static final long GRANT_DEADLINE_NANOS = 8_000_000;
+    /** Later replies are not measured. */
+    private static final long GRANT_TIMEOUT_NANOS = 500_000_000;
+    /** A prime, which scatters the busy campaigns over the ledger's pages. */
+    private static final long RANK_MULTIPLIER = 1_000_003;
+
+    private static final class Stream {
+        final long id;
+        final Int2LongOpenHashMap sliceSpend = new Int2LongOpenHashMap();
+        Amounts grantSpend = new Amounts();
+        long reportedSequence;
+        long nextSequence;
+
+        Stream(long id) {
+            this.id = id;
+        }
+    }
+
+    private record SentBatch(long sendNanos, List<GrantRequest> requests) {}
+
+    private final LeaseTerms terms;
+    private final LoadStatistics statistics;
+    private final SplittableRandom random;
+    private final long[] heldMicros;
+    private final double logCampaignCount;
+    private final BitSet awaitedRefills = new BitSet();
+    private final Queue<Integer> refillRanks = new ArrayDeque<>();
+    private final List<Stream> streams = new ArrayList<>();
+    private final Map<Long, Stream> streamsById = new HashMap<>();
+    private final Map<Long, SentBatch> unansweredBatches = new LinkedHashMap<>();
+    private @Nullable CellReport unansweredReport;
+    private long leaseId;
+    private long reportSequence;
+    private long lastBatchId;
+    private long leaderMillis;
+    private long reportNanos = System.nanoTime();
+    private long tickNanos = System.nanoTime();
+    private double bidsPerSecond;
+    private double onDemandShare;
+    private double dueBidCount;
+
+    /** The cell has no receipt store, so it advertises {@code storeAddress}, that of a wallet replica. */
+    SyntheticCell(
+            int index,
+            String storeAddress,
+            int campaignCount,
+            LeaseTerms.GrantMode grantMode,
+            LoadStatistics statistics) {
+        super(NodeInfo.Role.GATEWAY, "gateway-" + index, "gateway-host-" + index, storeAddress);
+        this.statistics = statistics;
+        terms = new LeaseTerms(nodeInfo, LeaseTerms.Durability.LOCAL, grantMode);
+        random = new SplittableRandom(index);
+        heldMicros = new long[campaignCount];
+        logCampaignCount = Math.log(campaignCount + 1.0);
+        for (int rank = 1; rank <= campaignCount; rank++) {
+            queueRefill(rank);
+        }
+    }
+
+    void setLoad(double newBidsPerSecond, double newOnDemandShare) {
+        bidsPerSecond = newBidsPerSecond;
+        onDemandShare = newOnDemandShare;
+    }
+
+    /** Runs every millisecond. Bids are open loop: they fall due whether or not the wallet answers. */
+    void runTick() {
+        long nowNanos = System.nanoTime();
+        dueBidCount += bidsPerSecond * (nowNanos - tickNanos) / 1e9;
+        tickNanos = nowNanos;
+        if (dueBidCount >= 1 && !streams.isEmpty()) {
+            generateBids((long) dueBidCount);
+            dueBidCount %= 1;
+        }
+        long intervalNanos = refillRanks.isEmpty() ? Timeouts.HEARTBEAT_NANOS : URGENT_INTERVAL_NANOS;
+        if (leaseId != 0 && unansweredReport == null && nowNanos - reportNanos >= intervalNanos) {
+            unansweredReport = createReport(nowNanos);
+            reportNanos = System.nanoTime();
+            sendToLeader(unansweredReport);
+        }
+    }
+
+    @Override
+    void handleNewLeader() {
+        sendToLeader(new CellHello(term, terms, leaseId));
+        if (unansweredReport != null) {
+            sendToLeader(unansweredReport);
+        }
+    }
+
+    @Override
+    void handleLeaderMessage(Message message) {
+        switch (message) {
+            case LeaseOpened opened -> leaseId = opened.leaseId();
+            case ReportReply reply
+            when unansweredReport != null && reply.reportSequence() == reportSequence -> {
+                unansweredReport.refillRequests().forEach((campaignIndex, _) -> awaitedRefills.clear(campaignIndex));
+                unansweredReport = null;
+                handleReportReply(reply);
+            }
+            case GrantReply reply -> handleGrantReply(reply);
+            default -> {}
+        }
+    }
+
+    private void generateBids(long bidCount) {
+        List<GrantRequest> requests = new ArrayList<>();
+        for (long remainingCount = bidCount; remainingCount > 0; remainingCount--) {
+            int rank = (int) Math.exp(random.nextDouble(logCampaignCount));
+            int campaignIndex = toCampaignIndex(rank);
+            Stream stream = streams.get(random.nextInt(streams.size()));
+            if (heldMicros[campaignIndex] < PRICE_MICROS || random.nextDouble() < onDemandShare) {
+                var prices = new Amounts();
+                prices.add(campaignIndex, PRICE_MICROS);
+                requests.add(new GrantRequest(stream.id, stream.nextSequence, prices));
+            } else {
+                heldMicros[campaignIndex] -= PRICE_MICROS;
+                stream.sliceSpend.addTo(campaignIndex, PRICE_MICROS);
+            }
+            stream.nextSequence++;
+            // Small budgets have thin slices, which cause about one refill per ten bids. These budgets are large.
+            if (heldMicros[campaignIndex] <= computeTargetMicros(rank) / 2 || random.nextInt(10) == 0) {
+                queueRefill(rank);
+            }
+        }
+        statistics.recordBids(bidCount - requests.size(), PRICE_MICROS);
+        if (!requests.isEmpty()) {
+            statistics.requestedGrants.add(requests.size());
+            unansweredBatches.put(++lastBatchId, new SentBatch(System.nanoTime(), requests));
+            sendToLeader(new GrantBatch(leaseId, lastBatchId, GRANT_DEADLINE_NANOS, requests));
+        }
+    }
+
+    private CellReport createReport(long nowNanos) {
+        unansweredBatches.values().removeIf(batch -> nowNanos - batch.sendNanos() > GRANT_TIMEOUT_NANOS);
+        // The ledger refuses a grant for a reported offer, so a range ends before the first undecided one.
+        Map<Long, Long> undecidedSequences = new HashMap<>();
+        for (SentBatch batch : unansweredBatches.values()) {
+            batch.requests().forEach(request -> undecidedSequences.putIfAbsent(request.streamId(), request.sequence()));
+        }
+        List<StreamRange> ranges = new ArrayList<>();
+        for (Stream stream : streams) {
+            long toSequence = undecidedSequences.getOrDefault(stream.id, stream.nextSequence);
+            var sliceSpend = new Amounts();
+            stream.sliceSpend
+                    .int2LongEntrySet()
+                    .fastForEach(entry -> sliceSpend.add(entry.getIntKey(), entry.getLongValue()));
+            statistics.spendEntries.add(sliceSpend.size());
+            ranges.add(new StreamRange(
+                    stream.id, stream.reportedSequence, toSequence, sliceSpend, stream.grantSpend, List.of(), false));
+            stream.reportedSequence = toSequence;
+            stream.sliceSpend.clear();
+            stream.grantSpend = new Amounts();
+        }
+        long grantTerm = terms.grantMode() == LeaseTerms.GrantMode.MEMORY ? term : 0;
+        Amounts refillRequests = takeRefillRequests();
+        var balances = new Amounts();
+        refillRequests.forEach((campaignIndex, _) -> balances.add(campaignIndex, heldMicros[campaignIndex]));
+        var progress = new CellProgress(++reportSequence, leaderMillis, 0, 1, 1, 1);
+        return new CellReport(
+                leaseId,
+                progress,
+                CellPhase.SERVING,
+                ranges,
+                new Amounts(),
+                balances,
+                refillRequests,
+                grantTerm,
+                List.of());
+    }
+
+    private Amounts takeRefillRequests() {
+        var requests = new Amounts();
+        while (!refillRanks.isEmpty() && requests.size() < MAX_REFILLS_PER_REPORT) {
+            int rank = refillRanks.remove();
+            int campaignIndex = toCampaignIndex(rank);
+            requests.add(campaignIndex, Math.max(1, computeTargetMicros(rank) - heldMicros[campaignIndex]));
+        }
+        statistics.refillEntries.add(requests.size());
+        return requests;
+    }
+
+    private void handleReportReply(ReportReply reply) {
+        if (reply.state() != LeaseState.OPEN) {
+            throw new IllegalStateException("leaseId=%d has state=%s".formatted(leaseId, reply.state()));
+        }
+        statistics.reportNanos.recordValue(System.nanoTime() - reportNanos);
+        leaderMillis = reply.leaderMillis();
+        reply.refills().forEach((campaignIndex, micros) -> heldMicros[campaignIndex] += micros);
+        for (long streamId : reply.openStreamIds()) {
+            if (!streamsById.containsKey(streamId)) {
+                streams.add(streamsById.computeIfAbsent(streamId, Stream::new));
+            }
+        }
+        if (refillRanks.isEmpty()) {
+            started.complete(null);
+        }
+    }
+
+    private void handleGrantReply(GrantReply reply) {
+        SentBatch batch = unansweredBatches.remove(reply.batchId());
+        if (batch != null && !reply.grants().isEmpty()) {
+            statistics.grantNanos.recordValueWithCount(
+                    System.nanoTime() - batch.sendNanos(), reply.grants().size());
+            statistics.recordBids(reply.grants().size(), PRICE_MICROS);
+            reply.grants()
+                    .forEach(grant -> Objects.requireNonNull(streamsById.get(grant.streamId()))
+                            .grantSpend
+                            .add(grant.campaignIndex(), grant.priceMicros()));
+        }
+    }
+
+    private void queueRefill(int rank) {
+        if (!awaitedRefills.get(toCampaignIndex(rank))) {
+            awaitedRefills.set(toCampaignIndex(rank));
+            refillRanks.add(rank);
+        }
+    }
+
+    private long computeTargetMicros(int rank) {
+        return PRICE_MICROS
+                * Math.max(STANDING_PRICES, (long) (SLICE_SECONDS * bidsPerSecond / (rank * logCampaignCount)));
+    }
+
+    private int toCampaignIndex(int rank) {
+        return (int) (rank * RANK_MULTIPLIER % heldMicros.length);
+    }
+}

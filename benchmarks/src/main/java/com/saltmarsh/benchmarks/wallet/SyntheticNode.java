@@ -1,0 +1,57 @@
+package com.saltmarsh.benchmarks.wallet;
+
+import com.saltmarsh.node.WalletConnection;
+import com.saltmarsh.protocol.message.Message;
+import com.saltmarsh.protocol.message.Message.LeaderAnnouncement;
+import com.saltmarsh.protocol.model.NodeInfo;
+import com.saltmarsh.transport.Address;
+import com.saltmarsh.transport.Transport;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/** The wallet's view of a gateway or bidder: a connection to every replica, and messages to the leader. */
+abstract class SyntheticNode implements WalletConnection.Handler {
+    /** Completes when the node has its lease or stream. */
+    final CompletableFuture<Void> started = new CompletableFuture<>();
+
+    final NodeInfo nodeInfo;
+    long term;
+    private @Nullable WalletConnection leader;
+
+    SyntheticNode(NodeInfo.Role role, String name, String hostId, String peerAddress) {
+        nodeInfo = new NodeInfo(role, name, ThreadLocalRandom.current().nextLong(), hostId, "", peerAddress, "");
+    }
+
+    abstract void handleNewLeader();
+
+    abstract void handleLeaderMessage(Message message);
+
+    final void connectToWallets(Transport transport, List<Address> wallets) {
+        wallets.forEach(address ->
+                transport.connect(address, WalletConnection.SERVICE, new WalletConnection(Runnable::run, this)));
+    }
+
+    final void sendToLeader(Message message) {
+        if (leader != null) {
+            leader.send(message);
+        }
+    }
+
+    @Override
+    public final void onMessage(WalletConnection connection, Message message) {
+        if (message instanceof LeaderAnnouncement announcement && announcement.term() > term) {
+            term = announcement.term();
+            leader = connection;
+            handleNewLeader();
+        } else if (connection.equals(leader)) {
+            handleLeaderMessage(message);
+        }
+    }
+
+    @Override
+    public final void onClosed(WalletConnection connection) {
+        throw new IllegalStateException("node=%s lost a wallet connection".formatted(nodeInfo.name()));
+    }
+}

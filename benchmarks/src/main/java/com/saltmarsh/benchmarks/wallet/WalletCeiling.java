@@ -1,0 +1,247 @@
+package com.saltmarsh.benchmarks.wallet;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.MappingIterator;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.saltmarsh.admin.client.AdminClient;
+import com.saltmarsh.campaign.Campaign;
+import com.saltmarsh.campaign.CampaignJson;
+import com.saltmarsh.load.workload.Workload;
+import com.saltmarsh.load.workload.WorkloadSpec;
+import com.saltmarsh.node.Halt;
+import com.saltmarsh.protocol.model.LeaseTerms.GrantMode;
+import com.saltmarsh.security.ClusterTls;
+import com.saltmarsh.security.Scope;
+import com.saltmarsh.security.TokenFile;
+import com.saltmarsh.transport.Address;
+import com.saltmarsh.transport.EventLoops;
+import com.saltmarsh.transport.Transport;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Drives real wallet replicas with synthetic cells, and checks the ledger's spend against what they funded. */
+@Command(name = "wallet-ceiling", mixinStandardHelpOptions = true, showDefaultValues = true)
+public final class WalletCeiling implements Callable<Integer> {
+    private static final long BUDGET_MICROS = 100_000_000_000_000L;
+    private static final int IMPORT_BATCH_SIZE = 20_000;
+    private static final int MAX_STARTING_CELLS = 16;
+    private static final int MAX_STARTING_BIDDERS = 32;
+    private static final int START_TIMEOUT_SECONDS = 300;
+
+    @Option(names = "--wallets", required = true, split = ",", description = "Peer addresses of an unused wallet.")
+    private List<Address> wallets;
+
+    @Option(names = "--wallet-urls", required = true, split = ",", description = "The replicas' HTTP addresses.")
+    private List<String> walletUrls;
+
+    @Option(names = "--secrets-dir", required = true)
+    private Path secretsDirectory;
+
+    @Option(names = "--cells", defaultValue = "32")
+    private int cellCount;
+
+    @Option(names = "--bidders", defaultValue = "400")
+    private int bidderCount;
+
+    @Option(names = "--campaigns", defaultValue = "40000")
+    private int campaignCount;
+
+    @Option(
+            names = "--rates",
+            split = ",",
+            defaultValue = "250000,750000,2000000",
+            description = "Bids/s of each step.")
+    private List<Long> rates;
+
+    @Option(names = "--step-seconds", defaultValue = "30")
+    private int stepSeconds;
+
+    @Option(names = "--warm-up-seconds", defaultValue = "30")
+    private int warmUpSeconds;
+
+    @Option(names = "--on-demand-share", defaultValue = "0.004", description = "0.94 models a cascade.")
+    private double onDemandShare;
+
+    @Option(names = "--grant-mode", defaultValue = "committed")
+    private GrantMode grantMode;
+
+    @Option(names = "--threads", defaultValue = "1")
+    private int threadCount;
+
+    private final LoadStatistics statistics = new LoadStatistics();
+    private final Map<SyntheticCell, EventLoop> cellLoops = new HashMap<>();
+
+    public static void main(String[] arguments) {
+        Thread.setDefaultUncaughtExceptionHandler((_, exception) -> Halt.halt(exception));
+        System.exit(new CommandLine(new WalletCeiling())
+                .registerConverter(Address.class, Address::parse)
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .execute(arguments));
+    }
+
+    @Override
+    public Integer call() throws Exception {
+        String token = new TokenFile(secretsDirectory)
+                .readTokens().stream()
+                        .filter(candidate -> candidate.scope() == Scope.ADMIN)
+                        .findFirst()
+                        .orElseThrow()
+                        .secret();
+        List<AdminClient> replicas = walletUrls.stream()
+                .map(url -> new AdminClient(List.of(url), token))
+                .toList();
+        if (scrapeMetrics(replicas).getFirst().getOrDefault("campaigns", 0.0) > 0) {
+            throw new IllegalStateException("the wallet has campaigns, which this benchmark would charge");
+        }
+        importCampaigns(replicas.getFirst());
+        long startNanos = System.nanoTime();
+        startNodes();
+        System.out.printf(
+                Locale.ROOT,
+                "cells=%d bidders=%d campaigns=%d start_seconds=%.1f%n",
+                cellCount,
+                bidderCount,
+                campaignCount,
+                (System.nanoTime() - startNanos) / 1e9);
+
+        setRate(rates.getFirst());
+        Thread.sleep(Duration.ofSeconds(warmUpSeconds));
+        for (long rate : rates) {
+            measureStep(rate, replicas);
+        }
+        setRate(0);
+        Thread.sleep(Duration.ofSeconds(2));
+        long ledgerMicros = readTotalSpend(replicas.getFirst());
+        System.out.printf("ledger_spent_micros=%d funded_micros=%d%n", ledgerMicros, statistics.totalSpentMicros.sum());
+        return ledgerMicros == statistics.totalSpentMicros.sum() ? 0 : 1;
+    }
+
+    private void importCampaigns(AdminClient client) throws IOException {
+        List<Campaign> campaigns = new Workload(WorkloadSpec.createZipf(1, campaignCount, 1, 1)).getCampaigns();
+        for (int start = 0; start < campaignCount; start += IMPORT_BATCH_SIZE) {
+            String body = campaigns.subList(start, Math.min(campaignCount, start + IMPORT_BATCH_SIZE)).stream()
+                    .map(campaign -> CampaignJson.format(campaign.withBudgetMicros(BUDGET_MICROS)))
+                    .collect(Collectors.joining("\n"));
+            var _ = AdminClient.readJson(client.sendRequest(
+                    "POST",
+                    "/v1/campaigns:import",
+                    Map.of("Content-Type", "application/x-ndjson"),
+                    BodyPublishers.ofString(body)));
+        }
+    }
+
+    private void startNodes() throws Exception {
+        ClusterTls tls = ClusterTls.load(secretsDirectory);
+        EventLoopGroup loops = EventLoops.createGroup("synthetic", threadCount);
+        List<SyntheticNode> starting = new ArrayList<>();
+        for (int index = 0; index < cellCount; index++) {
+            EventLoop loop = loops.next();
+            var cell = new SyntheticCell(index, wallets.getFirst().toString(), campaignCount, grantMode, statistics);
+            cellLoops.put(cell, loop);
+            cell.connectToWallets(new Transport(loop, tls), wallets);
+            var _ = loop.scheduleWithFixedDelay(Halt.guardTask(cell::runTick), 1, 1, TimeUnit.MILLISECONDS);
+            starting.add(cell);
+            awaitNodes(starting, MAX_STARTING_CELLS);
+        }
+        awaitNodes(starting, 0);
+        for (int index = 0; index < bidderCount; index++) {
+            EventLoop loop = loops.next();
+            var bidder = new SyntheticBidder(index);
+            bidder.connectToWallets(new Transport(loop, tls), wallets);
+            var _ = loop.scheduleWithFixedDelay(
+                    bidder::sendStatus, 0, SyntheticBidder.STATUS_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+            starting.add(bidder);
+            awaitNodes(starting, MAX_STARTING_BIDDERS);
+        }
+        awaitNodes(starting, 0);
+    }
+
+    private static void awaitNodes(List<SyntheticNode> starting, int remainingCount) throws Exception {
+        while (starting.size() > remainingCount) {
+            starting.removeFirst().started.get(START_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        }
+    }
+
+    private void setRate(long bidsPerSecond) {
+        cellLoops.forEach(
+                (cell, loop) -> loop.execute(() -> cell.setLoad((double) bidsPerSecond / cellCount, onDemandShare)));
+    }
+
+    private void measureStep(long rate, List<AdminClient> replicas) throws IOException, InterruptedException {
+        setRate(rate);
+        List<Map<String, Double>> before = scrapeMetrics(replicas);
+        long startNanos = System.nanoTime();
+        var _ = statistics.takeInterval(1);
+        Thread.sleep(Duration.ofSeconds(stepSeconds));
+        double seconds = (System.nanoTime() - startNanos) / 1e9;
+        String load = statistics.takeInterval(seconds);
+        List<Map<String, Double>> after = scrapeMetrics(replicas);
+        int leaderIndex = IntStream.range(0, after.size())
+                .filter(index -> after.get(index).getOrDefault("is_leader", 0.0) == 1)
+                .findFirst()
+                .orElseThrow();
+        ToDoubleFunction<String> increase = name -> after.get(leaderIndex).getOrDefault(name, 0.0)
+                - before.get(leaderIndex).getOrDefault(name, 0.0);
+        System.out.printf(
+                Locale.ROOT,
+                "rate=%d %s%n  leader=%d loop=%.0f%% messages/s=%.0f log_entries/s=%.0f log_MB/s=%.1f elections=%.0f"
+                        + " snapshots=%.0f snapshot_seconds=%.1f%n",
+                rate,
+                load,
+                leaderIndex,
+                100 * increase.applyAsDouble("loop_cpu_seconds_total") / seconds,
+                increase.applyAsDouble("messages_total") / seconds,
+                increase.applyAsDouble("entries_total") / seconds,
+                increase.applyAsDouble("entry_bytes_total") / seconds / 1e6,
+                increase.applyAsDouble("elections_won_total"),
+                increase.applyAsDouble("snapshots_total"),
+                after.get(leaderIndex).getOrDefault("snapshot_seconds", 0.0));
+    }
+
+    /** Returns each replica's wallet metrics by name without the prefix, summed over labels. */
+    private static List<Map<String, Double>> scrapeMetrics(List<AdminClient> replicas) throws IOException {
+        List<Map<String, Double>> metrics = new ArrayList<>();
+        for (AdminClient replica : replicas) {
+            try (InputStream input = replica.openStream("/metrics")) {
+                metrics.add(new String(input.readAllBytes(), StandardCharsets.UTF_8)
+                        .lines()
+                        .filter(line -> line.startsWith("saltmarsh_wallet_"))
+                        .collect(Collectors.toMap(
+                                line -> line.replaceAll("^saltmarsh_wallet_|[{ ].*", ""),
+                                line -> Double.valueOf(line.substring(line.lastIndexOf(' '))),
+                                Double::sum)));
+            }
+        }
+        return metrics;
+    }
+
+    private static long readTotalSpend(AdminClient client) throws IOException {
+        try (MappingIterator<JsonNode> reports =
+                new ObjectMapper().readerFor(JsonNode.class).readValues(client.openStream("/v1/spend"))) {
+            long totalMicros = 0;
+            while (reports.hasNext()) {
+                totalMicros += reports.next().path("spent_micros").asLong();
+            }
+            return totalMicros;
+        }
+    }
+}
