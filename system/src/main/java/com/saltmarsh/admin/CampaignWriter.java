@@ -92,7 +92,7 @@ final class CampaignWriter {
             throw createProblem(
                     409,
                     refusedIds,
-                    "spend or a concurrent change passed budget_micros before it could bind, so the change is not in effect"
+                    "spend passed budget_micros before it could bind, so the change is not in effect"
                             + (requestedChanges.size() > refusedIds.size() ? "; all other changes are" : ""));
         }
     }
@@ -131,10 +131,12 @@ final class CampaignWriter {
                 || (change.definition().isPaused() && !ledger.isChangeBound(index));
     }
 
+    /** A concurrent raise alone is no refusal: the change counts as applied just before it. */
     private static boolean isBudgetRefused(Ledger ledger, CampaignChange change) {
         CampaignTable campaigns = ledger.getCampaigns();
         int index = campaigns.findIndex(change.definition().id());
-        return campaigns.getAccounts().get(index, Field.REQUESTED_BUDGET) > change.budgetMicros();
+        return campaigns.getAccounts().get(index, Field.REQUESTED_BUDGET) > change.budgetMicros()
+                && campaigns.getAccounts().get(index, Field.SPENT) > change.budgetMicros();
     }
 
     private static List<String> listIds(List<CampaignChange> changes) {

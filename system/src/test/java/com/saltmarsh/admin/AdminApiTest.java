@@ -9,10 +9,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.saltmarsh.admin.ApiCaller.Reply;
 import com.saltmarsh.admin.client.AdminClient;
+import com.saltmarsh.campaign.CampaignJson;
 import com.saltmarsh.http.HttpBinding;
 import com.saltmarsh.http.HttpServer;
 import com.saltmarsh.http.Router;
 import com.saltmarsh.protocol.Timeouts;
+import com.saltmarsh.protocol.ledger.AdminCommand.CampaignChange;
+import com.saltmarsh.protocol.ledger.AdminCommand.PutCampaigns;
 import com.saltmarsh.protocol.ledger.LeaderCommand;
 import com.saltmarsh.security.Scope;
 import com.saltmarsh.security.SecretsDirectory;
@@ -133,6 +136,15 @@ class AdminApiTest {
         wallet.afterNextProposal = () -> recallSlice(30_000, 10_000);
         putBudget(20_000).expectStatus(409);
         assertThat(getSpend("available_micros")).isEqualTo(970_000);
+    }
+
+    @Test
+    void acknowledgesChangeThatConcurrentRaiseSupersedes() {
+        var raise = CampaignChange.of(
+                CampaignJson.parse(formatCampaign("sale", DOMAIN, 3_000_000, 2_500)), CampaignChange.ANY_VERSION);
+        wallet.afterNextProposal = () -> wallet.applyCommand(new PutCampaigns(1, 0, List.of(raise), "other", 0));
+        putBudget(2_000_000).expectStatus(200);
+        assertThat(getSpend("budget_micros")).isEqualTo(3_000_000);
     }
 
     @Test
