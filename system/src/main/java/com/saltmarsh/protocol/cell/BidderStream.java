@@ -33,6 +33,8 @@ final class BidderStream {
 
     /** An update normally precedes the next request at no cost. Without one, it waits at most this long. */
     private static final long MAX_UPDATE_DELAY_NANOS = 2_000_000;
+    /** About what one queued request adds to the latency of the next, so that a burst is spread over bidders. */
+    private static final long SERVICE_NANOS = 10_000;
 
     final long id;
     final BidderSlices slices = new BidderSlices();
@@ -89,7 +91,7 @@ final class BidderStream {
     }
 
     long estimateLatencyNanos(long nowNanos) {
-        return Math.max(averageLatencyNanos, getBacklogNanos(nowNanos));
+        return Math.max(averageLatencyNanos, getBacklogNanos(nowNanos)) + dispatches.size() * SERVICE_NANOS;
     }
 
     /** Lets a bidder that was once slow get a request again. */

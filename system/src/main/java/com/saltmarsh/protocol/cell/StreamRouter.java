@@ -3,7 +3,7 @@ package com.saltmarsh.protocol.cell;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Chooses the bidder for a request: the faster of the next two in turn, and the same one for a batch of requests. */
+/** Chooses the bidder for a request: the one with the lowest recent latency, and the same one for a batch of requests. */
 final class StreamRouter {
     /** Requests that arrive together share one write to one bidder, up to this count. */
     private static final int MAX_BATCH_SIZE = 32;
@@ -16,7 +16,6 @@ final class StreamRouter {
     private final long deadlineNanos;
     private @Nullable BidderStream batchStream;
     private int batchSize;
-    private int cursor;
 
     StreamRouter(List<BidderStream> streams, long deadlineNanos) {
         this.streams = streams;
@@ -38,7 +37,7 @@ final class StreamRouter {
                 || batchStream.id == excludedStreamId
                 || ++batchSize >= MAX_BATCH_SIZE
                 || !isRoutable(batchStream)) {
-            batchStream = findFastStream(excludedStreamId, nowNanos);
+            batchStream = findFastestStream(excludedStreamId, nowNanos);
             batchSize = 0;
         }
         return batchStream;
@@ -52,23 +51,17 @@ final class StreamRouter {
         batchStream = null;
     }
 
-    private @Nullable BidderStream findFastStream(long excludedStreamId, long nowNanos) {
-        BidderStream best = null;
-        int responsiveCount = 0;
-        cursor = cursor + 1 < streams.size() ? cursor + 1 : 0;
-        for (int offset = 0; offset < streams.size() && responsiveCount < 2; offset++) {
-            BidderStream stream = streams.get((cursor + offset) % streams.size());
-            if (stream.id == excludedStreamId
-                    || !isRoutable(stream)
-                    || stream.getBacklogNanos(nowNanos) > MAX_BACKLOG_DEADLINES * deadlineNanos) {
-                continue;
-            }
-            long latencyNanos = stream.estimateLatencyNanos(nowNanos);
-            responsiveCount += latencyNanos < deadlineNanos / 2 ? 1 : 0;
-            if (best == null || latencyNanos < best.estimateLatencyNanos(nowNanos)) {
-                best = stream;
+    private @Nullable BidderStream findFastestStream(long excludedStreamId, long nowNanos) {
+        BidderStream fastest = null;
+        for (BidderStream stream : streams) {
+            if (stream.id != excludedStreamId
+                    && isRoutable(stream)
+                    && stream.getBacklogNanos(nowNanos) <= MAX_BACKLOG_DEADLINES * deadlineNanos
+                    && (fastest == null
+                            || stream.estimateLatencyNanos(nowNanos) < fastest.estimateLatencyNanos(nowNanos))) {
+                fastest = stream;
             }
         }
-        return best;
+        return fastest;
     }
 }

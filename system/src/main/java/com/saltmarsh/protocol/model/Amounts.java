@@ -1,5 +1,6 @@
 package com.saltmarsh.protocol.model;
 
+import com.saltmarsh.wire.WireFormatException;
 import com.saltmarsh.wire.WireReader;
 import com.saltmarsh.wire.WireWriter;
 import com.saltmarsh.wire.Writable;
@@ -53,7 +54,11 @@ public final class Amounts implements Writable {
     public static Amounts read(WireReader input) {
         var amounts = new Amounts();
         for (int remaining = input.readCount(); remaining > 0; remaining--) {
-            amounts.add(input.readInt(), input.readLong());
+            int campaignIndex = input.readInt();
+            if (campaignIndex < 0) {
+                throw new WireFormatException("campaignIndex=%d is negative".formatted(campaignIndex));
+            }
+            amounts.add(campaignIndex, input.readLong());
         }
         return amounts;
     }
