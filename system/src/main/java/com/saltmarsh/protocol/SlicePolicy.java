@@ -1,6 +1,9 @@
 package com.saltmarsh.protocol;
 
-/** The sizes of slices at both lease levels. All amounts are in micros; a price is the campaign's maximum price. */
+/**
+ * The sizes of slices at both lease levels, in micros. Caps and standing slices are counted in maximum prices. A cell's
+ * limit is counted in bid prices, which most bids pay, so that a thin cap reaches more cells. See docs/slices.md.
+ */
 public final class SlicePolicy {
     /** The smallest slice that a cell asks for, in prices. */
     public static final int CELL_STANDING_PRICES = 128;

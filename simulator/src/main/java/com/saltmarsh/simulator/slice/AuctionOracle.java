@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 final class AuctionOracle {
     /** Bids that the wallet funds in one order leave different gateways up to one group sync out of order. */
     private static final long REORDERING_NANOS = 1_000_000;
+    /** A raise or a resumption has this long to be committed and to reach the bidders. The API promises 2 s. */
+    private static final long EDIT_DELAY_NANOS = 50_000_000;
 
     final MissCounter missesAtFivePercent;
     /** Omits a miss if the campaign's last 5% is reached by responses that are already on their way. */
@@ -30,6 +32,7 @@ final class AuctionOracle {
     private final long[] lostMicros;
 
     private final long[] lastLossNanos;
+    private final long[] editEffectiveNanos;
 
     AuctionOracle(List<Campaign> initialCampaigns, Scheduler scheduler) {
         this.scheduler = scheduler;
@@ -37,6 +40,7 @@ final class AuctionOracle {
         spentMicros = new long[campaigns.length];
         lostMicros = new long[campaigns.length];
         lastLossNanos = new long[campaigns.length];
+        editEffectiveNanos = new long[campaigns.length];
         missesAtFivePercent = new MissCounter(campaigns.length, 5);
         settledMisses = new MissCounter(campaigns.length, 5);
         missesAtOnePercent = new MissCounter(campaigns.length, 1);
@@ -45,7 +49,13 @@ final class AuctionOracle {
         }
     }
 
-    void putCampaign(int campaignIndex, Campaign campaign) {
+    /** Applies an edit at the time at which it is proposed. */
+    void editCampaign(int campaignIndex, Campaign campaign) {
+        editEffectiveNanos[campaignIndex] = scheduler.getNanos() + EDIT_DELAY_NANOS;
+        putCampaign(campaignIndex, campaign);
+    }
+
+    private void putCampaign(int campaignIndex, Campaign campaign) {
         campaigns[campaignIndex] = campaign;
         index.put(campaignIndex, campaign);
         updateExhaustion(campaignIndex);
@@ -63,7 +73,8 @@ final class AuctionOracle {
         boolean countedAtFivePercent = false;
         while (!countedAtFivePercent && cursor.next() && cursor.priceMicros() > winningMicros) {
             int campaignIndex = cursor.campaignIndex();
-            if (getRemainingMicros(campaignIndex) >= cursor.priceMicros()) {
+            if (getRemainingMicros(campaignIndex) >= cursor.priceMicros()
+                    && scheduler.getNanos() >= editEffectiveNanos[campaignIndex]) {
                 lostMicros[campaignIndex] += lossCounted ? 0 : cursor.priceMicros();
                 lossCounted = true;
                 lastLossNanos[campaignIndex] = scheduler.getNanos();

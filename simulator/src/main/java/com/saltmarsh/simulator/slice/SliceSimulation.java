@@ -177,7 +177,7 @@ final class SliceSimulation {
     private void applyEdit(CampaignEdit edit, Instant startTime) {
         Campaign edited = edit.applyTo(workload.getCampaigns().get(edit.campaignIndex()), startTime);
         cluster.putCampaigns(List.of(edited));
-        scheduler.scheduleAfter(config.commitMicros() * 1000, () -> oracle.putCampaign(edit.campaignIndex(), edited));
+        oracle.editCampaign(edit.campaignIndex(), edited);
         switch (edit.kind()) {
             case PAUSE, END -> inactiveSinceMillis.put(edit.campaignIndex(), scheduler.getEpochMillis());
             case RESUME -> inactiveSinceMillis.remove(edit.campaignIndex());

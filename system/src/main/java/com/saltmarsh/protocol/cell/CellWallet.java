@@ -109,11 +109,8 @@ final class CellWallet {
         refillBidder(bidder, account);
         long targetMicros = Math.min(computeCellTarget(account), account.limitMicros);
         boolean urgent = SlicePolicy.isRefillUrgent(
-                account.heldMicros,
-                targetMicros,
-                account.getRecentDemandMicros(getDemandPeriod()),
-                account.maxPriceMicros);
-        if (urgent || SlicePolicy.needsRefill(account.heldMicros, targetMicros, account.maxPriceMicros)) {
+                account.heldMicros, targetMicros, account.getRecentDemandMicros(getDemandPeriod()), priceMicros);
+        if (urgent || SlicePolicy.needsRefill(account.heldMicros, targetMicros, priceMicros)) {
             queueRefill(account);
             reportUrgent |= urgent;
         }

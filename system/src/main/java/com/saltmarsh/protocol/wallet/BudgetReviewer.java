@@ -66,7 +66,7 @@ final class BudgetReviewer {
         int cellCount = countOpenLeases();
         var refills = new Amounts();
         report.refillRequests().forEach((campaignIndex, requestedMicros) -> {
-            long priceMicros = campaigns.getDefinition(campaignIndex).maxPriceMicros();
+            long priceMicros = campaigns.getDefinition(campaignIndex).bidPriceMicros();
             long totalMicros = slices.getTotalMicros(campaignIndex);
             long capMicros = getCapMicros(campaignIndex);
             long limitMicros = SlicePolicy.computeCellLimit(capMicros, cellCount, priceMicros);
@@ -145,7 +145,7 @@ final class BudgetReviewer {
         if (slices.getTotalMicros(campaignIndex) <= capMicros && !contended.get(campaignIndex)) {
             return;
         }
-        long priceMicros = campaigns.getDefinition(campaignIndex).maxPriceMicros();
+        long priceMicros = campaigns.getDefinition(campaignIndex).bidPriceMicros();
         long limitMicros = SlicePolicy.computeCellLimit(capMicros, cellCount, priceMicros);
         // Under a thin cap, the cells that come after the cap is used up keep nothing.
         long unassignedMicros = capMicros;
