@@ -67,8 +67,10 @@ final class SpendReporter {
         return clock.getNanos() - renewalNanos;
     }
 
+    /** Returns whether an on-demand grant has a chance of arriving within the deadline. */
     boolean isWalletResponsive() {
-        return link.isConnected() && (unanswered == null || clock.getNanos() - sendNanos < Timeouts.HEARTBEAT_NANOS);
+        long timeoutNanos = Math.max(Timeouts.HEARTBEAT_NANOS, config.deadline().toNanos());
+        return link.isConnected() && (unanswered == null || clock.getNanos() - sendNanos < timeoutNanos);
     }
 
     void requestEarlyReport() {
