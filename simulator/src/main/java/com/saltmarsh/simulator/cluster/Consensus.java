@@ -88,6 +88,7 @@ public final class Consensus {
         if (entryTerm != term) {
             return;
         }
+        cluster.observers.forEach(observer -> observer.onAppend(command));
         uncommitted.add(new Entry(term, cluster.transcodeValue(CommandCodec.INSTANCE, command)));
         if (countReachableReplicas(getLeaderNode()) > 1) {
             replicatedCount = uncommitted.size();

@@ -2,6 +2,10 @@ package com.saltmarsh.simulator.fault;
 
 import com.saltmarsh.protocol.ledger.AdminCommand.WriteOffLease;
 import com.saltmarsh.protocol.ledger.CellLease;
+import com.saltmarsh.protocol.ledger.Command;
+import com.saltmarsh.protocol.ledger.LeaderCommand.FenceLease;
+import com.saltmarsh.protocol.ledger.LeaderCommand.LowerBudgets;
+import com.saltmarsh.protocol.ledger.LeaderCommand.RecoverStream;
 import com.saltmarsh.protocol.message.BidderMessage.LeaveRequest;
 import com.saltmarsh.protocol.message.BidderMessage.RecoveryReport;
 import com.saltmarsh.protocol.message.BidderMessage.RecoveryRequest;
@@ -31,8 +35,8 @@ final class MixedFaults implements ClusterObserver {
     private static final List<Fault> OUTAGES =
             List.of(Fault.KILL, Fault.POWER_LOSS, Fault.PAUSE, Fault.SUSPENSION, Fault.ISOLATION);
 
-    /** Messages that are too rare to be in flight at a random time. */
-    private static final List<Class<? extends Message>> TRIGGERS = List.of(
+    /** Messages and commands that are too rare to be in flight at a random time. */
+    private static final List<Class<?>> TRIGGERS = List.of(
             LeaseOpened.class,
             StreamAssignment.class,
             StreamHello.class,
@@ -41,7 +45,10 @@ final class MixedFaults implements ClusterObserver {
             RecoveryReport.class,
             StreamRelease.class,
             LogReport.class,
-            GrantReply.class);
+            GrantReply.class,
+            FenceLease.class,
+            RecoverStream.class,
+            LowerBudgets.class);
 
     private final SimulatedCluster cluster;
     private final Scheduler scheduler;
@@ -52,7 +59,7 @@ final class MixedFaults implements ClusterObserver {
     /** Each seed enables a random subset, which makes the combinations of those faults frequent. */
     private final List<Fault> enabledFaults = new ArrayList<>();
 
-    private final List<Class<? extends Message>> armedTriggers = new ArrayList<>();
+    private final List<Class<?>> armedTriggers = new ArrayList<>();
 
     MixedFaults(SimulatedCluster cluster, FaultInjector injector, RandomWorkload workload) {
         this.cluster = cluster;
@@ -77,6 +84,17 @@ final class MixedFaults implements ClusterObserver {
         if (armedTriggers.remove(message.getClass())) {
             injector.blockOutput(sender.getNode(), pickDuration());
             scheduler.scheduleAfter(0, this::injectAnyFault);
+        }
+    }
+
+    /** Delays the commit of a trigger command, while the leader keeps serving. */
+    @Override
+    public void onAppend(Command command) {
+        if (armedTriggers.contains(command.getClass())) {
+            injector.injectFault(
+                    Fault.STALLED_DISK,
+                    cluster.getConsensus().getLeaderNode(),
+                    Duration.ofMillis(random.nextLong(500)));
         }
     }
 
