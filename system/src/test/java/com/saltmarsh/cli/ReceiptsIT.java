@@ -71,6 +71,7 @@ class ReceiptsIT {
         for (ClusterNode gateway : manifest.getNodes(NodeRole.GATEWAY)) {
             destroyGatewayUnderLoad(gateway);
         }
+        runCommand("receipts status").expectSuccess();
         Path file = directory.resolve("bids.csv");
         runCommand("receipts export --campaign sale", file).expectSuccess();
         assertThat(Files.readAllLines(file))
@@ -106,7 +107,6 @@ class ReceiptsIT {
                         .path("under_replicated_records")
                         .asLong()
                 == 0);
-        runCommand("receipts status").expectSuccess();
     }
 
     private void restoreDestroyedWallet() throws Exception {
@@ -145,7 +145,7 @@ class ReceiptsIT {
         Instant now = Instant.now();
         waitUntil(() -> Instant.parse(getSpendReport().path("as_of").asText()).isAfter(now));
         List<JsonNode> receipts = JSON.readerFor(JsonNode.class)
-                .<JsonNode>readValues(runCommand("receipts export --json").expectSuccess())
+                .<JsonNode>readValues(wallet.sendGet("/v1/receipts").getBody())
                 .readAll();
         assertThat(receipts)
                 .map(receipt -> receipt.path("bid_id").asText())

@@ -47,7 +47,7 @@ public final class ReplicationRepair implements AutoCloseable {
     }
 
     /** Tells the reachable {@code stores} to delete what {@code ledger} records as pruned. */
-    public static void deletePrunedRecords(Ledger ledger, Collection<NodeInfo> stores, StoreClients clients) {
+    private void deletePrunedRecords(Ledger ledger, Collection<NodeInfo> stores) {
         // Recovery needs the opening record of a lease that is not closed.
         List<Extent> extents = ledger.getPrunedReceipts().logs().stream()
                 .map(log -> new Extent(
@@ -89,7 +89,7 @@ public final class ReplicationRepair implements AutoCloseable {
     void runRound(Ledger ledger) {
         Inventory inventory = clients.fetchInventory(ledger.getNodes(), TimeRange.ALL, REQUEST_TIMEOUT);
         Set<NodeInfo> stores = inventory.extentsByStore().keySet();
-        deletePrunedRecords(ledger, stores, clients);
+        deletePrunedRecords(ledger, stores);
 
         List<Part> allParts = inventory.listParts(ledger);
         List<Part> parts = allParts.stream()
