@@ -4,6 +4,7 @@ import com.saltmarsh.load.LoadGenerator;
 import com.saltmarsh.load.LoadOptions;
 import com.saltmarsh.load.LoadSummary;
 import com.saltmarsh.load.LoadTarget;
+import com.saltmarsh.load.Routing;
 import com.saltmarsh.load.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -76,8 +77,12 @@ final class LoadCommand implements Callable<Integer> {
             description = "Over all gateways. Default: 30 ms of requests, and at least 2,048.")
     private int maxConnections;
 
-    @Option(names = "--no-failover", description = "Keep sending to a gateway that fails.")
-    private boolean isFailoverDisabled;
+    @Option(
+            names = "--routing",
+            paramLabel = "POLICY",
+            description =
+                    "fixed, failover (avoid failed gateways) or latency (also avoid slow ones). Default: failover.")
+    private Routing routing = Routing.FAILOVER;
 
     @Option(
             names = "--response-timeout-ms",
@@ -104,7 +109,7 @@ final class LoadCommand implements Callable<Integer> {
                 threadCount,
                 maxConnections,
                 gatewaySkew,
-                !isFailoverDisabled,
+                routing,
                 Duration.ofMillis(responseTimeoutMillis),
                 Duration.ofMillis(settleTimeoutMillis));
         Workload workload =

@@ -29,6 +29,7 @@ final class ConnectionPool {
     private static final int MAX_CONCURRENT_CONNECTS = 8;
 
     private static final int CONNECT_TIMEOUT_MILLIS = 1_000;
+    private static final int LATENCY_SAMPLE_COUNT = 32;
     private static final long NEVER = Long.MAX_VALUE;
 
     private final Sender sender;
@@ -40,6 +41,7 @@ final class ConnectionPool {
     private final Deque<BidConnection> idleConnections = new ArrayDeque<>();
     private final Deque<PendingRequest> waitingRequests = new ArrayDeque<>();
     private int connectingCount;
+    private long averageLatencyNanos;
     private long unservedSinceNanos = NEVER;
 
     ConnectionPool(Sender sender, EventLoop loop, SslContext tlsContext, Gateway gateway, int gatewayIndex) {
@@ -100,7 +102,15 @@ final class ConnectionPool {
         } else if (!isRefusal) {
             unservedSinceNanos = NEVER;
         }
-        sender.recordAnswer(pending, gatewayIndex, outcome, bid);
+        long latencyNanos = sender.recordAnswer(pending, gatewayIndex, outcome, bid);
+        if (!isRefusal) {
+            averageLatencyNanos +=
+                    (Math.min(latencyNanos, SILENCE_LIMIT_NANOS) - averageLatencyNanos) / LATENCY_SAMPLE_COUNT;
+        }
+    }
+
+    boolean isClearlyFaster(ConnectionPool other) {
+        return averageLatencyNanos + averageLatencyNanos / 8 < other.averageLatencyNanos;
     }
 
     /** A gateway that ends keep-alive is draining. */

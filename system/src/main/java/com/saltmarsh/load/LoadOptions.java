@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
  * @param threadCount the number of event loops; 0 derives it from the rate
  * @param maxConnections over all gateways and threads; 0 derives it from the rate
  * @param gatewaySkew see {@link com.saltmarsh.load.workload.GatewayWeights}
- * @param failover whether traffic moves off a gateway that fails
  * @param responseTimeout long by default, because the bid of a gateway that resumes after a pause is still charged
  * @param settleTimeout how long the final poll waits for reports that are current and show no money in doubt
  */
@@ -26,12 +25,12 @@ public record LoadOptions(
         int threadCount,
         int maxConnections,
         double gatewaySkew,
-        boolean failover,
+        Routing routing,
         Duration responseTimeout,
         Duration settleTimeout) {
 
     public static final LoadOptions DEFAULTS =
-            new LoadOptions(0, null, 0, 0, 0, 0, true, Duration.ofSeconds(30), Duration.ofSeconds(15));
+            new LoadOptions(0, null, 0, 0, 0, 0, Routing.FAILOVER, Duration.ofSeconds(30), Duration.ofSeconds(15));
 
     public LoadOptions {
         requireRange("threadCount", threadCount, 0, 256);
@@ -48,7 +47,7 @@ public record LoadOptions(
                 threadCount,
                 maxConnections,
                 gatewaySkew,
-                failover,
+                routing,
                 responseTimeout,
                 settleTimeout);
     }
@@ -61,7 +60,7 @@ public record LoadOptions(
                 threadCount,
                 maxConnections,
                 gatewaySkew,
-                failover,
+                routing,
                 responseTimeout,
                 settleTimeout);
     }
@@ -74,7 +73,7 @@ public record LoadOptions(
                 threadCount,
                 maxConnections,
                 gatewaySkew,
-                failover,
+                routing,
                 responseTimeout,
                 settleTimeout);
     }
@@ -87,7 +86,7 @@ public record LoadOptions(
                 newThreadCount,
                 maxConnections,
                 gatewaySkew,
-                failover,
+                routing,
                 responseTimeout,
                 settleTimeout);
     }
@@ -100,12 +99,12 @@ public record LoadOptions(
                 threadCount,
                 maxConnections,
                 newGatewaySkew,
-                failover,
+                routing,
                 responseTimeout,
                 settleTimeout);
     }
 
-    public LoadOptions withFailover(boolean newFailover) {
+    public LoadOptions withRouting(Routing newRouting) {
         return new LoadOptions(
                 generatorIndex,
                 startTime,
@@ -113,7 +112,7 @@ public record LoadOptions(
                 threadCount,
                 maxConnections,
                 gatewaySkew,
-                newFailover,
+                newRouting,
                 responseTimeout,
                 settleTimeout);
     }
@@ -126,7 +125,7 @@ public record LoadOptions(
                 threadCount,
                 maxConnections,
                 gatewaySkew,
-                failover,
+                routing,
                 newResponseTimeout,
                 settleTimeout);
     }

@@ -36,7 +36,7 @@ final class Sender {
     private static final long TIMEOUT_CHECK_NANOS = MILLISECONDS.toNanos(250);
     /** Lets the loop read responses while it catches up. */
     private static final int MAX_BURST_SIZE = 64;
-    /** A gateway that answers {@code unavailable} keeps one request in this many, to show that it does not bid. */
+    /** A gateway that is slow or answers {@code unavailable} keeps one request in this many, to show its state. */
     private static final int TRICKLE_PERIOD = 128;
 
     /** What the senders of a generator share. The connection counts are for one sender, over all gateways. */
@@ -120,7 +120,8 @@ final class Sender {
         return buffer.writeBytes(json.array(), 0, json.size());
     }
 
-    void recordAnswer(PendingRequest pending, int gatewayIndex, Outcome outcome, @Nullable Bid bid) {
+    /** Returns the latency in nanoseconds. */
+    long recordAnswer(PendingRequest pending, int gatewayIndex, Outcome outcome, @Nullable Bid bid) {
         long latencyNanos = outcome.isAnswered()
                 ? context.clock().getNanos() - pending.getDueNanos()
                 : context.options().responseTimeout().toNanos();
@@ -133,6 +134,7 @@ final class Sender {
             context.statistics().recordAnswer(answer);
         }
         pending.batch().setAnswer(pending.index(), answer);
+        return latencyNanos;
     }
 
     private Bid internBid(Bid bid) {
@@ -185,8 +187,15 @@ final class Sender {
         int preferredIndex = pending.batch().weights.selectGatewayIndex(pending.request());
         Gateway preferred = gateways.get(preferredIndex);
         int randomBits = (int) pending.request().id() >>> 1;
+        if (context.options().routing() == Routing.LATENCY && randomBits % TRICKLE_PERIOD != 0) {
+            int otherIndex = randomBits / TRICKLE_PERIOD % gateways.size();
+            if (gateways.get(otherIndex).isHealthy
+                    && pools.get(otherIndex).isClearlyFaster(pools.get(preferredIndex))) {
+                return otherIndex;
+            }
+        }
         if (preferred.isHealthy
-                || !context.options().failover()
+                || context.options().routing() == Routing.FIXED
                 || (preferred.isRefusing && randomBits % TRICKLE_PERIOD == 0)) {
             return preferredIndex;
         }

@@ -6,6 +6,7 @@ import com.saltmarsh.load.LoadGenerator;
 import com.saltmarsh.load.LoadOptions;
 import com.saltmarsh.load.LoadSummary;
 import com.saltmarsh.load.LoadTarget;
+import com.saltmarsh.load.Routing;
 import com.saltmarsh.load.workload.Workload;
 import com.saltmarsh.load.workload.WorkloadSpec;
 import com.saltmarsh.load.workload.WorkloadSpec.Traffic;
@@ -170,7 +171,7 @@ public final class Comparison implements Callable<Integer> {
                 .withProcessRoles(running.processes().getRoles());
         LoadOptions loadOptions = LoadOptions.DEFAULTS
                 .withWarmupSeconds(1)
-                .withFailover(false)
+                .withRouting(Routing.FIXED)
                 .withResponseTimeout(Duration.ofSeconds(2));
         LoadSummary summary = new LoadGenerator(
                         createWorkload(running.traffic(), rate, seconds), target, loadOptions, _ -> {})
