@@ -1,7 +1,6 @@
 package com.saltmarsh.node;
 
 import com.saltmarsh.protocol.message.Message;
-import com.saltmarsh.protocol.message.Message.LeaderAnnouncement;
 import com.saltmarsh.transport.Address;
 import com.saltmarsh.transport.Connection;
 import com.saltmarsh.transport.Transport;
@@ -15,7 +14,7 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps a connection to every configured wallet replica, and to every replica that the latest leader announced. */
+/** Keeps a connection to every configured wallet replica, and to every replica that another one announced. */
 public final class WalletDialer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(WalletDialer.class);
     private static final long MIN_REDIAL_MILLIS = 100;
@@ -27,8 +26,7 @@ public final class WalletDialer implements AutoCloseable {
     private final Map<Address, Connection> sockets = new HashMap<>();
     private final Set<Address> connectedAddresses = new HashSet<>();
     private final Set<Address> failedAddresses = new HashSet<>();
-    private List<Address> announcedAddresses = List.of();
-    private long announcedTerm;
+    private final Map<Address, List<Address>> announcementsBySender = new HashMap<>();
     private boolean isClosed;
 
     private WalletDialer(NodeContext context, ProtocolDriver driver) {
@@ -62,8 +60,12 @@ public final class WalletDialer implements AutoCloseable {
     }
 
     private void dialReplica(Address address) {
-        boolean isCurrent = configuredAddresses.contains(address) || announcedAddresses.contains(address);
-        if (isCurrent && !isClosed && !sockets.containsKey(address)) {
+        boolean isAnnounced = announcementsBySender.entrySet().stream()
+                .anyMatch(entry ->
+                        !entry.getKey().equals(address) && entry.getValue().contains(address));
+        if (!isAnnounced && !configuredAddresses.contains(address)) {
+            announcementsBySender.remove(address);
+        } else if (!isClosed && !sockets.containsKey(address)) {
             sockets.put(
                     address,
                     transport.connect(
@@ -90,14 +92,14 @@ public final class WalletDialer implements AutoCloseable {
 
         @Override
         public void onMessage(WalletConnection link, Message message) {
-            if (message instanceof LeaderAnnouncement announcement && announcement.term() >= announcedTerm) {
-                announcedTerm = announcement.term();
-                announcedAddresses = announcement.walletAddresses().stream()
-                        .map(Address::parse)
-                        .toList();
-                announcedAddresses.forEach(WalletDialer.this::dialReplica);
+            if (message instanceof Message.ReplicaList replicas) {
+                List<Address> addresses =
+                        replicas.peerAddresses().stream().map(Address::parse).toList();
+                announcementsBySender.put(address, addresses);
+                addresses.forEach(WalletDialer.this::dialReplica);
+            } else {
+                driver.deliverMessage(link, message);
             }
-            driver.deliverMessage(link, message);
         }
 
         @Override

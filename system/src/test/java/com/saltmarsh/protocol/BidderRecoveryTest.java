@@ -31,7 +31,7 @@ class BidderRecoveryTest {
 
     @BeforeEach
     void followLeader() {
-        bidder.onMessage(leader, new LeaderAnnouncement(2, 0, List.of()));
+        bidder.onMessage(leader, new LeaderAnnouncement(2, 0));
     }
 
     @Test
@@ -49,7 +49,7 @@ class BidderRecoveryTest {
     @Test
     void rule2AssignmentOfADeposedLeaderIsIgnored() {
         var deposedLeader = new RecordingConnection();
-        bidder.onMessage(deposedLeader, new LeaderAnnouncement(1, 0, List.of()));
+        bidder.onMessage(deposedLeader, new LeaderAnnouncement(1, 0));
         bidder.onMessage(deposedLeader, new StreamAssignment(1, 7, "fenced"));
 
         assertThat(dialedAddresses).isEmpty();

@@ -17,14 +17,14 @@ public sealed interface Message
                 CellMessage,
                 BidderMessage,
                 Message.LeaderAnnouncement,
+                Message.ReplicaList,
                 Message.CatalogRequest,
                 Message.CatalogDelta {
-    /**
-     * Wallet leader to every gateway and bidder, after an election and on each new connection.
-     *
-     * @param walletAddresses the peer address of every replica; a node stays connected to all of them
-     */
-    record LeaderAnnouncement(long term, long commitIndex, List<String> walletAddresses) implements Message {}
+    /** Wallet leader to every gateway and bidder, after an election and on each new connection. */
+    record LeaderAnnouncement(long term, long commitIndex) implements Message {}
+
+    /** Any replica to every gateway and bidder, on connection and on a change. A node connects to all replicas. */
+    record ReplicaList(List<String> peerAddresses) implements Message {}
 
     /** Asks for one {@link CatalogDelta}, which is sent as soon as the source is past {@code afterVersion}. */
     record CatalogRequest(int afterVersion) implements Message {}

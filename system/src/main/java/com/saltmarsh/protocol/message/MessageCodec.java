@@ -37,7 +37,8 @@ public final class MessageCodec {
             BidderMessage.LeaveRequest.class,
             BidderMessage.RecoveryRequest.class,
             BidderMessage.RecoveryReport.class,
-            BidderMessage.StreamRelease.class));
+            BidderMessage.StreamRelease.class,
+            Message.ReplicaList.class));
 
     private MessageCodec() {}
 }

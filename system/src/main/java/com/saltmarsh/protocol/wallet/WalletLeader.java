@@ -53,13 +53,7 @@ final class WalletLeader implements ProtocolNode {
 
     void onConnected(Connection connection) {
         connections.add(connection);
-        connection.send(new LeaderAnnouncement(
-                pipeline.getTerm(),
-                ledger.getAppliedIndex(),
-                ledger.getNodes().stream()
-                        .filter(node -> node.role() == NodeInfo.Role.WALLET)
-                        .map(NodeInfo::peerAddress)
-                        .toList()));
+        connection.send(new LeaderAnnouncement(pipeline.getTerm(), ledger.getAppliedIndex()));
     }
 
     void onApplied(long term, Command command, CommandResult result) {

@@ -6,6 +6,7 @@ import com.saltmarsh.protocol.EventListener;
 import com.saltmarsh.protocol.ProtocolNode;
 import com.saltmarsh.protocol.Ticker;
 import com.saltmarsh.protocol.Timeouts;
+import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.Command;
 import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.Ledger;
@@ -13,6 +14,7 @@ import com.saltmarsh.protocol.ledger.LedgerSnapshot;
 import com.saltmarsh.protocol.message.CellMessage.SampleReply;
 import com.saltmarsh.protocol.message.CellMessage.SampleRequest;
 import com.saltmarsh.protocol.message.Message;
+import com.saltmarsh.protocol.model.NodeInfo;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -56,12 +58,16 @@ public final class WalletReplica implements ProtocolNode {
     public void restoreSnapshot(LedgerSnapshot snapshot) {
         leader = null;
         ledger = new Ledger(snapshot, listener, this::onCampaignChanged);
+        connections.forEach(this::sendReplicaList);
     }
 
     public CommandResult applyCommand(long index, long term, Command command) {
         CommandResult result = ledger.applyCommand(index, term, command);
         if (leader != null) {
             leader.onApplied(term, command, result);
+        }
+        if (command instanceof AdminCommand.RegisterNode || command instanceof AdminCommand.RemoveNode) {
+            connections.forEach(this::sendReplicaList);
         }
         return result;
     }
@@ -78,6 +84,7 @@ public final class WalletReplica implements ProtocolNode {
 
     public void onConnected(Connection connection) {
         connections.add(connection);
+        sendReplicaList(connection);
         if (leader != null) {
             leader.onConnected(connection);
         }
@@ -118,6 +125,13 @@ public final class WalletReplica implements ProtocolNode {
             sample.callback().accept(sample.bodies());
         }
         return leader != null ? leader.poll() : ticker.getNanosUntilTick();
+    }
+
+    private void sendReplicaList(Connection connection) {
+        connection.send(new Message.ReplicaList(ledger.getNodes().stream()
+                .filter(node -> node.role() == NodeInfo.Role.WALLET)
+                .map(NodeInfo::peerAddress)
+                .toList()));
     }
 
     private void onCampaignChanged(int campaignIndex) {
