@@ -57,6 +57,7 @@ final class AnswerJudge {
         }
         Candidate refused = undepletedCampaigns.findBest(
                 exchange.request(),
+                exchange.receivedMicros(),
                 priceMicros,
                 candidate -> hasRemainder(
                         candidate.campaign(),
@@ -87,6 +88,7 @@ final class AnswerJudge {
     private @Nullable Candidate findOutrankingCampaign(Exchange exchange, long priceMicros, int percent) {
         return undepletedCampaigns.findBest(
                 exchange.request(),
+                exchange.receivedMicros(),
                 priceMicros,
                 candidate -> hasRemainder(candidate.campaign(), exchange, candidate.priceMicros(), percent));
     }
@@ -95,7 +97,7 @@ final class AnswerJudge {
     private boolean hasRemainder(CampaignHistory campaign, Exchange exchange, long minimumMicros, int percent) {
         long budgetMicros = campaign.getCertainBudgetMicros(exchange.sentMicros(), exchange.receivedMicros());
         long limitMicros = budgetMicros - Math.max(minimumMicros, Math.ceilDiv(budgetMicros, 100) * percent);
-        return campaign.getChargedMicros(exchange.receivedMicros() + clockSkewMicros) <= limitMicros;
+        return campaign.isChargedAtMost(limitMicros, exchange.receivedMicros() + clockSkewMicros);
     }
 
     private @Nullable String findNoBidError(Exchange exchange) {
@@ -104,6 +106,7 @@ final class AnswerJudge {
             case NO_MATCH -> {
                 Candidate eligible = allCampaigns.findBest(
                         exchange.request(),
+                        CandidateIndex.BEFORE_RUN,
                         0,
                         candidate -> candidate
                                         .campaign()
@@ -115,7 +118,7 @@ final class AnswerJudge {
                                 .formatted(eligible.campaign().campaign.id());
             }
             case BUDGET ->
-                allCampaigns.findBest(exchange.request(), 0, _ -> true) == null
+                allCampaigns.findBest(exchange.request(), CandidateIndex.BEFORE_RUN, 0, _ -> true) == null
                         ? "the reason is budget, but no campaign is eligible"
                         : null;
             default -> null;

@@ -36,6 +36,8 @@ final class CampaignHistory {
     /** Spend that the wallet reported at the end and no caller saw. {@link AccountingChecker} bounds it. */
     private long unseenMicros;
 
+    private long depletionMicros = NEVER;
+
     private CampaignHistory(int index, Campaign campaign) {
         this.index = index;
         this.campaign = campaign;
@@ -76,6 +78,12 @@ final class CampaignHistory {
             CampaignHistory campaign = campaigns.get(report.campaignIndex());
             campaign.unseenMicros = Math.max(0, report.spentMicros() - campaign.spend.getTotalMicros());
         }
+        for (CampaignHistory entry : campaigns) {
+            long remainderMicros = entry.campaign.budgetMicros() - entry.spend.getTotalMicros();
+            if (entry.versions.size() == 1 && remainderMicros < entry.campaign.bidPriceMicros()) {
+                entry.depletionMicros = entry.spend.getLastBidMicros();
+            }
+        }
         return campaigns;
     }
 
@@ -109,9 +117,12 @@ final class CampaignHistory {
 
     /** Whether received bids alone show that the campaign cannot fund any bid from {@code timeMicros} on. */
     boolean isDepleted(long timeMicros) {
-        return versions.size() == 1
-                && spend.getLastBidMicros() <= timeMicros
-                && campaign.budgetMicros() - spend.getTotalMicros() < campaign.bidPriceMicros();
+        return timeMicros >= depletionMicros;
+    }
+
+    /** Whether at most {@code limitMicros} had been charged. Most campaigns stay below it, and need no search. */
+    boolean isChargedAtMost(long limitMicros, long timeMicros) {
+        return spend.getTotalMicros() + unseenMicros <= limitMicros || getChargedMicros(timeMicros) <= limitMicros;
     }
 
     /** Returns the most by which received bids ever exceeded the budget. That is just before an edit, or at the end. */

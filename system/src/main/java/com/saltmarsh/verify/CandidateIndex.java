@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Narrows the campaigns that {@link Eligibility} must test. Queries may run concurrently. */
 final class CandidateIndex {
+    /** A time at which no campaign is depleted. */
+    static final long BEFORE_RUN = -1;
+
     private static final String UNTARGETED = "";
 
     /** An eligible campaign with its price. */
@@ -28,10 +31,13 @@ final class CandidateIndex {
                 .forEachOrdered(this::addCampaign);
     }
 
-    /** Returns the highest-priced candidate above {@code priceToBeatMicros} that {@code filter} accepts. */
+    /**
+     * Returns the highest-priced candidate above {@code priceToBeatMicros} that is not depleted at {@code timeMicros}
+     * and that {@code filter} accepts.
+     */
     @Nullable
-    Candidate findBest(GeneratedRequest request, long priceToBeatMicros, Predicate<Candidate> filter) {
-        Search search = new Search(request, priceToBeatMicros, filter);
+    Candidate findBest(GeneratedRequest request, long timeMicros, long priceToBeatMicros, Predicate<Candidate> filter) {
+        Search search = new Search(request, timeMicros, priceToBeatMicros, filter);
         search.scanDeal(Eligibility.OPEN_AUCTION);
         for (Placement.Deal deal : request.placement().deals()) {
             search.scanDeal(deal.id());
@@ -41,7 +47,7 @@ final class CandidateIndex {
 
     /** May visit a campaign once for each of the request's segments that it targets. */
     void forEachCandidate(GeneratedRequest request, Consumer<Candidate> visitor) {
-        findBest(request, 0, candidate -> {
+        findBest(request, BEFORE_RUN, 0, candidate -> {
             visitor.accept(candidate);
             return false;
         });
@@ -69,12 +75,14 @@ final class CandidateIndex {
 
     private final class Search {
         private final GeneratedRequest request;
+        private final long timeMicros;
         private final Predicate<Candidate> filter;
         private long priceToBeatMicros;
         private @Nullable Candidate best;
 
-        Search(GeneratedRequest request, long priceToBeatMicros, Predicate<Candidate> filter) {
+        Search(GeneratedRequest request, long timeMicros, long priceToBeatMicros, Predicate<Candidate> filter) {
             this.request = request;
+            this.timeMicros = timeMicros;
             this.priceToBeatMicros = priceToBeatMicros;
             this.filter = filter;
         }
@@ -96,6 +104,9 @@ final class CandidateIndex {
             for (CampaignHistory entry : entries) {
                 if (Math.max(entry.campaign.bidPriceMicros(), floorMicros) <= priceToBeatMicros) {
                     return;
+                }
+                if (entry.isDepleted(timeMicros)) {
+                    continue;
                 }
                 Candidate candidate =
                         new Candidate(entry, Eligibility.computePriceMicros(entry.campaign, request, dealId));
