@@ -156,7 +156,8 @@ public final class Bidder implements ProtocolNode {
 
     /** Returns whether the process can exit without losing the only copy of an offer. */
     public boolean isDrained() {
-        return draining && stream == null && endedStreams.isEmpty();
+        // The delay also lets an assignment that was being committed arrive, so that its stream has a witness.
+        return draining && ticker.hasElapsed(drainStartNanos, DRAIN_DELAY) && stream == null && endedStreams.isEmpty();
     }
 
     public boolean isReady() {
