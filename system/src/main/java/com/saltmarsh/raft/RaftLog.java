@@ -2,6 +2,8 @@ package com.saltmarsh.raft;
 
 import com.alipay.sofa.jraft.error.RaftError;
 import com.saltmarsh.transport.Address;
+import com.saltmarsh.wire.WireReader;
+import com.saltmarsh.wire.WireWriter;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -12,6 +14,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,10 +29,14 @@ import org.slf4j.LoggerFactory;
 public final class RaftLog implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RaftLog.class);
     private static final long RETRY_INTERVAL_MILLIS = 50;
+    private static final long FORWARD_TIMEOUT_MILLIS = 10_000;
 
     static {
         JRaftNode.configureProcess();
     }
+
+    /** The leader that this replica is or follows. */
+    record Leadership(String address, long term) {}
 
     private final RaftConfig config;
     private final RaftTransport transport;
@@ -40,8 +47,9 @@ public final class RaftLog implements AutoCloseable {
     private final Thread probeThread =
             Thread.ofPlatform().name("raft-probe").daemon().unstarted(this::runProbeLoop);
     private final Replica replica;
+    private final AtomicInteger restoreCount = new AtomicInteger();
     private volatile @Nullable TermAppender appender;
-    private volatile @Nullable String leaderAddress;
+    private volatile @Nullable Leadership leadership;
 
     /**
      * Creates a replica that does nothing until {@link #start}.
@@ -82,14 +90,16 @@ public final class RaftLog implements AutoCloseable {
     }
 
     /**
-     * Sends an entry to the leader, which appends it with lower priority than its own entries. The future completes
-     * when the entry is committed, which can be before this replica applies it. After a failure the entry may still
-     * commit, but never twice. Proposals that are in flight together can commit in any order.
+     * Sends an entry to the leader, which appends it with lower priority than its own entries. It is applied at most once,
+     * and repeated if an election loses it. Proposals that are in flight together can commit in any order.
+     *
+     * @param applied the state machine completes it when it applies the entry; the log only ever fails it, after which the
+     *     entry may still commit
      */
-    public CompletableFuture<Void> proposeEntry(byte[] entry, Duration timeout) {
-        var committed = new CompletableFuture<Void>();
-        CompletableFuture<Void> result = completeOnExecutor(committed, timeout);
-        attemptProposal(entry, committed);
+    public <T> CompletableFuture<T> proposeEntry(byte[] entry, CompletableFuture<T> applied, Duration timeout) {
+        CompletableFuture<T> result = completeOnExecutor(applied, timeout);
+        var proposal = new Proposal(this, entry, applied, timeout);
+        repeatUntilDone(applied, () -> Optional.ofNullable(leadership).ifPresent(proposal::advanceProposal));
         return result;
     }
 
@@ -97,13 +107,19 @@ public final class RaftLog implements AutoCloseable {
     public CompletableFuture<Void> requestReadBarrier(Duration timeout) {
         var confirmed = new CompletableFuture<Void>();
         CompletableFuture<Void> result = completeOnExecutor(confirmed, timeout);
-        attemptReadBarrier(confirmed);
+        // An attempt can hang on a paused leader, so attempts overlap, and the first success counts.
+        repeatUntilDone(confirmed, () -> {
+            JRaftNode node = replica.findNode();
+            if (node != null) {
+                var _ = node.requestReadIndex().thenAccept(confirmed::complete);
+            }
+        });
         return result;
     }
 
     /** Returns the last status of the replica that this one takes for the leader. It is a hint, and may be stale. */
     public Optional<ReplicaStatus> findLeader() {
-        return Optional.ofNullable(leaderAddress).map(replica::findLastStatus);
+        return Optional.ofNullable(leadership).map(Leadership::address).map(replica::findLastStatus);
     }
 
     /** Returns the replicas that answered the last probe, about a second ago, including this one. */
@@ -129,7 +145,9 @@ public final class RaftLog implements AutoCloseable {
             return;
         }
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
-        while ((leaderAddress == null || config.address().equals(leaderAddress))
+        while (findLeader()
+                        .filter(leader -> !leader.address().equals(config.address()))
+                        .isEmpty()
                 && System.nanoTime() - deadlineNanos < 0) {
             Thread.sleep(5);
         }
@@ -168,56 +186,46 @@ public final class RaftLog implements AutoCloseable {
         if (type != RequestType.PROPOSE || clusterId != replica.getClusterId()) {
             return replica.handleRequest(type, clusterId, body);
         }
+        var request = new WireReader(body);
+        return appendProposal(request.readLong(), request.readBytes()).thenApply(_ -> new byte[0]);
+    }
+
+    private CompletableFuture<Void> appendProposal(long term, byte[] entry) {
         TermAppender current = appender;
-        if (current == null) {
-            throw RaftRequestException.createNotLeader();
-        }
-        return current.proposeEntry(body).thenApply(_ -> new byte[0]);
+        return current != null && current.term() == term
+                ? current.proposeEntry(entry)
+                : CompletableFuture.failedFuture(RaftRequestException.createNotLeader());
     }
 
-    private void attemptProposal(byte[] entry, CompletableFuture<Void> committed) {
-        if (committed.isDone()) {
-            return;
+    /** Completes when the entry is committed. */
+    CompletableFuture<?> sendProposal(Leadership leader, byte[] entry) {
+        if (leader.address().equals(config.address())) {
+            return appendProposal(leader.term(), entry);
         }
-        TermAppender current = appender;
-        String leader = leaderAddress;
-        CompletableFuture<?> attempt;
-        if (current != null) {
-            attempt = current.proposeEntry(entry);
-        } else if (leader != null) {
-            attempt = transport.sendRequest(leader, RequestType.PROPOSE, replica.getClusterId(), entry, 60_000);
-        } else {
-            attempt = CompletableFuture.failedFuture(RaftRequestException.createNotLeader());
-        }
-        var _ = attempt.whenComplete((_, failure) -> {
-            if (failure == null) {
-                committed.complete(null);
-            } else if (RaftRequestException.from(failure).isRetryable()) {
-                scheduleRetry(() -> attemptProposal(entry, committed));
-            } else {
-                committed.completeExceptionally(failure);
-            }
-        });
+        var request = new WireWriter();
+        request.writeLong(leader.term());
+        request.writeBytes(entry);
+        return transport.sendRequest(
+                leader.address(),
+                RequestType.PROPOSE,
+                replica.getClusterId(),
+                request.toByteArray(),
+                FORWARD_TIMEOUT_MILLIS);
     }
 
-    /** An attempt can hang on a paused leader, so attempts overlap, and the first success counts. */
-    private void attemptReadBarrier(CompletableFuture<Void> confirmed) {
-        if (confirmed.isDone()) {
-            return;
-        }
-        JRaftNode node = replica.findNode();
-        if (node != null) {
-            var _ = node.requestReadIndex().thenAccept(confirmed::complete);
-        }
-        scheduleRetry(() -> attemptReadBarrier(confirmed));
+    int getRestoreCount() {
+        return restoreCount.get();
     }
 
-    private static void scheduleRetry(Runnable retry) {
-        CompletableFuture.delayedExecutor(RETRY_INTERVAL_MILLIS, TimeUnit.MILLISECONDS, Runnable::run)
-                .execute(retry);
+    private static void repeatUntilDone(CompletableFuture<?> result, Runnable attempt) {
+        if (!result.isDone()) {
+            attempt.run();
+            CompletableFuture.delayedExecutor(RETRY_INTERVAL_MILLIS, TimeUnit.MILLISECONDS, Runnable::run)
+                    .execute(() -> repeatUntilDone(result, attempt));
+        }
     }
 
-    private CompletableFuture<Void> completeOnExecutor(CompletableFuture<Void> source, Duration timeout) {
+    private <T> CompletableFuture<T> completeOnExecutor(CompletableFuture<T> source, Duration timeout) {
         return source.orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS)
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
                         failure instanceof TimeoutException
@@ -253,7 +261,7 @@ public final class RaftLog implements AutoCloseable {
             }
             lastLedTerm = term;
             appender = new TermAppender(term, node::submitTask, stepDownAction);
-            leaderAddress = config.address();
+            leadership = new Leadership(config.address(), term);
             return true;
         }
 
@@ -261,15 +269,20 @@ public final class RaftLog implements AutoCloseable {
         public void handleLeaderStop() {
             TermAppender current = appender;
             appender = null;
-            leaderAddress = null;
+            leadership = null;
             if (current != null) {
                 current.close();
             }
         }
 
         @Override
-        public void handleLeaderChange(@Nullable String address) {
-            leaderAddress = address;
+        public void handleLeaderChange(@Nullable Leadership newLeadership) {
+            leadership = newLeadership;
+        }
+
+        @Override
+        public void handleSnapshotRestore() {
+            restoreCount.incrementAndGet();
         }
 
         @Override

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -59,9 +60,13 @@ public final class RaftTransport implements AutoCloseable {
     CompletableFuture<byte[]> sendRequest(
             String address, RequestType type, long clusterId, byte[] body, long timeoutMillis) {
         var response = new CompletableFuture<byte[]>();
-        loop.execute(() -> connections
-                .computeIfAbsent(address, PeerConnection::new)
-                .sendRequest(type, clusterId, body, timeoutMillis, response));
+        try {
+            loop.execute(() -> connections
+                    .computeIfAbsent(address, PeerConnection::new)
+                    .sendRequest(type, clusterId, body, timeoutMillis, response));
+        } catch (RejectedExecutionException closed) {
+            response.completeExceptionally(closed);
+        }
         return response;
     }
 

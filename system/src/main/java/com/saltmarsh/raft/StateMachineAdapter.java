@@ -34,7 +34,9 @@ final class StateMachineAdapter<E, S> implements com.alipay.sofa.jraft.StateMach
 
         void handleLeaderStop();
 
-        void handleLeaderChange(@Nullable String leaderAddress);
+        void handleLeaderChange(RaftLog.@Nullable Leadership leadership);
+
+        void handleSnapshotRestore();
 
         /** Called on any thread. */
         void handleFailure(Throwable failure);
@@ -108,6 +110,7 @@ final class StateMachineAdapter<E, S> implements com.alipay.sofa.jraft.StateMach
                 sequence = EntrySequence.read(input);
                 return stateMachine.decodeSnapshot(input);
             });
+            listener.handleSnapshotRestore();
             queueCallback(() -> stateMachine.restoreSnapshot(snapshot));
             return true;
         } catch (IOException | RuntimeException exception) {
@@ -139,7 +142,8 @@ final class StateMachineAdapter<E, S> implements com.alipay.sofa.jraft.StateMach
     @Override
     public void onStartFollowing(LeaderChangeContext context) {
         LOG.info("Following leader={} in term={}", context.getLeaderId(), context.getTerm());
-        listener.handleLeaderChange(context.getLeaderId().getEndpoint().toString());
+        listener.handleLeaderChange(
+                new RaftLog.Leadership(context.getLeaderId().getEndpoint().toString(), context.getTerm()));
     }
 
     @Override

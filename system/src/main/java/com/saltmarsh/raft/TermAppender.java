@@ -65,7 +65,7 @@ final class TermAppender {
         return proposals.offer(entry)
                 ? entry.committed()
                 : CompletableFuture.failedFuture(
-                        new RaftRequestException(RaftError.EBUSY, proposals.describeLimits(data)));
+                        new RaftRequestException(RaftError.EINVAL, proposals.describeLimits(data)));
     }
 
     synchronized long getUncommittedBytes() {

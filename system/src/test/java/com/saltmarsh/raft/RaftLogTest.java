@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.apache.commons.io.FileUtils;
@@ -54,6 +55,21 @@ class RaftLogTest {
             assertThat(oldLeader.log.findLeader().map(ReplicaStatus::serviceAddress))
                     .contains("service-of-" + newLeader.name);
             assertThat(newLeader.readEntries()).containsExactly("wallet-0", "wallet-1", "wallet-2", "after");
+        }
+    }
+
+    @Test
+    void appliesEachProposalOnceWhenTheLeaderIsLost() throws Exception {
+        try (var group = new TestGroup(directory, 3)) {
+            group.members.forEach(Member::readEntries);
+            Member leader = group.awaitLeader();
+            Member follower = group.members.get((group.members.indexOf(leader) + 1) % 3);
+            List<String> expected =
+                    IntStream.range(0, 1_000).mapToObj(Integer::toString).toList();
+            var proposals = expected.stream().map(follower::proposeEntry).toList();
+            leader.disconnect();
+            proposals.forEach(CompletableFuture::join);
+            assertThat(follower.readEntries()).containsExactlyInAnyOrderElementsOf(expected);
         }
     }
 

@@ -15,7 +15,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -91,6 +93,7 @@ final class TestGroup implements AutoCloseable {
         volatile boolean hasRestoredSnapshot;
         RaftLog log;
         private final ServerSocket portReservation = new ServerSocket(0);
+        private final Map<String, CompletableFuture<Void>> proposals = new ConcurrentHashMap<>();
         private RaftTransport transport;
         private ExecutorService executor;
 
@@ -120,6 +123,11 @@ final class TestGroup implements AutoCloseable {
             }
         }
 
+        /** Loses every message in flight, as a crash does. */
+        void disconnect() {
+            transport.close();
+        }
+
         Path copyDisk() throws IOException {
             Path copy = directory.resolve(name + "-copy");
             FileUtils.copyDirectory(dataDirectory.toFile(), copy.toFile());
@@ -136,8 +144,12 @@ final class TestGroup implements AutoCloseable {
         }
 
         void commitEntry(String entry) {
-            readEntries();
-            log.proposeEntry(entry.getBytes(UTF_8), TIMEOUT).join();
+            proposeEntry(entry).join();
+        }
+
+        CompletableFuture<Void> proposeEntry(String entry) {
+            return log.proposeEntry(
+                    entry.getBytes(UTF_8), proposals.computeIfAbsent(entry, _ -> new CompletableFuture<>()), TIMEOUT);
         }
 
         List<String> readEntries() {
@@ -158,6 +170,9 @@ final class TestGroup implements AutoCloseable {
         @Override
         public void applyEntry(long index, long term, String entry) {
             entries.add(entry);
+            if (proposals.containsKey(entry)) {
+                proposals.get(entry).complete(null);
+            }
         }
 
         @Override

@@ -32,9 +32,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -78,24 +76,8 @@ final class ReplicatedWallet implements WalletAccess {
         byte[] entry = StorageFormat.ENTRY_CODEC.encode(new LogEntry(proposalId, command));
         var result = new CompletableFuture<CommandResult>();
         pendingProposals.put(proposalId, result);
-        Future<?> timeoutTask = loop.schedule(
-                () -> result.completeExceptionally(new TimeoutException(
-                        "no quorum of wallet replicas answered within timeoutMillis=" + timeout.toMillis())),
-                timeout.toNanos(),
-                TimeUnit.NANOSECONDS);
-        // The barrier makes a follower learn of the commit now, rather than from the next heartbeat.
-        var _ = log.proposeEntry(entry, timeout)
-                .thenCompose(_ ->
-                        result.isDone() ? CompletableFuture.completedFuture(null) : log.requestReadBarrier(timeout))
-                .whenComplete((_, failure) -> {
-                    if (failure != null) {
-                        result.completeExceptionally(failure);
-                    }
-                });
-        return result.whenComplete((_, _) -> {
-            pendingProposals.remove(proposalId, result);
-            timeoutTask.cancel(false);
-        });
+        return log.proposeEntry(entry, result, timeout)
+                .whenComplete((_, _) -> pendingProposals.remove(proposalId, result));
     }
 
     @Override
