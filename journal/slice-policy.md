@@ -1,0 +1,102 @@
+# Slice policy
+
+## Problem
+
+Large slices strand a small budget in places with no demand for it. Small slices make 400 bidders ask for refills
+thousands of times a second. The policy must avoid both for budgets from 2 USD to millions. The rules, the definition of
+a miss and the current figures are in [docs/slices.md](../docs/slices.md).
+
+## Options in the earlier model
+
+**The figures in this section come from a discrete-event model that preceded the code.** It had constant delays, no
+targeting and 60 s runs. The flat policies were never implemented in the product. Misses in % (worst campaign):
+
+| Policy | Zipf | Flash, 5 USD | Flash, 1M USD | Cascade | Scale-out |
+|---|---|---|---|---|---|
+| Equal split among the bidders, repeated at each fleet change | 13 (100) | 35 | 0 | 100 | 70 (71) |
+| RTBkit's rule: refill each bidder to 0.10 USD every second | 11 (99.3) | 88 | 82 | 100 | 95 (96) |
+| Cells, 2 s of demand, idle slices returned, one candidate | under 0.001 | 0 | 0 | 44 (95) | 0 |
+| Cells, 5% cap, standing slices, 16 candidates (chosen) | 0 | 0 | 0 | 0 | 0 |
+
+An equal split of 2 USD among 400 bidders is two bids each, and a scale-out stranded the last 10%. A fixed 0.10 USD is
+too much for a small budget, which 20 bidders take whole, and too little for a large one: 40 USD/s over the fleet.
+Returning idle slices put 13% of bids on demand, at 34,000 messages/s; standing slices gave 0.41% and 2,600. The model
+rejected a 50% cap (cascade misses 33%) and routing a thin campaign to one cell (7.6% on demand).
+
+## What the production code did
+
+`bin/simulate slices` first gave 3.4% on demand in the first 3 s of Zipf demand, and 7.7% net misses in the cascade.
+Tuning used seed 1 and memory grants. Seed 11 was seen before the last change, and seed 12 was never tuned on. Each figure
+is one deterministic run.
+
+### On-demand share
+
+These runs use a tenth of the traffic on 32 cells: `--rate 25000 --campaigns 4000 --bidders 64 --seconds 40`.
+
+| Change | On demand, % | Reports/s | Decision |
+|---|---|---|---|
+| First version | 1.59 | 689 | |
+| Cells state their balances, with the next three changes | 0.89 | 573 | kept |
+| ... without the new rule for early reports | 0.90 | 633 | rule kept |
+| ... with recalls to half of the cap instead of the cap | 0.90 | 591 | recall to the cap |
+| ... without rounding limits to whole prices | 0.87 | 674 | rounding kept; see the cascade |
+| ... with early reports after 10 ms instead of 25 ms | 0.83 | 649 | rejected: more messages in total |
+| ... with early reports only at four times the demand | 1.00 | 385 | rejected |
+| ... with a cap of at least two prices for each cell | 0.43 | 582 | rejected; see below |
+| Limits in bid prices instead of maximum prices | 0.64 | 664 | kept |
+
+The first version sized refills from the ledger's holdings, which include grants and unreported spend. For a small
+campaign these exceed the cap, so one grant caused a recall, and the recall caused more grants: one campaign had 1,622
+grants and 64 bids from slices. The leader now keeps its own table of the balances that cells state.
+
+What remains is mostly the price of the cap. A budget under 640 prices cannot give 32 cells a slice within 5%. Raising
+the cap to `min(2 N P, remaining / 2)` halves the grants, but the wallet can then run out with more than 5% left, and the
+cascade had 0.35% net misses instead of 0. A promise outranks a message rate, so the cap stays, and the first seconds
+after a cold start exceed 0.5%.
+
+### Cascade
+
+Full size, 2 s of cascade. Wrong guess: that the misses were only an effect of jitter. They remained with constant delays.
+
+| Whole list | Collected remainder | Deferred return | Net misses, % |
+|---|---|---|---|
+| no | no | no | 4.5 |
+| yes | no | no | 14.4 |
+| no | yes | no | 11.6 |
+| yes | yes | no | 2.3 |
+| no | yes | yes | 7.7 |
+| yes | yes | yes | **0** |
+
+- **Whole list.** A grant request listed only the candidates above the first one that the cell could pay for. Eight
+  offers in a batch all counted on the same slice of one price, and seven found it spent. It now lists every candidate.
+- **Collected remainder.** Each cell's return revived an exhausted campaign for a bid or two, and such campaigns filled
+  the lists of 16. The wallet now waits for all returns.
+- **Deferred return.** A cell returned its slice as soon as it learned of the exhaustion. It now does so in its next
+  report, and by then the offers in flight have spent it, so most campaigns never revive.
+
+The first two were each worse alone, because the failure sustains itself: an overflowed list causes a retry, its grant
+times out, and the returned money revives another campaign. Rounding limits to whole prices cut the misses at 1% left from
+40% to 4.4%. Lengthening the lists on a burst of grants gained nothing measurable (2.28% without, 2.33% with, before the
+deferred return). It stays on an argument: three 2 USD campaigns are spent before the first refusal can arrive.
+
+Read exactly at the response, 0.3% misses remain. 5% of 2 USD is 44 microseconds of this traffic, and group syncs reorder
+responses by up to 1 ms. With constant delays the count is 0. The simulator prints both counts and judges the net one.
+
+### Edits
+
+Counted from the commit of each edit, `edits` had 97 misses (worst campaign 2.1%) on seed 11. The API allows 2 s for a
+raise or a resumption to take effect, so the simulator now allows 50 ms. Seed 12 then had none.
+
+### Placement
+
+400 bidders start in random order on 50 hosts, for 32 cells.
+
+| Swap rule | Moves | Last move | Hosts for each cell |
+|---|---|---|---|
+| One bidder considered in each round | 588 | 55 s | 2.3 |
+| A tenth of the bidders in each round | 640 | 6.8 s | 2.3 |
+| ... and a swap must add 2 same-host pairs (chosen) | 496 | 5.8 s | 2.5 |
+| ... or 3 pairs | 434 | 4.9 s | 2.9 |
+
+With cells on so few hosts, draining whole hosts can empty a cell. A draining bidder therefore serves for another 500 ms,
+while the wallet moves replacements in. This was added by argument, together with the faster swaps.
