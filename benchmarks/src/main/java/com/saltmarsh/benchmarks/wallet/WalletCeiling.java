@@ -87,6 +87,9 @@ public final class WalletCeiling implements Callable<Integer> {
     @Option(names = "--threads", defaultValue = "1")
     private int threadCount;
 
+    @Option(names = "--leader-only-bidders", description = "Bidders skip the followers, to save file descriptors.")
+    private boolean hasLeaderOnlyBidders;
+
     private final LoadStatistics statistics = new LoadStatistics();
     private final Map<SyntheticCell, EventLoop> cellLoops = new HashMap<>();
 
@@ -114,7 +117,7 @@ public final class WalletCeiling implements Callable<Integer> {
         }
         importCampaigns(replicas.getFirst());
         long startNanos = System.nanoTime();
-        startNodes();
+        startNodes(replicas);
         System.out.printf(
                 Locale.ROOT,
                 "cells=%d bidders=%d campaigns=%d start_seconds=%.1f%n",
@@ -149,7 +152,7 @@ public final class WalletCeiling implements Callable<Integer> {
         }
     }
 
-    private void startNodes() throws Exception {
+    private void startNodes(List<AdminClient> replicas) throws Exception {
         ClusterTls tls = ClusterTls.load(secretsDirectory);
         EventLoopGroup loops = EventLoops.createGroup("synthetic", threadCount);
         List<SyntheticNode> starting = new ArrayList<>();
@@ -163,10 +166,12 @@ public final class WalletCeiling implements Callable<Integer> {
             awaitNodes(starting, MAX_STARTING_CELLS);
         }
         awaitNodes(starting, 0);
+        List<Address> bidderWallets =
+                hasLeaderOnlyBidders ? List.of(wallets.get(findLeaderIndex(scrapeMetrics(replicas)))) : wallets;
         for (int index = 0; index < bidderCount; index++) {
             EventLoop loop = loops.next();
             var bidder = new SyntheticBidder(index);
-            bidder.connectToWallets(new Transport(loop, tls), wallets);
+            bidder.connectToWallets(new Transport(loop, tls), bidderWallets);
             var _ = loop.scheduleWithFixedDelay(
                     bidder::sendStatus, 0, SyntheticBidder.STATUS_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
             starting.add(bidder);
@@ -195,10 +200,7 @@ public final class WalletCeiling implements Callable<Integer> {
         double seconds = (System.nanoTime() - startNanos) / 1e9;
         String load = statistics.takeInterval(seconds);
         List<Map<String, Double>> after = scrapeMetrics(replicas);
-        int leaderIndex = IntStream.range(0, after.size())
-                .filter(index -> after.get(index).getOrDefault("is_leader", 0.0) == 1)
-                .findFirst()
-                .orElseThrow();
+        int leaderIndex = findLeaderIndex(after);
         ToDoubleFunction<String> increase = name -> after.get(leaderIndex).getOrDefault(name, 0.0)
                 - before.get(leaderIndex).getOrDefault(name, 0.0);
         System.out.printf(
@@ -215,6 +217,13 @@ public final class WalletCeiling implements Callable<Integer> {
                 increase.applyAsDouble("elections_won_total"),
                 increase.applyAsDouble("snapshots_total"),
                 after.get(leaderIndex).getOrDefault("snapshot_seconds", 0.0));
+    }
+
+    private static int findLeaderIndex(List<Map<String, Double>> metrics) {
+        return IntStream.range(0, metrics.size())
+                .filter(index -> metrics.get(index).getOrDefault("is_leader", 0.0) == 1)
+                .findFirst()
+                .orElseThrow(() -> new IllegalStateException("the wallet has no leader"));
     }
 
     /** Returns each replica's wallet metrics by name without the prefix, summed over labels. */
