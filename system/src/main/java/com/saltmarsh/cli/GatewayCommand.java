@@ -60,7 +60,7 @@ final class GatewayCommand implements Callable<Integer> {
     @Option(
             names = "--grant-mode",
             paramLabel = "committed|memory",
-            defaultValue = "committed",
+            defaultValue = "memory",
             description =
                     "Whether the wallet answers an on-demand grant after or before its commit. Default: ${DEFAULT-VALUE}.")
     private GrantMode grantMode;

@@ -63,7 +63,7 @@ final class WarmUpCluster implements AutoCloseable {
                         StreamConnection.SERVICE,
                         () -> getCell().createStreamListener()));
         peerAddress = new Address(ANY_LOOPBACK_PORT.host(), peerSocket.getPort());
-        var terms = new LeaseTerms(createIdentity(Role.GATEWAY), durability, GrantMode.COMMITTED);
+        var terms = new LeaseTerms(createIdentity(Role.GATEWAY), durability, GrantMode.MEMORY);
         cell = new CellNode(createContext(), new CellConfig(terms, DEADLINE, TIMEOUTS), logFactory);
         cell.joinCluster();
         bidder = new BidderNode(createContext(), createIdentity(Role.BIDDER), TIMEOUTS);

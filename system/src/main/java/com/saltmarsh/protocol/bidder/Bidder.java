@@ -51,6 +51,8 @@ public final class Bidder implements ProtocolNode {
     private long lastStatusNanos;
     private long drainStartNanos;
     private boolean draining;
+    /** The drain began without a stream, so the wallet may be committing one that only this process can report. */
+    private boolean assignmentExpected;
 
     public Bidder(
             NodeInfo node,
@@ -151,13 +153,16 @@ public final class Bidder implements ProtocolNode {
     public void startDrain() {
         draining = true;
         drainStartNanos = ticker.getRunningNanos();
+        assignmentExpected = stream == null;
         sendStatus();
     }
 
     /** Returns whether the process can exit without losing the only copy of an offer. */
     public boolean isDrained() {
-        // The delay also lets an assignment that was being committed arrive, so that its stream has a witness.
-        return draining && ticker.hasElapsed(drainStartNanos, DRAIN_DELAY) && stream == null && endedStreams.isEmpty();
+        return draining
+                && (!assignmentExpected || ticker.hasElapsed(drainStartNanos, DRAIN_DELAY))
+                && stream == null
+                && endedStreams.isEmpty();
     }
 
     public boolean isReady() {

@@ -15,13 +15,13 @@ public record LeaseTerms(NodeInfo gateway, Durability durability, GrantMode gran
 
     /** When the wallet leader answers a request for an on-demand grant. */
     public enum GrantMode {
-        /** After the Raft commit. */
-        COMMITTED,
         /**
-         * Before the commit, which saves a round trip and a disk sync. Off by default, because small campaigns get no
-         * grants after an election until every cell has switched terms; turn it on where a commit does not fit the
-         * deadline. See journal/on-demand-grants.md.
+         * After the Raft commit, so an election holds no money back from small campaigns. Off by default, because it
+         * adds a round trip and a disk sync to each grant; turn it on where those fit the deadline. See
+         * journal/on-demand-grants.md.
          */
+        COMMITTED,
+        /** Before the commit, within a limit that the next leader holds back until the cell has switched terms. */
         MEMORY
     }
 }

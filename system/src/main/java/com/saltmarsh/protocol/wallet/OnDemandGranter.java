@@ -15,7 +15,7 @@ import java.util.List;
 
 /** Funds single offers from the wallet, and answers either after the commit or from the leader's memory. */
 final class OnDemandGranter {
-    /** While commits lag by more than this, no grant is appended, which keeps the log free for reports. */
+    /** While commits lag by more than this and the deadline, grants are dropped to keep the log free for reports. */
     static final long MAX_COMMIT_LAG_NANOS = 100_000_000;
 
     private final CampaignTable campaigns;
@@ -32,8 +32,8 @@ final class OnDemandGranter {
 
     void onGrantBatch(CellSession session, CellLease lease, Connection connection, GrantBatch batch) {
         boolean switched = lease.getGrantTerm() == pipeline.getTerm();
-        if (pipeline.getCommitLagNanos()
-                > (switched ? MAX_COMMIT_LAG_NANOS : Math.min(MAX_COMMIT_LAG_NANOS, 2 * batch.timeoutNanos()))) {
+        long maxLagNanos = Math.max(MAX_COMMIT_LAG_NANOS, batch.timeoutNanos());
+        if (pipeline.getCommitLagNanos() > (switched ? maxLagNanos : Math.min(maxLagNanos, 2 * batch.timeoutNanos()))) {
             return;
         }
         var reserved = new Amounts();
