@@ -7,7 +7,7 @@ set logscale y
 set yrange [0.05:1000]
 set xrange [0:*]
 set grid
-set key top left
+set key below
 set xlabel "offered requests/s (thousands)"
 set arrow from graph 0, first 10 to graph 1, first 10 nohead dashtype 2
 systems = "saltmarsh peer replicated_peer bare"

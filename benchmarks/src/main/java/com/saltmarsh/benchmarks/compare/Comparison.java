@@ -48,6 +48,7 @@ public final class Comparison implements Callable<Integer> {
     private ComparisonOptions options;
 
     private final List<Window> windows = new ArrayList<>();
+    private final List<ProcessGroup> groups = new ArrayList<>();
     private Path runDirectory = Path.of("");
     private long violationCount;
 
@@ -101,10 +102,13 @@ public final class Comparison implements Callable<Integer> {
                 ? START_RATE_PER_CPU
                         * ComparisonOptions.parseCpus(options.systemCpus).cardinality()
                 : options.fixedRates.getFirst();
-        List<ProcessGroup> groups = new ArrayList<>();
+        groups.clear();
         Map<RunningSystem, Integer> startRates = new LinkedHashMap<>();
         try {
             for (SystemKind kind : options.systems) {
+                if (kind == SystemKind.BARE && traffic != options.trafficKinds.getFirst()) {
+                    continue; // Its cost does not depend on the traffic.
+                }
                 var processes = new ProcessGroup(options, runDirectory.resolve(Window.formatName(kind)));
                 groups.add(processes);
                 System.err.printf("Starting and warming up %s%n", Window.formatName(kind));
@@ -173,9 +177,12 @@ public final class Comparison implements Callable<Integer> {
                 .withWarmupSeconds(1)
                 .withRouting(Routing.FIXED)
                 .withResponseTimeout(Duration.ofSeconds(2));
+        long startNanos = System.nanoTime();
+        long startCpuNanos = sumIdleCpuNanos(running);
         LoadSummary summary = new LoadGenerator(
                         createWorkload(running.traffic(), rate, seconds), target, loadOptions, _ -> {})
                 .runLoad(recordFile);
+        double idleSystemCores = (double) (sumIdleCpuNanos(running) - startCpuNanos) / (System.nanoTime() - startNanos);
         running.processes().checkAlive();
         running.system().restoreBudgets();
         double goodShare = summary.goodputPerSecond() / rate;
@@ -190,7 +197,15 @@ public final class Comparison implements Callable<Integer> {
         }
         Files.delete(recordFile);
         violationCount += windowViolationCount;
-        return new Window(running.kind(), running.traffic(), round, summary, goodShare, windowViolationCount);
+        return new Window(
+                running.kind(), running.traffic(), round, summary, goodShare, windowViolationCount, idleSystemCores);
+    }
+
+    private long sumIdleCpuNanos(RunningSystem measured) {
+        return groups.stream()
+                .filter(group -> !group.equals(measured.processes()))
+                .mapToLong(ProcessGroup::getCpuNanos)
+                .sum();
     }
 
     private Workload createWorkload(Traffic traffic, int rate, int seconds) {

@@ -38,6 +38,13 @@ final class ProcessGroup implements AutoCloseable {
         return roles;
     }
 
+    long getCpuNanos() {
+        return roles.keySet().stream()
+                .flatMap(process -> process.info().totalCpuDuration().stream())
+                .mapToLong(Duration::toNanos)
+                .sum();
+    }
+
     void adoptProcesses(Map<ProcessHandle, String> newRoles) {
         roles.putAll(newRoles);
     }

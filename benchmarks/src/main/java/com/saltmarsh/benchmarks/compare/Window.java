@@ -12,9 +12,16 @@ import java.util.StringJoiner;
  * @param round from 1; a warm-up has 0
  * @param goodShare the share of all requests that got a correct answer within 10 ms
  * @param violationCount wrong answers and overspent campaigns
+ * @param idleSystemCores the CPU that the other systems used meanwhile, which this system could not use
  */
 record Window(
-        SystemKind system, Traffic traffic, int round, LoadSummary summary, double goodShare, long violationCount) {
+        SystemKind system,
+        Traffic traffic,
+        int round,
+        LoadSummary summary,
+        double goodShare,
+        long violationCount,
+        double idleSystemCores) {
     static final String HEADER = String.join(
             "\t",
             "system",
@@ -29,6 +36,7 @@ record Window(
             "p99.9_ms",
             "send_lag_p99.9_ms",
             "cpu_us",
+            "idle_system_cores",
             "violations",
             "details");
 
@@ -53,7 +61,7 @@ record Window(
                 .forEach(entry -> details.add(entry.toString()));
         return String.format(
                 Locale.ROOT,
-                "%s\t%s\t%d\t%d\t%.5f\t%.5f\t%.3f\t%.2f\t%.2f\t%.2f\t%.2f\t%.1f\t%d\t%s",
+                "%s\t%s\t%d\t%d\t%.5f\t%.5f\t%.3f\t%.2f\t%.2f\t%.2f\t%.2f\t%.1f\t%.2f\t%d\t%s",
                 formatName(system),
                 formatName(traffic),
                 round,
@@ -66,6 +74,7 @@ record Window(
                 summary.latency().p999Millis(),
                 summary.sendLag().p999Millis(),
                 getCpuMicrosPerRequest(),
+                idleSystemCores,
                 violationCount,
                 details);
     }

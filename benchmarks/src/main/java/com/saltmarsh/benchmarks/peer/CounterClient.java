@@ -16,6 +16,7 @@ import java.util.List;
  */
 final class CounterClient {
     private static final int MAX_BATCH_SIZE = 1024;
+    private static final List<String> WAIT_FOR_REPLICA = List.of("WAIT", "1", "0");
     private static final List<String> WAIT_FOR_BOTH_DISKS = List.of("WAITAOF", "1", "1", "0");
 
     record Candidate(int campaignIndex, int creativeIndex, long priceMicros, String dealId) {}
@@ -81,6 +82,9 @@ final class CounterClient {
             }
             connection.writeCommand(command);
             if (waitsForReplica) {
+                // The replica answers the first acknowledgement request before its sync. Without the second request
+                // that these two commands cause, WAITAOF waits for other traffic or for a 1 s timer.
+                connection.writeCommand(WAIT_FOR_REPLICA);
                 connection.writeCommand(WAIT_FOR_BOTH_DISKS);
             }
             connection.flushCommands();

@@ -10,6 +10,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.redis.ArrayRedisMessage;
+import io.netty.handler.codec.redis.IntegerRedisMessage;
 import io.netty.handler.codec.redis.RedisArrayAggregator;
 import io.netty.handler.codec.redis.RedisBulkStringAggregator;
 import io.netty.handler.codec.redis.RedisDecoder;
@@ -76,10 +77,11 @@ final class ValkeyConnection {
 
         @Override
         protected void channelRead0(ChannelHandlerContext context, RedisMessage reply) {
-            if (!(reply instanceof ArrayRedisMessage array)) {
-                throw new IllegalStateException("Valkey reply=%s must be an array".formatted(reply));
+            if (reply instanceof ArrayRedisMessage array) {
+                arrayReplyConsumer.accept(array.children());
+            } else if (!(reply instanceof IntegerRedisMessage)) {
+                throw new IllegalStateException("Valkey reply=%s must be an array or an integer".formatted(reply));
             }
-            arrayReplyConsumer.accept(array.children());
         }
 
         @Override
