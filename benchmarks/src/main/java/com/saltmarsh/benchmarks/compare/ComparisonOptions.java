@@ -68,6 +68,9 @@ final class ComparisonOptions {
     @Option(names = "--valkey-connections", paramLabel = "N", description = "Batches in flight for each event loop.")
     int valkeyConnectionCount = 2;
 
+    @Option(names = "--replicated-valkey-connections", paramLabel = "N", description = "The same, with a replica.")
+    int replicatedValkeyConnectionCount = 8;
+
     @Option(names = "--bare-threads", paramLabel = "N", description = "Few, so that the generator can saturate them.")
     int bareThreadCount = 2;
 

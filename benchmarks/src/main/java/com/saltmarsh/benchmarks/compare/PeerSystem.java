@@ -104,7 +104,8 @@ final class PeerSystem implements SystemUnderTest {
                 "--base-port=" + firstBidderPort,
                 "--bidders=" + options.getPeerBidderCount(),
                 "--valkey-port=" + primaryPort,
-                "--valkey-connections=" + options.valkeyConnectionCount,
+                "--valkey-connections="
+                        + (hasReplica ? options.replicatedValkeyConnectionCount : options.valkeyConnectionCount),
                 "--script-sha=" + runValkeyClient(script, "-x", "SCRIPT", "LOAD"),
                 "--wait-for-replica=" + hasReplica);
         processes.waitForPort(firstBidderPort + options.getPeerBidderCount() - 1);
