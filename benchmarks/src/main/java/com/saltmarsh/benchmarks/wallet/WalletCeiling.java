@@ -81,7 +81,7 @@ public final class WalletCeiling implements Callable<Integer> {
     @Option(names = "--on-demand-share", defaultValue = "0.004", description = "0.94 models a cascade.")
     private double onDemandShare;
 
-    @Option(names = "--grant-mode", defaultValue = "committed")
+    @Option(names = "--grant-mode", defaultValue = "memory")
     private GrantMode grantMode;
 
     @Option(names = "--threads", defaultValue = "1")

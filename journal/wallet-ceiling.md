@@ -1,0 +1,56 @@
+# The wallet's ceiling
+
+## Problem
+
+The ledger is one thread behind one Raft group. It should be sharded if it cannot take three times the full-size load of 32 cells, 400 streams, 40,000 campaigns and 250,000 bids/s.
+
+## Method
+
+`benchmarks/wallet-ceiling` runs three real replicas, with TLS and fdatasync. Synthetic cells generate open-loop Zipf 1.0 bids, report spend per stream, request a refill for about one bid in ten, and an on-demand grant for 0.4%. Budgets never run out, so recalls and exhaustion are not measured. Every completed run ended with the ledger's spend equal to the funded bids, to the micro.
+
+**The three replicas and the generator shared four CPUs and one disk**, on a 32-core machine with a load average of 28-100. Rates are lower bounds, and latencies include much waiting for a CPU. Each table row comes from one run; a range covers its steps of 5 s.
+
+## Results
+
+| bids/s | grant mode | spend entries/s | leader's loop | report p99, ms | grant p50 / p99, ms | grants answered |
+|---|---|---|---|---|---|---|
+| 250,000 | memory | 235,000 | 30-33% | 13-20 | 0.7-1.4 / 6-11 | 100% |
+| 750,000 | memory | 650,000 | 46-51% | 28-99 | 4-7 / 18-51 | 97-100% |
+| 1,500,000 | memory | 1,140,000 | 62% | 87 | 21 / 47 | 100% |
+| 250,000 | committed | 235,000 | 29-34% | 7-17 | 2.4-3.8 / 6-16 | 100% |
+| 750,000 | committed | 650,000 | 49-51% | 27-41 | 8-13 / 25-39 | 95-100% |
+| 1,500,000 | committed | 1,180,000 | 64% | 63 | 30 / 60 | 68% |
+| 4,000,000 | committed | 2,150,000 | 74% | 342 | 153 / 306 | 22% |
+
+At full size the leader receives 3,050 messages/s and commits 1.5 MB/s.
+
+- **Reports and refills reach 16 times the load.** A cell has one report in flight, so a slower wallet gets fewer, larger reports, and sheds grants first. An earlier run, with ZGC's default heap sizing, lost a connection at 4,000,000 bids/s.
+- **Grants within the deadline are not shown at three times the load.** Their median already takes half of the 10 ms or more.
+- **A cascade is not sustained.** With 94% of 250,000 bids/s on demand, the wallet granted 127,000-143,000 of 235,000 a second, at a median of 30-35 ms, with the loop at 68-73% (three runs, both modes). The requests were spread over all campaigns, which costs more cache misses than a real cascade. In the loop's profile, the `TreeMap` of each stream's grants took 18% and `CampaignTable.getDefinition` 12%.
+
+## Snapshots
+
+The loop only copies page pointers, and another thread writes the snapshot in 0.2-0.8 s. At 250,000 bids/s, the slowest grant in the step with the leader's snapshot took 17 ms, against 12-25 ms in the other five steps (memory), and 28 ms against 9-22 ms (committed). So grants do not wait for the write. A stall of a few milliseconds would be lost in this noise.
+
+## Garbage collector
+
+Pauses of all three replicas, from start to exit, at 250,000 and then 750,000 bids/s:
+
+| collector | median | p90 | maximum | leader's loop at 250,000 |
+|---|---|---|---|---|
+| **ZGC**, 1 GB soft limit | 0.04 ms | 0.13 ms | 1.0 ms | 27% |
+| ZGC, no soft limit | 0.04 ms | 0.37 ms | 0.8 ms | 26% |
+| Shenandoah, huge pages | 0.07 ms | 0.75 ms | 27 ms | 22% |
+| G1, 5 ms goal, huge pages | 12 ms | 57 ms | 188 ms | 23% |
+
+ZGC costs a few points of the loop, and alone keeps every pause inside a bid's deadline. Page faults on new heap were 8% of the loop's profile, so the wallet has a soft heap limit and a pretouched initial heap. The expected gain in loop time did not show: later runs, which also had other changes, used 29-34%.
+
+## 1,000,000 bids/s, 400,000 campaigns, 8,000 bidders
+
+With 128 cells, and bidders connected to the leader only, the wallet applied 836,000 spend entries/s with no election or fence in the measured 30 s. It was not usable: reports took 0.8 s at the median and 2.4 s at p99, and 5% of the grants (committed mode) were answered. All four CPUs were saturated, the leader's loop had 64% of one, the leader used 3.4 GB, a snapshot took 6 s, and starting all cells and bidders took 149 s. 667 cells, one per 12 bidders, were not run.
+
+**The first bottleneck inside the wallet is per-campaign random access on the ledger's thread**, about 0.7 µs per entry. `Escrow.changeHolding` (25%) and `getDefinition` (15%) do little but load from tables far larger than the cache: holdings alone are cells x campaigns x 8 bytes, 410 MB here. Raft is not the limit, at 5 MB/s.
+
+## Choice
+
+The ledger stays unsharded, because the steady load has a wide margin, and the grant figures need dedicated machines before they can justify a second group. The untried steps, cheapest first: an array in place of the grants' `TreeMap`; price and status in the account's row; a pass that prefetches a report's accounts; sharding by campaign, which divides both the entry rate and the tables.
