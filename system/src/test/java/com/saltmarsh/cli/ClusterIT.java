@@ -249,7 +249,10 @@ class ClusterIT {
     private static CommandRun runCommand(String words, Object... arguments) throws IOException {
         Object[] command = Stream.concat(Stream.of(("../bin/saltmarsh " + words).split(" ", -1)), Stream.of(arguments))
                 .toArray();
-        return CommandRun.runProcess(Map.of("SALTMARSH_DATA_DIR", directory.toString()), command);
+        // No process here runs long enough to repay the optimizing compiler.
+        return CommandRun.runProcess(
+                Map.of("SALTMARSH_DATA_DIR", directory.toString(), "JDK_JAVA_OPTIONS", "-XX:TieredStopAtLevel=1"),
+                command);
     }
 
     private static ClusterManifest readManifest() throws IOException {
