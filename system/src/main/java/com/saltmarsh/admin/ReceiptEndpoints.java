@@ -1,6 +1,5 @@
 package com.saltmarsh.admin;
 
-import com.alibaba.fastjson2.JSON;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -15,12 +14,14 @@ import com.saltmarsh.receipt.finance.PrunePlanner;
 import com.saltmarsh.receipt.finance.Reconciliation;
 import com.saltmarsh.receipt.replication.ReplicationStatus;
 import com.saltmarsh.receipt.storage.Extent;
+import com.saltmarsh.receipt.storage.ReceiptFilter;
 import com.saltmarsh.receipt.storage.TimeRange;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,10 +55,14 @@ final class ReceiptEndpoints {
                 .equals("csv");
         boolean allowIncomplete = Exchanges.getBoolean(exchange, "allow_incomplete");
         String campaignId = exchange.getQueryParameter("campaign_id");
-        int campaignIndex = campaignId == null ? -1 : ledgerClient.requireCampaignIndex(campaignId);
+        int campaignIndex =
+                campaignId == null ? ReceiptFilter.ANY_CAMPAIGN : ledgerClient.requireCampaignIndex(campaignId);
         Ledger ledger = copyCompleteLedger();
+        List<String> campaignIds = IntStream.range(0, ledger.getCampaigns().size())
+                .mapToObj(index -> ledger.getCampaigns().getDefinition(index).id())
+                .toList();
         scans.runScan(_ -> {}, context -> {
-                    var receipts = new ChargedReceipts(ledger, context, timeRange);
+                    var receipts = new ChargedReceipts(ledger, context);
                     List<Extent> missingExtents = receipts.listMissingExtents();
                     if (!missingExtents.isEmpty() && !allowIncomplete) {
                         throw new HttpProblem(
@@ -68,17 +73,11 @@ final class ReceiptEndpoints {
                     }
                     OutputStream output =
                             exchange.openResponseStream(200, isCsv ? "text/csv; charset=utf-8" : Exchanges.NDJSON);
-                    ReceiptWriter writer = isCsv ? new ReceiptWriter.Csv(output) : new ReceiptWriter.Ndjson(output);
-                    receipts.visitReceipts((kind, receipt) -> {
-                        if (campaignIndex < 0 || receipt.campaignIndex() == campaignIndex) {
-                            writer.writeReceipt(
-                                    kind,
-                                    receipt,
-                                    ledger.getCampaigns()
-                                            .getDefinition(receipt.campaignIndex())
-                                            .id());
-                        }
-                    });
+
+                    ReceiptWriter writer = isCsv
+                            ? new ReceiptWriter.Csv(output, campaignIds)
+                            : new ReceiptWriter.Ndjson(output, campaignIds);
+                    receipts.visitReceipts(new ReceiptFilter(timeRange, campaignIndex), writer::writeReceipt);
                     return writer;
                 })
                 .flush();

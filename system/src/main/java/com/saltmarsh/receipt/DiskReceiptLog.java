@@ -9,7 +9,6 @@ import com.saltmarsh.receipt.replication.StoreClients;
 import com.saltmarsh.receipt.storage.LogRecord;
 import com.saltmarsh.receipt.storage.LogRecovery;
 import com.saltmarsh.receipt.storage.ReceiptStore;
-import com.saltmarsh.receipt.storage.TimeRange;
 import com.saltmarsh.transport.Transport;
 import com.saltmarsh.wire.WireWriter;
 import io.prometheus.metrics.core.metrics.Histogram;
@@ -133,7 +132,7 @@ final class DiskReceiptLog implements ReceiptLog, AutoCloseable {
 
     private long fetchBackupPosition(long leaseId) {
         try (var clients = new StoreClients(transport)) {
-            return clients.fetchInventory(shipper.getAssignedStores(), TimeRange.ALL, POSITION_QUERY_TIMEOUT)
+            return clients.fetchInventory(shipper.getAssignedStores(), POSITION_QUERY_TIMEOUT)
                     .findLastPositions()
                     .getOrDefault(leaseId, 0L);
         }

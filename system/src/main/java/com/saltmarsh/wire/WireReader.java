@@ -100,6 +100,11 @@ public final class WireReader {
         return new String(buffer, position - length, length, StandardCharsets.UTF_8);
     }
 
+    public void skipString() {
+        int length = readCount();
+        position += length;
+    }
+
     public <T> List<T> readList(Function<WireReader, T> elementReader) {
         int count = readCount();
         if (count <= 1) {

@@ -10,7 +10,6 @@ import com.saltmarsh.protocol.model.RecoveredReceipt;
 import com.saltmarsh.receipt.replication.StoreClient;
 import com.saltmarsh.receipt.replication.StoreMessage;
 import com.saltmarsh.receipt.storage.Extent;
-import com.saltmarsh.receipt.storage.TimeRange;
 import com.saltmarsh.transport.Address;
 import com.saltmarsh.transport.ConnectionListener;
 import com.saltmarsh.transport.ServerSocket;
@@ -49,9 +48,7 @@ class ReceiptBackupTest {
     private List<Extent> listExtents(TestNode node) {
         try (var client = new StoreClient(node.transport, node.info.peerAddress())) {
             return client.sendRequest(
-                            new StoreMessage.ListExtents(TimeRange.ALL),
-                            StoreMessage.Extents.class,
-                            Duration.ofSeconds(30))
+                            new StoreMessage.ListExtents(), StoreMessage.Extents.class, Duration.ofSeconds(30))
                     .stored();
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);

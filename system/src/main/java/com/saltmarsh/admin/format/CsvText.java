@@ -1,13 +1,11 @@
 package com.saltmarsh.admin.format;
 
-import com.alibaba.fastjson2.JSON;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.IOException;
-import java.io.Writer;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.apache.commons.csv.CSVFormat;
@@ -38,17 +36,28 @@ public final class CsvText {
     private CsvText() {}
 
     /** Writes the header, after the byte order mark without which Excel does not read UTF-8. */
-    static CSVPrinter openPrinter(Writer output, List<String> headers) throws IOException {
-        output.write('\uFEFF');
+    static CSVPrinter openPrinter(Appendable output, List<String> headers) throws IOException {
+        output.append('\uFEFF');
         CSVFormat.EXCEL.printRecord(output, headers.toArray());
         return new CSVPrinter(output, FORMAT);
     }
 
     public static String encodeText(String text) {
-        if (NEEDS_JSON.matcher(text).find()) {
+        if (!isVisibleAsciiWithoutQuotes(text) && NEEDS_JSON.matcher(text).find()) {
             return TextNode.valueOf(text).toString();
         }
         return INTERPRETED_PREFIX.matcher(text).lookingAt() ? "'" + text : text;
+    }
+
+    /** Spares most ids the search for {@link #NEEDS_JSON}, which would dominate a receipt export. */
+    private static boolean isVisibleAsciiWithoutQuotes(String text) {
+        for (int index = 0; index < text.length(); index++) {
+            char character = text.charAt(index);
+            if (character <= ' ' || character == '"' || character > '~') {
+                return false;
+            }
+        }
+        return true;
     }
 
     static String encodeList(List<String> elements) {

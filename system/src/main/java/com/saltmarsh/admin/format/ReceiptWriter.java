@@ -2,55 +2,82 @@ package com.saltmarsh.admin.format;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.io.SerializedString;
 import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;
-import java.io.BufferedWriter;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.Flushable;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.io.OutputStreamWriter;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.apache.commons.csv.CSVPrinter;
 
 /** Writes exported receipts, one per line. An adjustment is not a bid, so its ids are empty. */
-public interface ReceiptWriter extends Flushable {
-    void writeReceipt(Kind kind, Receipt receipt, String campaignId) throws IOException;
+public abstract class ReceiptWriter implements Flushable {
+    private static final List<String> STATUSES = Stream.of(Kind.values())
+            .map(kind -> kind.name().toLowerCase(Locale.ROOT))
+            .toList();
 
-    private static String formatBidId(Kind kind, Receipt receipt) {
-        return kind == Kind.ADJUSTMENT ? "" : receipt.formatBidId();
+    // Consecutive receipts mostly have the same time.
+    private long formattedMillis;
+    private String formattedTime = Instant.EPOCH.toString();
+
+    public final void writeReceipt(Kind kind, Receipt receipt) throws IOException {
+        if (receipt.timeMillis() != formattedMillis) {
+            formattedMillis = receipt.timeMillis();
+            formattedTime = Instant.ofEpochMilli(formattedMillis).toString();
+        }
+        writeRow(
+                receipt,
+                kind == Kind.ADJUSTMENT ? "" : receipt.formatBidId(),
+                formattedTime,
+                STATUSES.get(kind.ordinal()));
     }
 
-    private static String formatStatus(Kind kind) {
-        return kind.name().toLowerCase(Locale.ROOT);
-    }
-
-    private static String formatTime(Receipt receipt) {
-        return Instant.ofEpochMilli(receipt.timeMillis()).toString();
-    }
+    abstract void writeRow(Receipt receipt, String bidId, String time, String status) throws IOException;
 
     /** JSON objects, with prices in micros. */
-    final class Ndjson implements ReceiptWriter {
-        private final JsonGenerator json;
+    public static final class Ndjson extends ReceiptWriter {
+        private static final SerializedString BID_ID = new SerializedString("bid_id");
+        private static final SerializedString CAMPAIGN_ID = new SerializedString("campaign_id");
+        private static final SerializedString REQUEST_ID = new SerializedString("request_id");
+        private static final SerializedString IMP_ID = new SerializedString("imp_id");
+        private static final SerializedString PRICE_MICROS = new SerializedString("price_micros");
+        private static final SerializedString TIME = new SerializedString("time");
+        private static final SerializedString STATUS = new SerializedString("status");
 
-        public Ndjson(OutputStream output) throws IOException {
+        private final JsonGenerator json;
+        private final List<String> campaignIds;
+
+        public Ndjson(OutputStream output, List<String> campaignIds) throws IOException {
             json = new JsonFactory().setRootValueSeparator("").createGenerator(output);
+            this.campaignIds = campaignIds;
         }
 
         @Override
-        public void writeReceipt(Kind kind, Receipt receipt, String campaignId) throws IOException {
+        void writeRow(Receipt receipt, String bidId, String time, String status) throws IOException {
             json.writeStartObject();
-            json.writeStringField("bid_id", formatBidId(kind, receipt));
-            json.writeStringField("campaign_id", campaignId);
-            json.writeStringField("request_id", receipt.requestId());
-            json.writeStringField("imp_id", receipt.impressionId());
-            json.writeNumberField("price_micros", receipt.priceMicros());
-            json.writeStringField("time", formatTime(receipt));
-            json.writeStringField("status", formatStatus(kind));
+            writeField(BID_ID, bidId);
+            writeField(CAMPAIGN_ID, campaignIds.get(receipt.campaignIndex()));
+            writeField(REQUEST_ID, receipt.requestId());
+            writeField(IMP_ID, receipt.impressionId());
+            json.writeFieldName(PRICE_MICROS);
+            json.writeNumber(receipt.priceMicros());
+            writeField(TIME, time);
+            writeField(STATUS, status);
             json.writeEndObject();
             json.writeRaw('\n');
+        }
+
+        private void writeField(SerializedString name, String value) throws IOException {
+            json.writeFieldName(name);
+            json.writeString(value);
         }
 
         @Override
@@ -60,30 +87,42 @@ public interface ReceiptWriter extends Flushable {
     }
 
     /** Spreadsheet rows, with prices in dollars. Callers choose request ids, so no text may act as a formula. */
-    final class Csv implements ReceiptWriter {
-        private final CSVPrinter printer;
+    public static final class Csv extends ReceiptWriter {
+        private static final int BUFFER_LENGTH = 64 << 10;
 
-        public Csv(OutputStream output) throws IOException {
+        private final OutputStream output;
+        private final StringBuilder buffer = new StringBuilder();
+        private final CSVPrinter printer;
+        private final Int2ObjectMap<String> campaignCells = new Int2ObjectOpenHashMap<>();
+        private final IntFunction<String> campaignCellEncoder;
+
+        public Csv(OutputStream output, List<String> campaignIds) throws IOException {
+            this.output = output;
+            campaignCellEncoder = campaignIndex -> CsvText.encodeText(campaignIds.get(campaignIndex));
             printer = CsvText.openPrinter(
-                    new BufferedWriter(new OutputStreamWriter(output, StandardCharsets.UTF_8)),
-                    List.of("bid_id", "campaign_id", "request_id", "imp_id", "price_usd", "time", "status"));
+                    buffer, List.of("bid_id", "campaign_id", "request_id", "imp_id", "price_usd", "time", "status"));
         }
 
         @Override
-        public void writeReceipt(Kind kind, Receipt receipt, String campaignId) throws IOException {
-            printer.printRecord(
-                    CsvText.encodeText(formatBidId(kind, receipt)),
-                    CsvText.encodeText(campaignId),
-                    CsvText.encodeText(receipt.requestId()),
-                    CsvText.encodeText(receipt.impressionId()),
-                    Dollars.TOTAL.formatMicros(receipt.priceMicros()),
-                    formatTime(receipt),
-                    formatStatus(kind));
+        void writeRow(Receipt receipt, String bidId, String time, String status) throws IOException {
+            printer.print(bidId.isEmpty() ? "" : "'" + bidId); // It would be read as a date.
+            printer.print(campaignCells.computeIfAbsent(receipt.campaignIndex(), campaignCellEncoder));
+            printer.print(CsvText.encodeText(receipt.requestId()));
+            printer.print(CsvText.encodeText(receipt.impressionId()));
+            printer.print(Dollars.TOTAL.formatMicros(receipt.priceMicros()));
+            printer.print(time);
+            printer.print(status);
+            printer.println();
+            if (buffer.length() >= BUFFER_LENGTH) {
+                flush();
+            }
         }
 
         @Override
         public void flush() throws IOException {
-            printer.flush();
+            output.write(buffer.toString().getBytes(StandardCharsets.UTF_8));
+            output.flush();
+            buffer.setLength(0);
         }
     }
 }

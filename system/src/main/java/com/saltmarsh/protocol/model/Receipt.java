@@ -3,6 +3,7 @@ package com.saltmarsh.protocol.model;
 import com.saltmarsh.wire.WireReader;
 import com.saltmarsh.wire.WireWriter;
 import com.saltmarsh.wire.Writable;
+import java.util.function.Predicate;
 
 /** The record of one funded offer. {@code streamId} and {@code sequence} identify it across nodes and restarts. */
 public record Receipt(
@@ -30,13 +31,22 @@ public record Receipt(
     }
 
     public static Receipt read(WireReader input) {
-        return new Receipt(
-                input.readLong(),
-                input.readLong(),
-                input.readInt(),
-                input.readLong(),
-                input.readLong(),
-                input.readString(),
-                input.readString());
+        return read(input, _ -> true);
+    }
+
+    /** Leaves the request and impression ids empty, which is faster, unless {@code needsIds} accepts that result. */
+    public static Receipt read(WireReader input, Predicate<Receipt> needsIds) {
+        var receipt = new Receipt(
+                input.readLong(), input.readLong(), input.readInt(), input.readLong(), input.readLong(), "", "");
+        if (needsIds.test(receipt)) {
+            return receipt.withIds(input.readString(), input.readString());
+        }
+        input.skipString();
+        input.skipString();
+        return receipt;
+    }
+
+    private Receipt withIds(String newRequestId, String newImpressionId) {
+        return new Receipt(streamId, sequence, campaignIndex, priceMicros, timeMillis, newRequestId, newImpressionId);
     }
 }

@@ -5,19 +5,26 @@ import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;
-import com.saltmarsh.receipt.replication.Inventory;
 import com.saltmarsh.receipt.replication.Inventory.Part;
-import com.saltmarsh.receipt.storage.BidId;
 import com.saltmarsh.receipt.storage.Extent;
-import com.saltmarsh.receipt.storage.TimeRange;
+import com.saltmarsh.receipt.storage.LoggedReceipt;
+import com.saltmarsh.receipt.storage.ReceiptFilter;
+import com.saltmarsh.receipt.storage.ReceiptSummary;
+import com.saltmarsh.receipt.storage.SequenceRange;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.TreeSet;
+import java.util.function.LongUnaryOperator;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.Collectors;
 
 /**
@@ -38,31 +45,49 @@ public final class ChargedReceipts {
         }
     }
 
-    private final Ledger ledger;
     private final ScanContext context;
-    private final TimeRange timeRange;
-    private final Inventory inventory;
     private final List<Part> parts;
+    private final List<RecoveredReceipt> recoveredReceipts = new ArrayList<>();
     private final Long2LongOpenHashMap prunedSequences;
     private final Long2LongOpenHashMap reportedSequences = new Long2LongOpenHashMap();
+    private final Map<Long, Set<Long>> streamIdsByLease = new HashMap<>();
+    private final Map<Long, NavigableSet<Long>> recoveredSequencesByStream = new HashMap<>();
 
-    /** Asks the stores what they hold. {@code ledger} must not change afterwards. */
-    public ChargedReceipts(Ledger ledger, ScanContext context, TimeRange timeRange) {
-        this.ledger = ledger;
+    /** Asks the stores what they hold. */
+    public ChargedReceipts(Ledger ledger, ScanContext context) {
         this.context = context;
-        this.timeRange = timeRange;
-        inventory = context.clients().fetchInventory(ledger.getNodes(), timeRange, INVENTORY_TIMEOUT);
-        parts = inventory.listParts(ledger);
+        parts = context.clients()
+                .fetchInventory(ledger.getNodes(), INVENTORY_TIMEOUT)
+                .listParts(ledger);
         prunedSequences = new Long2LongOpenHashMap(ledger.getPrunedReceipts().mapSequencesByStream());
         for (CellLease lease : ledger.getLeaseTable().getLeases()) {
-            lease.getStreams().forEach(stream -> reportedSequences.put(stream.getId(), stream.getReportedSequence()));
+            lease.getStreams()
+                    .forEach(stream -> addStream(lease.getId(), stream.getId(), stream.getReportedSequence()));
         }
         ledger.getLeaseTable()
                 .getClosedStreams()
-                .forEach(stream -> reportedSequences.put(stream.streamId(), stream.reportedSequence()));
+                .forEach(stream -> addStream(stream.leaseId(), stream.streamId(), stream.reportedSequence()));
+        ledger.getRecoveredReceipts().forEach(this::addRecoveredReceipt);
     }
 
-    /** Returns the parts of logs that no reachable store holds. {@link #visitReceipts} skips them. */
+    private void addStream(long leaseId, long streamId, long reportedSequence) {
+        reportedSequences.put(streamId, reportedSequence);
+        streamIdsByLease.computeIfAbsent(leaseId, _ -> new HashSet<>()).add(streamId);
+    }
+
+    private void addRecoveredReceipt(RecoveredReceipt recovered) {
+        Receipt receipt = recovered.receipt();
+        // The ledger can get a confirmed receipt twice: from a gateway with a stalled disk, and from its bidder.
+        boolean isRepeated = recovered.kind() != Kind.ADJUSTMENT
+                && !recoveredSequencesByStream
+                        .computeIfAbsent(receipt.streamId(), _ -> new TreeSet<>())
+                        .add(receipt.sequence());
+        if (!(isRepeated && recovered.kind() == Kind.CONFIRMED)) {
+            recoveredReceipts.add(recovered);
+        }
+    }
+
+    /** Returns the parts of logs that no reachable store holds. Scans skip them. */
     public List<Extent> listMissingExtents() {
         return parts.stream()
                 .filter(part -> part.holders().isEmpty())
@@ -70,39 +95,80 @@ public final class ChargedReceipts {
                 .toList();
     }
 
-    public void visitReceipts(Visitor visitor) throws IOException {
-        Set<BidId> recoveredIds = new HashSet<>();
-        for (RecoveredReceipt recovered : ledger.getRecoveredReceipts()) {
-            Receipt receipt = recovered.receipt();
-            // The ledger can get a confirmed receipt twice: from a gateway with a stalled disk, and from its bidder.
-            boolean isRepeated = recovered.kind() != Kind.ADJUSTMENT && !recoveredIds.add(new BidId(receipt));
-            if (isSelected(receipt) && !(isRepeated && recovered.kind() == Kind.CONFIRMED)) {
-                visitor.onReceipt(recovered.kind(), receipt);
-            }
-        }
-        Predicate<Receipt> filter = receipt -> isSelected(receipt)
-                && receipt.sequence() < reportedSequences.get(receipt.streamId())
-                && !recoveredIds.contains(new BidId(receipt));
-        for (Map.Entry<Long, List<Part>> log : LogReader.groupByLease(parts).entrySet()) {
-            long leaseId = log.getKey();
-            var reader = new LogReader(context, filter, (receipt, position, delivery) -> {
-                if (delivery == LogReader.Delivery.SENT) {
-                    visitor.onLogReceipt(receipt, leaseId, position);
-                }
-            });
-            reader.readParts(log.getValue(), inventory.listExtentsOutsideTimeRange(leaseId));
-        }
+    /** Passes every receipt that matches {@code filter} to {@code visitor}. */
+    public void visitReceipts(ReceiptFilter filter, Visitor visitor) throws IOException {
+        sumReceipts(filter, _ -> 0, visitor, (_, _) -> {});
     }
 
-    /** Returns the last position that {@link #visitReceipts} covers in each log, by lease id. */
+    /**
+     * Like {@link #visitReceipts}, but the stores sum the logged receipts below a sequence, and do not send them.
+     *
+     * @param sequenceLimits gives that sequence for a stream id
+     * @param summaryVisitor receives the sums, each with the lease id of its log
+     */
+    void sumReceipts(
+            ReceiptFilter filter,
+            LongUnaryOperator sequenceLimits,
+            Visitor visitor,
+            ObjLongConsumer<ReceiptSummary> summaryVisitor)
+            throws IOException {
+        for (RecoveredReceipt recovered : recoveredReceipts) {
+            if (filter.matchesReceipt(recovered.receipt()) && !isPruned(recovered.receipt())) {
+                visitor.onReceipt(recovered.kind(), recovered.receipt());
+            }
+        }
+        List<LogCursor> cursors = LogReader.groupByLease(parts).entrySet().stream()
+                .map(log -> new LogCursor(log.getValue(), 1, filter, listSummedRanges(log.getKey(), sequenceLimits)))
+                .toList();
+        LogReader.readLogs(context, cursors, new LogReader.Visitor() {
+            @Override
+            public void onReceipt(long leaseId, LoggedReceipt logged) throws IOException {
+                if (logged.delivery() == LoggedReceipt.Delivery.SENT && isChargedFromLog(logged.receipt())) {
+                    visitor.onLogReceipt(logged.receipt(), leaseId, logged.position());
+                }
+            }
+
+            @Override
+            public void onSummary(long leaseId, ReceiptSummary summary) {
+                summaryVisitor.accept(summary, leaseId);
+            }
+        });
+    }
+
+    /** Returns the sequences below {@code sequenceLimits} for which {@link #isChargedFromLog} holds. */
+    private List<SequenceRange> listSummedRanges(long leaseId, LongUnaryOperator sequenceLimits) {
+        List<SequenceRange> ranges = new ArrayList<>();
+        for (long streamId : streamIdsByLease.getOrDefault(leaseId, Set.of())) {
+            long fromSequence = prunedSequences.get(streamId);
+            long toSequence = Math.min(reportedSequences.get(streamId), sequenceLimits.applyAsLong(streamId));
+            for (long recoveredSequence : getRecoveredSequences(streamId).tailSet(fromSequence)) {
+                ranges.add(new SequenceRange(streamId, fromSequence, Math.min(recoveredSequence, toSequence)));
+                fromSequence = recoveredSequence + 1;
+            }
+            ranges.add(new SequenceRange(streamId, fromSequence, toSequence));
+        }
+        ranges.removeIf(range -> range.fromSequence() >= range.toSequence());
+        return ranges;
+    }
+
+    private boolean isChargedFromLog(Receipt receipt) {
+        return !isPruned(receipt)
+                && receipt.sequence() < reportedSequences.get(receipt.streamId())
+                && !getRecoveredSequences(receipt.streamId()).contains(receipt.sequence());
+    }
+
+    private boolean isPruned(Receipt receipt) {
+        return receipt.sequence() < prunedSequences.get(receipt.streamId());
+    }
+
+    private NavigableSet<Long> getRecoveredSequences(long streamId) {
+        return recoveredSequencesByStream.getOrDefault(streamId, Collections.emptyNavigableSet());
+    }
+
+    /** Returns the last position that a scan covers in each log, by lease id. */
     Map<Long, Long> findLastPositions() {
         return parts.stream()
                 .map(Part::extent)
                 .collect(Collectors.toMap(Extent::leaseId, Extent::lastPosition, Math::max));
-    }
-
-    private boolean isSelected(Receipt receipt) {
-        return timeRange.containsTime(receipt.timeMillis())
-                && receipt.sequence() >= prunedSequences.get(receipt.streamId());
     }
 }

@@ -1,53 +1,54 @@
 package com.saltmarsh.receipt.finance;
 
-import com.saltmarsh.protocol.model.NodeInfo;
-import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.receipt.replication.Inventory.Part;
-import com.saltmarsh.receipt.storage.BidId;
-import com.saltmarsh.receipt.storage.Block;
-import com.saltmarsh.receipt.storage.Extent;
-import com.saltmarsh.receipt.storage.LogRecord;
+import com.saltmarsh.receipt.replication.StoreClient;
+import com.saltmarsh.receipt.storage.LogScanner.Page;
+import com.saltmarsh.receipt.storage.LogScanner.Query;
+import com.saltmarsh.receipt.storage.LoggedReceipt;
+import com.saltmarsh.receipt.storage.ReceiptSummary;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 
-/**
- * Reads one log from whichever stores hold its parts, and joins each receipt with its outcome. It keeps one chunk and
- * the receipts whose outcome is still to come, which were all in the gateway's memory together.
- */
-final class LogReader implements LogRecord.Visitor {
-    private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
+/** Scans logs in parallel on the stores that hold them, with at most one page in progress on each store. */
+final class LogReader {
+    private static final Duration PAGE_TIMEOUT = Duration.ofSeconds(10);
 
-    /** What the log says about a receipt's bid. */
-    enum Delivery {
-        SENT,
-        VOID,
-        UNKNOWN
-    }
-
-    /** Receives each selected receipt once, with the position of its record. */
+    /** Receives each matching receipt once, alone or in a summary, on the thread that called {@link #readLogs}. */
     interface Visitor {
-        void onReceipt(Receipt receipt, long position, Delivery delivery) throws IOException;
+        void onReceipt(long leaseId, LoggedReceipt receipt) throws IOException;
+
+        default void onSummary(long leaseId, ReceiptSummary summary) {}
     }
 
-    private record UndecidedReceipt(Receipt receipt, long position) {}
+    private record Request(LogCursor cursor, String address, long firstPosition) {}
 
     private final ScanContext context;
-    private final Predicate<Receipt> filter;
     private final Visitor visitor;
-    private final Map<BidId, UndecidedReceipt> undecidedReceipts = new LinkedHashMap<>();
+    private final CompletionService<Page> replies;
+    private final Deque<LogCursor> waitingCursors = new ArrayDeque<>();
+    private final IdentityHashMap<Future<Page>, Request> requests = new IdentityHashMap<>();
+    private final Set<String> busyAddresses = new HashSet<>();
 
-    LogReader(ScanContext context, Predicate<Receipt> filter, Visitor visitor) {
+    private LogReader(ScanContext context, Visitor visitor, ExecutorService executor) {
         this.context = context;
-        this.filter = filter;
         this.visitor = visitor;
+        replies = new ExecutorCompletionService<>(executor);
     }
 
     static NavigableMap<Long, List<Part>> groupByLease(List<Part> parts) {
@@ -55,69 +56,69 @@ final class LogReader implements LogRecord.Visitor {
                 .collect(Collectors.groupingBy(part -> part.extent().leaseId(), TreeMap::new, Collectors.toList()));
     }
 
-    /** Reads the parts that have holders. {@code skippableExtents} hold no receipt that passes the filter. */
-    void readParts(List<Part> parts, List<Extent> skippableExtents) throws IOException {
-        for (Part part : parts) {
-            Extent extent = part.extent();
-            List<NodeInfo> holders = new ArrayList<>(part.holders());
-            long position = skipExtents(extent.firstPosition(), skippableExtents);
-            while (position <= extent.lastPosition() && !holders.isEmpty()) {
-                List<Block> blocks = readBlocks(holders, extent.leaseId(), position);
-                context.progress().onRecordsRead(blocks.getLast().lastPosition() - position + 1);
-                for (Block block : blocks) {
-                    if (position <= extent.lastPosition()) {
-                        LogRecord.visitRecords(block, position, this);
-                        position = block.lastPosition() + 1;
-                    }
-                }
-                position = skipExtents(position, skippableExtents);
-            }
-        }
-        for (UndecidedReceipt undecided : undecidedReceipts.values()) {
-            visitor.onReceipt(undecided.receipt(), undecided.position(), Delivery.UNKNOWN);
-        }
-    }
-
-    private long skipExtents(long position, List<Extent> skippableExtents) {
-        long nextPosition = position;
-        for (Extent extent : skippableExtents) {
-            if (undecidedReceipts.isEmpty() && extent.containsPosition(extent.leaseId(), nextPosition)) {
-                nextPosition = extent.lastPosition() + 1;
-            }
-        }
-        return nextPosition;
-    }
-
-    /** Removes each holder that fails, and throws the failure of the last. */
-    private List<Block> readBlocks(List<NodeInfo> holders, long leaseId, long position)
-            throws StoreUnavailableException {
-        while (true) {
+    static void readLogs(ScanContext context, List<LogCursor> cursors, Visitor visitor) throws IOException {
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
             try {
-                return context.clients()
-                        .getClient(holders.getFirst().peerAddress())
-                        .readBlocks(leaseId, position, READ_TIMEOUT);
-            } catch (IOException exception) {
-                holders.removeFirst();
-                if (holders.isEmpty()) {
-                    throw new StoreUnavailableException("cannot read lease_id=%d at position=%d: %s"
-                            .formatted(leaseId, position, exception.getMessage()));
-                }
+                new LogReader(context, visitor, executor).readPages(cursors);
+            } catch (InterruptedException _) {
+                Thread.currentThread().interrupt();
+                throw new InterruptedIOException("the scan was interrupted");
+            } finally {
+                executor.shutdownNow();
             }
         }
     }
 
-    @Override
-    public void onReceipt(long position, Receipt receipt) {
-        if (filter.test(receipt)) {
-            undecidedReceipts.put(new BidId(receipt), new UndecidedReceipt(receipt, position));
+    private void readPages(List<LogCursor> cursors) throws IOException, InterruptedException {
+        waitingCursors.addAll(cursors);
+        sendRequests();
+        while (!requests.isEmpty()) {
+            Future<Page> reply = replies.take();
+            Request request = Objects.requireNonNull(requests.remove(reply));
+            busyAddresses.remove(request.address());
+            waitingCursors.addFirst(request.cursor());
+            if (reply.state() == Future.State.SUCCESS) {
+                request.cursor().recordPage(reply.resultNow());
+                sendRequests(); // The stores scan their next pages while the visitor runs.
+                visitPage(request, reply.resultNow());
+            } else {
+                request.cursor().recordFailure(request.address(), reply.exceptionNow());
+                sendRequests();
+            }
         }
     }
 
-    @Override
-    public void onOutcome(BidId bidId, boolean sent) throws IOException {
-        UndecidedReceipt undecided = undecidedReceipts.remove(bidId);
-        if (undecided != null) {
-            visitor.onReceipt(undecided.receipt(), undecided.position(), sent ? Delivery.SENT : Delivery.VOID);
+    private void sendRequests() {
+        waitingCursors.removeIf(cursor -> cursor.isFinished() || trySendRequest(cursor));
+    }
+
+    private boolean trySendRequest(LogCursor cursor) {
+        for (String address : cursor.listAddresses()) {
+            if (busyAddresses.add(address)) {
+                StoreClient client = context.clients().getClient(address);
+                Query query = cursor.createQuery();
+                requests.put(
+                        replies.submit(() -> client.scanPage(query, PAGE_TIMEOUT)),
+                        new Request(cursor, address, query.extent().firstPosition()));
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void visitPage(Request request, Page page) throws IOException {
+        long leaseId = request.cursor().leaseId;
+        context.progress().onRecordsRead(page.nextPosition() - request.firstPosition());
+        if (page.summary().receiptCount() > 0) {
+            visitor.onSummary(leaseId, page.summary());
+        }
+        for (LoggedReceipt receipt : page.listedReceipts()) {
+            visitor.onReceipt(leaseId, receipt);
+        }
+        if (request.cursor().isFinished()) {
+            for (LoggedReceipt receipt : page.undecidedReceipts()) {
+                visitor.onReceipt(leaseId, receipt);
+            }
         }
     }
 }

@@ -7,7 +7,8 @@ import com.saltmarsh.protocol.ledger.PrunedReceipts.LogBound;
 import com.saltmarsh.protocol.ledger.PrunedReceipts.StreamBound;
 import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;
-import com.saltmarsh.receipt.storage.TimeRange;
+import com.saltmarsh.receipt.storage.ReceiptFilter;
+import com.saltmarsh.receipt.storage.ReceiptSummary;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -37,24 +38,31 @@ public final class PrunePlanner {
     /** Reads every receipt, and changes nothing. {@code ledger} must be a private copy. */
     public static Plan createPlan(Ledger ledger, ScanContext context, long beforeMillis) throws IOException {
         var planner = new PrunePlanner(beforeMillis);
+        var receipts = new ChargedReceipts(ledger, context);
         // The new receipts are read first, because they set the bounds for the old ones.
-        var newReceipts = new ChargedReceipts(ledger, context, new TimeRange(beforeMillis, Long.MAX_VALUE));
-        newReceipts.visitReceipts(planner.new Classifier());
-        new ChargedReceipts(ledger, context, new TimeRange(Long.MIN_VALUE, beforeMillis))
-                .visitReceipts(planner.new Classifier());
+        receipts.sumReceipts(
+                ReceiptFilter.ofTimes(beforeMillis, Long.MAX_VALUE),
+                _ -> Long.MAX_VALUE,
+                planner.new Classifier(),
+                planner::keepSummary);
+        receipts.sumReceipts(
+                ReceiptFilter.ofTimes(Long.MIN_VALUE, beforeMillis),
+                planner::getFirstKeptSequence,
+                planner.new Classifier(),
+                (summary, _) -> planner.pruneSummary(summary));
         var command = new AdminCommand.PruneReceipts(
                 ledger.getPrunedReceipts().pruneCount(),
                 beforeMillis,
                 planner.prunedSequences.entrySet().stream()
                         .map(entry -> new StreamBound(entry.getKey(), entry.getValue()))
                         .toList(),
-                planner.computeLogBounds(ledger, newReceipts.findLastPositions()),
+                planner.computeLogBounds(ledger, receipts.findLastPositions()),
                 ReceiptTotals.toAmounts(planner.prunedTotals.confirmedMicros),
                 ReceiptTotals.toAmounts(planner.prunedTotals.presumedMicros));
         return new Plan(
                 command,
                 planner.prunedTotals.receiptCount,
-                Reconciliation.compareTotals(ledger, planner.allTotals, newReceipts.listMissingExtents()));
+                Reconciliation.compareTotals(ledger, planner.allTotals, receipts.listMissingExtents()));
     }
 
     private List<LogBound> computeLogBounds(Ledger ledger, Map<Long, Long> lastPositions) {
@@ -73,6 +81,22 @@ public final class PrunePlanner {
         return bounds;
     }
 
+    private long getFirstKeptSequence(long streamId) {
+        return firstKeptSequences.getOrDefault(streamId, Long.MAX_VALUE);
+    }
+
+    private void keepSummary(ReceiptSummary summary, long leaseId) {
+        allTotals.addSummary(summary);
+        summary.bounds().forEach(range -> firstKeptSequences.merge(range.streamId(), range.fromSequence(), Math::min));
+        firstKeptPositions.merge(leaseId, summary.firstPosition(), Math::min);
+    }
+
+    private void pruneSummary(ReceiptSummary summary) {
+        allTotals.addSummary(summary);
+        prunedTotals.addSummary(summary);
+        summary.bounds().forEach(range -> prunedSequences.merge(range.streamId(), range.toSequence(), Math::max));
+    }
+
     /** Adds {@code receipt} to the totals, and returns whether it is kept. */
     private boolean classifyReceipt(Kind kind, Receipt receipt) {
         allTotals.addReceipt(kind, receipt);
@@ -82,7 +106,7 @@ public final class PrunePlanner {
         if (receipt.timeMillis() >= beforeMillis) {
             firstKeptSequences.merge(receipt.streamId(), receipt.sequence(), Math::min);
         }
-        if (receipt.sequence() >= firstKeptSequences.getOrDefault(receipt.streamId(), Long.MAX_VALUE)) {
+        if (receipt.sequence() >= getFirstKeptSequence(receipt.streamId())) {
             return true;
         }
         prunedTotals.addReceipt(kind, receipt);

@@ -4,6 +4,7 @@ import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.LongColumn;
 import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;
+import com.saltmarsh.receipt.storage.ReceiptSummary;
 
 /** Sums receipts by campaign. An adjustment counts toward presumed spend. */
 final class ReceiptTotals {
@@ -14,6 +15,11 @@ final class ReceiptTotals {
     void addReceipt(Kind kind, Receipt receipt) {
         (kind == Kind.CONFIRMED ? confirmedMicros : presumedMicros).add(receipt.campaignIndex(), receipt.priceMicros());
         receiptCount++;
+    }
+
+    void addSummary(ReceiptSummary summary) {
+        summary.spentMicros().forEach(confirmedMicros::add);
+        receiptCount += summary.receiptCount();
     }
 
     static Amounts toAmounts(LongColumn column) {

@@ -5,7 +5,7 @@ import com.saltmarsh.protocol.ledger.CampaignTable;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.PrunedReceipts;
 import com.saltmarsh.receipt.storage.Extent;
-import com.saltmarsh.receipt.storage.TimeRange;
+import com.saltmarsh.receipt.storage.ReceiptFilter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,9 +33,10 @@ public record Reconciliation(
 
     /** Reads every receipt. {@code ledger} must be a private copy. */
     public static Reconciliation reconcileReceipts(Ledger ledger, ScanContext context) throws IOException {
-        var receipts = new ChargedReceipts(ledger, context, TimeRange.ALL);
+        var receipts = new ChargedReceipts(ledger, context);
         var totals = new ReceiptTotals();
-        receipts.visitReceipts(totals::addReceipt);
+        receipts.sumReceipts(
+                ReceiptFilter.ALL, _ -> Long.MAX_VALUE, totals::addReceipt, (summary, _) -> totals.addSummary(summary));
         return compareTotals(ledger, totals, receipts.listMissingExtents());
     }
 

@@ -15,8 +15,7 @@ import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;
 import com.saltmarsh.receipt.replication.Inventory;
 import com.saltmarsh.receipt.replication.Inventory.Part;
 import com.saltmarsh.receipt.replication.StoreMessage;
-import com.saltmarsh.receipt.storage.Extent;
-import com.saltmarsh.receipt.storage.TimeRange;
+import com.saltmarsh.receipt.storage.ReceiptFilter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -24,10 +23,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -62,8 +61,7 @@ public final class RestorePlanner {
                         _ -> new StoreMessage.ListLogs(),
                         StoreMessage.Logs.class,
                         ChargedReceipts.INVENTORY_TIMEOUT);
-        Inventory inventory = context.clients()
-                .fetchInventory(logsByStore.keySet(), TimeRange.ALL, ChargedReceipts.INVENTORY_TIMEOUT);
+        Inventory inventory = context.clients().fetchInventory(logsByStore.keySet(), ChargedReceipts.INVENTORY_TIMEOUT);
         logsByStore.keySet().retainAll(inventory.extentsByStore().keySet());
         logsByStore.values().stream()
                 .flatMap(logs -> logs.leaseIds().stream())
@@ -121,9 +119,7 @@ public final class RestorePlanner {
                             lease.id(),
                             lease.progress().logPosition()));
         }
-        for (Map.Entry<Long, List<Part>> log : LogReader.groupByLease(parts).entrySet()) {
-            readLog(log.getKey(), log.getValue());
-        }
+        readLogs();
         long highestId = Stream.concat(streams.keySet().stream(), replayPositions.keySet().stream())
                 .reduce(restore.lastId(), Math::max);
         // The time separates two restores of one backup, even if all logs of the first are lost.
@@ -140,20 +136,33 @@ public final class RestorePlanner {
                 undecidedReceipts);
     }
 
-    private void readLog(long leaseId, List<Part> logParts) throws IOException {
-        long lastPosition = logParts.getLast().extent().lastPosition();
-        Predicate<Receipt> isUncharged =
-                receipt -> receipt.sequence() >= chargedSequences.getOrDefault(receipt.streamId(), 0L);
-        var reader = new LogReader(context, isUncharged, (receipt, _, delivery) -> {
-            extendStream(receipt.streamId(), receipt.sequence() + 1, leaseId, lastPosition);
+    private void readLogs() throws IOException {
+        Map<Long, List<Part>> partsByLease = LogReader.groupByLease(parts);
+        List<LogCursor> cursors = partsByLease.entrySet().stream()
+                .map(log -> new LogCursor(
+                        log.getValue(),
+                        replayPositions.getOrDefault(log.getKey(), 0L) + 1,
+                        ReceiptFilter.ALL,
+                        List.of()))
+                .toList();
+        LogReader.readLogs(context, cursors, (leaseId, logged) -> {
+            Receipt receipt = logged.receipt();
+            if (receipt.sequence() < chargedSequences.getOrDefault(receipt.streamId(), 0L)) {
+                return;
+            }
+            Part lastPart = Objects.requireNonNull(partsByLease.get(leaseId)).getLast();
+            extendStream(
+                    receipt.streamId(),
+                    receipt.sequence() + 1,
+                    leaseId,
+                    lastPart.extent().lastPosition());
             campaignCount = Math.max(campaignCount, receipt.campaignIndex() + 1);
-            switch (delivery) {
+            switch (logged.delivery()) {
                 case SENT -> totals.addReceipt(Kind.CONFIRMED, receipt);
                 case UNKNOWN -> undecidedReceipts.add(receipt);
                 case VOID -> {}
             }
         });
-        reader.readParts(logParts, List.of(new Extent(leaseId, 1, replayPositions.getOrDefault(leaseId, 0L))));
     }
 
     private void extendStream(long streamId, long sequence, long leaseId, long logPosition) {

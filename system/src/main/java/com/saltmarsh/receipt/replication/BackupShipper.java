@@ -3,7 +3,6 @@ package com.saltmarsh.receipt.replication;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.receipt.storage.Block;
 import com.saltmarsh.receipt.storage.ReceiptStore;
-import com.saltmarsh.receipt.storage.TimeRange;
 import com.saltmarsh.transport.Transport;
 import java.io.IOException;
 import java.time.Duration;
@@ -149,7 +148,7 @@ public final class BackupShipper implements AutoCloseable {
                     .toList();
             try (var probeClients = new StoreClients(transport)) {
                 probeClients
-                        .fetchInventory(failed, TimeRange.ALL, SILENCE_TIMEOUT)
+                        .fetchInventory(failed, SILENCE_TIMEOUT)
                         .extentsByStore()
                         .keySet()
                         .forEach(node -> failureNanos.remove(node.peerAddress()));

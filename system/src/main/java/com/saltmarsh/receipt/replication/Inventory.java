@@ -6,7 +6,6 @@ import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.receipt.storage.Extent;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -79,14 +78,5 @@ public record Inventory(Map<NodeInfo, StoreMessage.Extents> extentsByStore) {
             }
             position = lastPosition + 1;
         }
-    }
-
-    /** Returns the extents of a log that have no receipt in the time range of the request, by first position. */
-    public List<Extent> listExtentsOutsideTimeRange(long leaseId) {
-        return extentsByStore.values().stream()
-                .flatMap(extents -> extents.outsideTimeRange().stream())
-                .filter(extent -> extent.leaseId() == leaseId)
-                .sorted(Comparator.comparingLong(Extent::firstPosition))
-                .toList();
     }
 }

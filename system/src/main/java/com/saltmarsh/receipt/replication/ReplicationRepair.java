@@ -5,7 +5,6 @@ import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.receipt.replication.Inventory.Part;
 import com.saltmarsh.receipt.replication.RepairPlanner.Transfer;
 import com.saltmarsh.receipt.storage.Extent;
-import com.saltmarsh.receipt.storage.TimeRange;
 import com.saltmarsh.transport.Transport;
 import java.time.Duration;
 import java.util.Collection;
@@ -87,7 +86,7 @@ public final class ReplicationRepair implements AutoCloseable {
     }
 
     void runRound(Ledger ledger) {
-        Inventory inventory = clients.fetchInventory(ledger.getNodes(), TimeRange.ALL, REQUEST_TIMEOUT);
+        Inventory inventory = clients.fetchInventory(ledger.getNodes(), REQUEST_TIMEOUT);
         Set<NodeInfo> stores = inventory.extentsByStore().keySet();
         deletePrunedRecords(ledger, stores);
 

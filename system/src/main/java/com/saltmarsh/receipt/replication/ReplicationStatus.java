@@ -3,7 +3,6 @@ package com.saltmarsh.receipt.replication;
 import com.saltmarsh.protocol.ledger.CellLease;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.receipt.storage.Extent;
-import com.saltmarsh.receipt.storage.TimeRange;
 import java.time.Duration;
 
 /** The number of receipt records that have too few copies on the reachable stores. */
@@ -12,7 +11,7 @@ public record ReplicationStatus(long underReplicatedRecords, long unreachableRec
 
     /** Asks the stores. Records that no backup has acknowledged yet are not counted: their bidders retain them. */
     public static ReplicationStatus fetchStatus(Ledger ledger, StoreClients clients) {
-        Inventory inventory = clients.fetchInventory(ledger.getNodes(), TimeRange.ALL, REQUEST_TIMEOUT);
+        Inventory inventory = clients.fetchInventory(ledger.getNodes(), REQUEST_TIMEOUT);
         long underReplicatedCount = 0;
         long unreachableCount = 0;
         for (Inventory.Part part : inventory.listParts(ledger)) {

@@ -1,6 +1,7 @@
 package com.saltmarsh.receipt.replication;
 
 import com.saltmarsh.receipt.storage.Block;
+import com.saltmarsh.receipt.storage.LogScanner;
 import com.saltmarsh.transport.Address;
 import com.saltmarsh.transport.Connection;
 import com.saltmarsh.transport.ConnectionListener;
@@ -30,6 +31,11 @@ public final class StoreClient implements AutoCloseable {
     public List<Block> readBlocks(long leaseId, long position, Duration timeout) throws IOException {
         var reply = sendRequest(new StoreMessage.ReadBlocks(leaseId, position), StoreMessage.Blocks.class, timeout);
         return Block.decodeAll(leaseId, reply.bytes());
+    }
+
+    public LogScanner.Page scanPage(LogScanner.Query query, Duration timeout) throws IOException {
+        return sendRequest(new StoreMessage.ScanLog(query), StoreMessage.ScannedPage.class, timeout)
+                .page();
     }
 
     public void storeBlocks(long leaseId, List<Block> blocks, Duration timeout) throws IOException {

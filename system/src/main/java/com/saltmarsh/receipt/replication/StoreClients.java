@@ -1,7 +1,6 @@
 package com.saltmarsh.receipt.replication;
 
 import com.saltmarsh.protocol.model.NodeInfo;
-import com.saltmarsh.receipt.storage.TimeRange;
 import com.saltmarsh.transport.Transport;
 import java.time.Duration;
 import java.util.Collection;
@@ -29,9 +28,9 @@ public final class StoreClients implements AutoCloseable {
     }
 
     /** Asks all {@code stores} what they hold. */
-    public Inventory fetchInventory(Collection<NodeInfo> stores, TimeRange timeRange, Duration timeout) {
-        return new Inventory(sendRequests(
-                stores, _ -> new StoreMessage.ListExtents(timeRange), StoreMessage.Extents.class, timeout));
+    public Inventory fetchInventory(Collection<NodeInfo> stores, Duration timeout) {
+        return new Inventory(
+                sendRequests(stores, _ -> new StoreMessage.ListExtents(), StoreMessage.Extents.class, timeout));
     }
 
     /** Sends one request to each distinct address in parallel, and returns the replies of those that succeeded. */

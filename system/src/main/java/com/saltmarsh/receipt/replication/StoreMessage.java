@@ -1,7 +1,7 @@
 package com.saltmarsh.receipt.replication;
 
 import com.saltmarsh.receipt.storage.Extent;
-import com.saltmarsh.receipt.storage.TimeRange;
+import com.saltmarsh.receipt.storage.LogScanner;
 import com.saltmarsh.transport.Service;
 import com.saltmarsh.wire.Codec;
 import com.saltmarsh.wire.Codecs;
@@ -21,7 +21,9 @@ public sealed interface StoreMessage {
             CopyExtents.class,
             DeleteExtents.class,
             ListLogs.class,
-            Logs.class));
+            Logs.class,
+            ScanLog.class,
+            ScannedPage.class));
 
     /** The request succeeded, and its effect is durable. */
     record Done() implements StoreMessage {}
@@ -30,10 +32,10 @@ public sealed interface StoreMessage {
     record Failure(String detail) implements StoreMessage {}
 
     /** Asks for {@link Extents}. */
-    record ListExtents(TimeRange timeRange) implements StoreMessage {}
+    record ListExtents() implements StoreMessage {}
 
-    /** Everything that a store holds, and the parts of it that have no receipt in the requested time range. */
-    record Extents(List<Extent> stored, List<Extent> outsideTimeRange) implements StoreMessage {}
+    /** Everything that a store holds. */
+    record Extents(List<Extent> stored) implements StoreMessage {}
 
     /** Asks for {@link Blocks}, starting with the block that contains {@code position}. */
     record ReadBlocks(long leaseId, long position) implements StoreMessage {}
@@ -59,4 +61,10 @@ public sealed interface StoreMessage {
      * @param hasOpenedLog its present process has had a lease
      */
     record Logs(List<Long> leaseIds, List<Long> originalLeaseIds, boolean hasOpenedLog) implements StoreMessage {}
+
+    /** Asks for a {@link ScannedPage}. */
+    record ScanLog(LogScanner.Query query) implements StoreMessage {}
+
+    /** The result of a part of a scan. */
+    record ScannedPage(LogScanner.Page page) implements StoreMessage {}
 }

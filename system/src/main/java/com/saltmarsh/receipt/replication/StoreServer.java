@@ -3,8 +3,8 @@ package com.saltmarsh.receipt.replication;
 import com.saltmarsh.receipt.storage.Block;
 import com.saltmarsh.receipt.storage.Extent;
 import com.saltmarsh.receipt.storage.LogRecovery;
+import com.saltmarsh.receipt.storage.LogScanner;
 import com.saltmarsh.receipt.storage.ReceiptStore;
-import com.saltmarsh.receipt.storage.TimeRange;
 import com.saltmarsh.transport.Connection;
 import com.saltmarsh.transport.ConnectionListener;
 import com.saltmarsh.transport.Transport;
@@ -26,6 +26,7 @@ import org.slf4j.LoggerFactory;
 public final class StoreServer implements ConnectionListener {
     private static final Logger LOG = LoggerFactory.getLogger(StoreServer.class);
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration PAGE_TIME_LIMIT = Duration.ofMillis(200);
 
     /** Re-replication shares its disks and network with the bid path. */
     private static final long COPY_BYTES_PER_SECOND = 32 << 20;
@@ -69,8 +70,9 @@ public final class StoreServer implements ConnectionListener {
 
     private StoreMessage handleRequest(StoreMessage request) throws IOException {
         return switch (request) {
-            case StoreMessage.ListExtents(TimeRange timeRange) ->
-                new StoreMessage.Extents(store.listExtents(), store.listExtentsOutside(timeRange));
+            case StoreMessage.ListExtents _ -> new StoreMessage.Extents(store.listExtents());
+            case StoreMessage.ScanLog(LogScanner.Query query) ->
+                new StoreMessage.ScannedPage(LogScanner.scanPage(store, query, PAGE_TIME_LIMIT));
             case StoreMessage.ReadBlocks(long leaseId, long position) ->
                 new StoreMessage.Blocks(leaseId, Block.concatenateBlocks(store.readBlocks(leaseId, position)));
             case StoreMessage.Blocks(long leaseId, byte[] bytes) -> {

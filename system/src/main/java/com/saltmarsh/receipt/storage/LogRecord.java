@@ -4,6 +4,7 @@ import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.wire.WireReader;
 import com.saltmarsh.wire.WireWriter;
 import java.io.IOException;
+import java.util.function.Predicate;
 
 /** Encodes and decodes the records of a receipt log. A record is a type and then the fields of that type. */
 public final class LogRecord {
@@ -21,6 +22,11 @@ public final class LogRecord {
         void onReceipt(long position, Receipt receipt) throws IOException;
 
         default void onOutcome(BidId bidId, boolean sent) throws IOException {}
+
+        /** Returns whether to decode the request and impression ids of {@code receipt}, which otherwise stay empty. */
+        default boolean needsIds(Receipt receipt) {
+            return true;
+        }
     }
 
     private LogRecord() {}
@@ -43,12 +49,13 @@ public final class LogRecord {
     /** Decodes {@code block}, and passes its records from {@code fromPosition} on to {@code visitor}. */
     public static void visitRecords(Block block, long fromPosition, Visitor visitor) throws IOException {
         WireReader input = block.openPayload();
+        Predicate<Receipt> needsIds = visitor::needsIds;
         for (long position = block.firstPosition(); position <= block.lastPosition(); position++) {
             Type type = input.readEnum(TYPES);
             switch (type) {
                 case OPENING -> {}
                 case RECEIPT -> {
-                    Receipt receipt = Receipt.read(input);
+                    Receipt receipt = Receipt.read(input, needsIds);
                     if (position >= fromPosition) {
                         visitor.onReceipt(position, receipt);
                     }

@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -71,18 +70,9 @@ public final class ReceiptStore {
 
     /** Returns the synced records, as maximal extents ordered by lease and position. */
     public List<Extent> listExtents() {
-        return mergeSegments(_ -> true);
-    }
-
-    /** Returns extents that are known to have no receipt in {@code timeRange}. */
-    public List<Extent> listExtentsOutside(TimeRange timeRange) {
-        return mergeSegments(segment -> !segment.getTimeRange().overlapsRange(timeRange));
-    }
-
-    private List<Extent> mergeSegments(Predicate<Segment> filter) {
         List<Extent> extents = new ArrayList<>();
         for (LogSegments log : logs.values()) {
-            for (Segment segment : log.segments.values().stream().filter(filter).toList()) {
+            for (Segment segment : log.segments.values()) {
                 boolean isAdjacent = !extents.isEmpty()
                         && extents.getLast().containsPosition(segment.leaseId, segment.firstPosition - 1);
                 long firstPosition = isAdjacent ? extents.removeLast().firstPosition() : segment.firstPosition;
@@ -90,6 +80,14 @@ public final class ReceiptStore {
             }
         }
         return extents;
+    }
+
+    /** Returns {@code position}, advanced past its segment if that has no receipt in {@code timeRange}. */
+    long skipSegmentOutside(TimeRange timeRange, long leaseId, long position) {
+        Segment segment = findSegment(leaseId, position);
+        return segment == null || segment.getTimeRange().overlapsRange(timeRange)
+                ? position
+                : segment.getLastPosition() + 1;
     }
 
     /** Reads the block that contains {@code position}, and enough following blocks for one network transfer. */

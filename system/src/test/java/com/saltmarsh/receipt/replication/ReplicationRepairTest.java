@@ -11,7 +11,6 @@ import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.receipt.TestNode;
 import com.saltmarsh.receipt.replication.Inventory.Part;
 import com.saltmarsh.receipt.storage.Extent;
-import com.saltmarsh.receipt.storage.TimeRange;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -45,10 +44,9 @@ class ReplicationRepairTest {
 
         var repair = new ReplicationRepair(writer.transport);
         try (var clients = new StoreClients(writer.transport)) {
-            Supplier<Part> firstPart =
-                    () -> clients.fetchInventory(nodes.keySet(), TimeRange.ALL, Duration.ofSeconds(30))
-                            .listParts(ledger)
-                            .getFirst();
+            Supplier<Part> firstPart = () -> clients.fetchInventory(nodes.keySet(), Duration.ofSeconds(30))
+                    .listParts(ledger)
+                    .getFirst();
             NodeInfo olderHolder = writer.info;
             for (int round = 0; round < 4; round++) {
                 TestNode.waitUntil(() -> {

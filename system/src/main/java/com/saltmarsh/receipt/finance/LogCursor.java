@@ -1,0 +1,72 @@
+package com.saltmarsh.receipt.finance;
+
+import com.saltmarsh.protocol.model.NodeInfo;
+import com.saltmarsh.receipt.replication.Inventory.Part;
+import com.saltmarsh.receipt.storage.Extent;
+import com.saltmarsh.receipt.storage.LogScanner;
+import com.saltmarsh.receipt.storage.LoggedReceipt;
+import com.saltmarsh.receipt.storage.ReceiptFilter;
+import com.saltmarsh.receipt.storage.SequenceRange;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+
+/** The progress of a scan through those parts of one log that have holders. */
+final class LogCursor {
+    final long leaseId;
+
+    private final Queue<Part> remainingParts;
+    private final ReceiptFilter filter;
+    private final List<SequenceRange> summedRanges;
+    private final Set<String> failedAddresses = new HashSet<>();
+    private List<LoggedReceipt> undecidedReceipts = List.of();
+    private long position;
+
+    LogCursor(List<Part> parts, long firstPosition, ReceiptFilter filter, List<SequenceRange> summedRanges) {
+        this.filter = filter;
+        this.summedRanges = summedRanges;
+        leaseId = parts.getFirst().extent().leaseId();
+        position = firstPosition;
+        remainingParts = new ArrayDeque<>(parts);
+        remainingParts.removeIf(
+                part -> part.holders().isEmpty() || part.extent().lastPosition() < firstPosition);
+    }
+
+    boolean isFinished() {
+        return remainingParts.isEmpty();
+    }
+
+    /** Returns the addresses of the stores that can answer {@link #createQuery}. */
+    List<String> listAddresses() {
+        return remainingParts.element().holders().stream()
+                .map(NodeInfo::peerAddress)
+                .filter(address -> !failedAddresses.contains(address))
+                .toList();
+    }
+
+    LogScanner.Query createQuery() {
+        Extent part = remainingParts.element().extent();
+        var extent = new Extent(leaseId, Math.max(position, part.firstPosition()), part.lastPosition());
+        return new LogScanner.Query(extent, filter, summedRanges, undecidedReceipts);
+    }
+
+    void recordPage(LogScanner.Page page) {
+        position = page.nextPosition();
+        undecidedReceipts = page.undecidedReceipts();
+        if (position > remainingParts.element().extent().lastPosition()) {
+            remainingParts.remove();
+            failedAddresses.clear();
+        }
+    }
+
+    /** Excludes {@code address} for the current part, and throws if it was the last holder. */
+    void recordFailure(String address, Throwable cause) throws StoreUnavailableException {
+        failedAddresses.add(address);
+        if (listAddresses().isEmpty()) {
+            throw new StoreUnavailableException(
+                    "cannot read %s: %s".formatted(createQuery().extent(), cause.getMessage()));
+        }
+    }
+}

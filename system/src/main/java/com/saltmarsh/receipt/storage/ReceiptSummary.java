@@ -1,0 +1,12 @@
+package com.saltmarsh.receipt.storage;
+
+import com.saltmarsh.protocol.model.Amounts;
+import java.util.List;
+
+/**
+ * The aggregate of some sent bids of one log.
+ *
+ * @param firstPosition the lowest position of their receipts
+ * @param bounds for each stream, the smallest range that contains its bids
+ */
+public record ReceiptSummary(long receiptCount, Amounts spentMicros, long firstPosition, List<SequenceRange> bounds) {}
