@@ -562,6 +562,7 @@ components:
       properties:
         leader: {type: [string, "null"]}
         lease_ttl_ms: {type: integer}
+        restore_pending: {type: boolean, description: The ledger is restored from a backup and cannot bid yet}
         campaign_count: {type: integer}
         catalog_version: {type: integer}
         nodes:

@@ -37,6 +37,7 @@ final class ClusterEndpoints {
                 .objectNode()
                 .put("leader", wallet.findLeaderName().orElse(null))
                 .put("lease_ttl_ms", timeouts.leaseTtl().toMillis())
+                .put("restore_pending", ledger.getPendingRestore().isPending())
                 .put("campaign_count", ledger.getCampaigns().size())
                 .put("catalog_version", ledger.getCampaigns().getCatalog().getVersion());
         ArrayNode nodes = body.putArray("nodes");

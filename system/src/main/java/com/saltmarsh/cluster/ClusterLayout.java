@@ -3,6 +3,7 @@ package com.saltmarsh.cluster;
 import static com.saltmarsh.cluster.NodeProcesses.HOST;
 import static java.util.stream.Collectors.toSet;
 
+import com.saltmarsh.admin.client.AdminClient;
 import com.saltmarsh.node.JvmCommand;
 import com.saltmarsh.security.Scope;
 import com.saltmarsh.security.Token;
@@ -54,6 +55,12 @@ final class ClusterLayout {
                         nodeOptions,
                         getNodes())
                 .write(directory);
+    }
+
+    AdminClient createAdminClient() throws IOException {
+        return new AdminClient(
+                getNodes(NodeRole.WALLET).stream().map(ClusterNode::httpUrl).toList(),
+                findSecret(new TokenFile(getSecretsDirectory()).readTokens(), Scope.ADMIN));
     }
 
     Path getSecretsDirectory() {

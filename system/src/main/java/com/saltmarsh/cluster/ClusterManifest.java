@@ -5,7 +5,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.SerializationFeature;
-import com.saltmarsh.security.SecretsDirectory;
+import com.saltmarsh.security.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -67,6 +67,6 @@ public record ClusterManifest(
     }
 
     void write(Path clusterDirectory) throws IOException {
-        SecretsDirectory.writePrivateFile(clusterDirectory, FILE_NAME, JSON.writeValueAsString(this) + "\n");
+        PrivateFiles.writeFile(clusterDirectory, FILE_NAME, JSON.writeValueAsString(this) + "\n");
     }
 }

@@ -163,7 +163,7 @@ public final class LocalCluster {
         if (role == NodeRole.GATEWAY) {
             // Two gateways can hold the only two copies of a receipt, so they leave one at a time.
             for (ClusterNode gateway : surplusNodes) {
-                awaitReceiptReplication();
+                awaitReceiptReplication(layout);
                 stopNodes(List.of(gateway));
             }
         } else {
@@ -173,9 +173,8 @@ public final class LocalCluster {
         layout.save();
     }
 
-    private void awaitReceiptReplication() throws IOException, InterruptedException {
-        ClusterManifest manifest = readManifest();
-        try (var client = new AdminClient(manifest.getHttpUrls(NodeRole.WALLET), manifest.adminToken())) {
+    private void awaitReceiptReplication(ClusterLayout layout) throws IOException, InterruptedException {
+        try (AdminClient client = layout.createAdminClient()) {
             long recordCount;
             while ((recordCount = client.getJson("/v1/receipts:status")
                             .path("under_replicated_records")

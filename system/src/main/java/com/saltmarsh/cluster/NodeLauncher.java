@@ -1,5 +1,6 @@
 package com.saltmarsh.cluster;
 
+import com.saltmarsh.admin.client.AdminClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One attempt to start a set of nodes and wait until they are ready. */
 final class NodeLauncher {
@@ -22,6 +24,7 @@ final class NodeLauncher {
     private final ClusterLayout layout;
     private final Consumer<String> progress;
     private final Map<String, Process> processesByName = new HashMap<>();
+    private @Nullable Boolean isRestorePending;
 
     NodeLauncher(ClusterLayout layout, Consumer<String> progress) {
         this.layout = layout;
@@ -45,6 +48,10 @@ final class NodeLauncher {
             awaitReady(nodes, _ -> {});
         }
         layout.save();
+        if (Boolean.TRUE.equals(isRestorePending)) {
+            progress.accept(
+                    "The wallet is restored from a backup. Bidding resumes after: saltmarsh wallet finish-restore");
+        }
     }
 
     private void awaitReady(List<ClusterNode> nodes, Consumer<String> listener)
@@ -76,15 +83,32 @@ final class NodeLauncher {
         }
     }
 
-    /** With fewer bidders than gateways, a gateway for which no bidder is left only needs to run. */
+    /** A node that cannot become ready only needs to run. */
     private boolean isReady(ClusterNode node) {
         return NodeProcesses.isReady(node)
-                || (node.role() == NodeRole.GATEWAY
-                        && NodeProcesses.isHealthy(node)
-                        && layout.getNodes(NodeRole.GATEWAY).stream()
-                                        .filter(NodeProcesses::isReady)
-                                        .count()
-                                >= layout.getNodes(NodeRole.BIDDER).size());
+                || (NodeProcesses.isHealthy(node) && (isGatewayWithoutBidder(node) || isRestorePending()));
+    }
+
+    private boolean isGatewayWithoutBidder(ClusterNode node) {
+        return node.role() == NodeRole.GATEWAY
+                && layout.getNodes(NodeRole.GATEWAY).stream()
+                                .filter(NodeProcesses::isReady)
+                                .count()
+                        >= layout.getNodes(NodeRole.BIDDER).size();
+    }
+
+    /** Returns false until the wallet has answered. */
+    private boolean isRestorePending() {
+        if (isRestorePending == null
+                && layout.getNodes(NodeRole.WALLET).stream().allMatch(NodeProcesses::isReady)) {
+            try (AdminClient client = layout.createAdminClient()) {
+                isRestorePending =
+                        client.getJson("/v1/cluster").path("restore_pending").asBoolean();
+            } catch (IOException _) {
+                return false;
+            }
+        }
+        return Boolean.TRUE.equals(isRestorePending);
     }
 
     /** Kills the processes that this attempt started. */

@@ -1,5 +1,6 @@
 package com.saltmarsh.node;
 
+import com.saltmarsh.security.PrivateFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -29,7 +30,7 @@ public final class DataDirectory implements AutoCloseable {
 
     /** Creates {@code directory} if necessary, locks it, and writes this process's pid there. */
     public static DataDirectory lock(Path directory) throws IOException {
-        Files.createDirectories(directory);
+        PrivateFiles.createDirectory(directory);
         FileChannel channel =
                 FileChannel.open(directory.resolve(LOCK_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         // A killed predecessor or a call of findRunningPid can hold the lock briefly.

@@ -14,6 +14,7 @@ import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.storage.LogManager;
 import com.alipay.sofa.jraft.util.Utils;
+import com.saltmarsh.security.PrivateFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Field;
@@ -43,7 +44,7 @@ final class JRaftNode {
 
     /** Opens the log and restores the last snapshot, which blocks until the state machine has accepted it. */
     JRaftNode(RaftConfig config, ClusterIdentity identity, NodeOptions options) throws IOException {
-        Path directory = Files.createDirectories(config.dataDirectory().resolve(DIRECTORY_NAME));
+        Path directory = PrivateFiles.createDirectory(config.dataDirectory().resolve(DIRECTORY_NAME));
         options.setLogUri(Files.createDirectories(directory.resolve("log")).toString());
         options.setRaftMetaUri(
                 Files.createDirectories(directory.resolve("meta")).toString());

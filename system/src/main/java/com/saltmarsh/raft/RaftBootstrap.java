@@ -8,6 +8,7 @@ import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.option.BootstrapOptions;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import com.alipay.sofa.jraft.util.Utils;
+import com.saltmarsh.security.PrivateFiles;
 import com.saltmarsh.wire.WireWriter;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,7 +24,7 @@ public final class RaftBootstrap {
     public static void formatWithSnapshot(Path dataDirectory, List<String> replicas, Consumer<WireWriter> snapshot)
             throws IOException, InterruptedException {
         ClusterIdentity identity = ClusterIdentity.generateIdentity(dataDirectory, replicas);
-        Path directory = Files.createDirectories(dataDirectory.resolve(JRaftNode.DIRECTORY_NAME));
+        Path directory = PrivateFiles.createDirectory(dataDirectory.resolve(JRaftNode.DIRECTORY_NAME));
         var options = new BootstrapOptions();
         options.setGroupId(JRaftNode.GROUP_ID);
         options.setGroupConf(RaftAddresses.toConfiguration(identity.initialMembers()));

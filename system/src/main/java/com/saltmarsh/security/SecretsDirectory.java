@@ -4,12 +4,8 @@ import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.CertificateBuilder.KeyUsage;
 import io.netty.pkitesting.X509Bundle;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
@@ -46,14 +42,11 @@ public final class SecretsDirectory {
             throw new IOException("secrets directory %s lacks %s; restore these files, or use an empty directory"
                     .formatted(directory, missingFiles));
         }
-        if (!Files.isDirectory(directory)) {
-            Files.createDirectories(directory);
-            Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
-        }
+        PrivateFiles.createDirectory(directory);
         X509Bundle node = createNodeCertificate();
-        writePrivateFile(directory, AUTHORITY_CERTIFICATE, node.getRootCertificatePEM());
-        writePrivateFile(directory, NODE_CERTIFICATE, node.getCertificatePEM());
-        writePrivateFile(directory, NODE_KEY, node.getPrivateKeyPEM());
+        PrivateFiles.writeFile(directory, AUTHORITY_CERTIFICATE, node.getRootCertificatePEM());
+        PrivateFiles.writeFile(directory, NODE_CERTIFICATE, node.getCertificatePEM());
+        PrivateFiles.writeFile(directory, NODE_KEY, node.getPrivateKeyPEM());
         new TokenFile(directory)
                 .writeTokens(Arrays.stream(Scope.values())
                         .map(scope -> TokenFile.generateToken(scope.getLabel(), scope))
@@ -69,20 +62,6 @@ public final class SecretsDirectory {
                             .formatted(file, directory));
         }
         return file;
-    }
-
-    /** Replaces a file atomically and durably with one that only its owner can read. */
-    public static void writePrivateFile(Path directory, String fileName, String content) throws IOException {
-        Path temporaryFile = Files.createTempFile(
-                directory,
-                fileName,
-                ".tmp",
-                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-        Files.writeString(temporaryFile, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
-        Files.move(temporaryFile, directory.resolve(fileName), StandardCopyOption.ATOMIC_MOVE);
-        try (FileChannel directoryChannel = FileChannel.open(directory)) {
-            directoryChannel.force(true);
-        }
     }
 
     private static X509Bundle createNodeCertificate() throws IOException {

@@ -84,7 +84,7 @@ public final class TokenFile {
             content.append(String.join(" ", token.name(), token.scope().getLabel(), token.secret()))
                     .append('\n');
         }
-        SecretsDirectory.writePrivateFile(secretsDirectory, SecretsDirectory.TOKENS, content.toString());
+        PrivateFiles.writeFile(secretsDirectory, SecretsDirectory.TOKENS, content.toString());
     }
 
     /** Concurrent updates lock a file that is never replaced, so that an addition cannot undo a revocation. */

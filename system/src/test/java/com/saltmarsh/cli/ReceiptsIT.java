@@ -3,7 +3,6 @@ package com.saltmarsh.cli;
 import static com.saltmarsh.receipt.TestNode.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.alibaba.fastjson2.JSON;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.saltmarsh.admin.ApiCaller;
@@ -21,9 +20,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
@@ -126,15 +122,11 @@ class ReceiptsIT {
                 replicas.stream().map(node -> "127.0.0.1:" + node.getRaftPort()).collect(Collectors.joining(","));
         runCommand("wallet restore", backup, "--data-dir", replicas.getFirst().dataDir(), "--replicas", addresses)
                 .expectSuccess();
-        try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
-            Future<CommandRun> clusterUp = executor.submit(() -> runCommand("cluster up --data-dir", directory));
-            waitUntil(() -> trySendRequest(wallet, "/v1/wallet:finish-restore?dry_run=true", "")
-                    .isPresent());
-            assertThat(sendRequests()).isZero();
-            runCommand("wallet finish-restore").expectSuccess();
-            clusterUp.get().expectSuccess();
-        }
-
+        CommandRun clusterUp = runCommand("cluster up");
+        clusterUp.expectSuccess();
+        assertThat(clusterUp.errors()).contains("finish-restore");
+        assertThat(sendRequests()).isZero();
+        runCommand("wallet finish-restore").expectSuccess();
         sendRequestsUntil(() -> getSpendReport().path("spent_micros").asLong() == budgetMicros);
         assertThat(sendRequests()).isZero();
         assertThat(receivedBidIds).hasSize(300);

@@ -1,0 +1,37 @@
+package com.saltmarsh.security;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+
+/** Creates files and directories that only their owner can access, whatever the umask. */
+public final class PrivateFiles {
+    private PrivateFiles() {}
+
+    /** Creates {@code directory} and returns it. An existing directory keeps its permissions. */
+    public static Path createDirectory(Path directory) throws IOException {
+        if (!Files.isDirectory(directory)) {
+            Files.createDirectories(directory);
+            Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
+        }
+        return directory;
+    }
+
+    /** Replaces a file atomically and durably. */
+    public static void writeFile(Path directory, String fileName, String content) throws IOException {
+        Path temporaryFile = Files.createTempFile(
+                directory,
+                fileName,
+                ".tmp",
+                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        Files.writeString(temporaryFile, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+        Files.move(temporaryFile, directory.resolve(fileName), StandardCopyOption.ATOMIC_MOVE);
+        try (FileChannel directoryChannel = FileChannel.open(directory)) {
+            directoryChannel.force(true);
+        }
+    }
+}
