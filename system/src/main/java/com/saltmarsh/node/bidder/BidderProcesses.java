@@ -2,9 +2,9 @@ package com.saltmarsh.node.bidder;
 
 import com.saltmarsh.node.JvmCommand;
 import com.saltmarsh.node.NodeOptions;
+import com.saltmarsh.security.PrivateFiles;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,7 +26,7 @@ public final class BidderProcesses {
      */
     public static int runBidders(NodeOptions options, int count, List<String> sharedArguments) throws IOException {
         var bidders = new BidderProcesses();
-        Files.createDirectories(options.getDataDirectory());
+        PrivateFiles.createDirectory(options.getDataDirectory());
         var drainHook = new Thread(bidders::drainAndExit, "drain");
         Runtime.getRuntime().addShutdownHook(drainHook);
         try {

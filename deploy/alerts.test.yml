@@ -1,0 +1,303 @@
+# Run with: promtool test rules deploy/alerts.test.yml
+# Each series has one sample per minute. It is healthy for 20 minutes, and then faulty.
+rule_files: [alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - series: up{job="saltmarsh",instance="a"}
+        values: 1x20 0x20
+    alert_rule_test:
+      - {alertname: SaltmarshNodeDown, eval_time: 20m, exp_alerts: []}
+      - alertname: SaltmarshNodeDown
+        eval_time: 34m
+        exp_alerts:
+          - exp_labels: {instance: a, job: saltmarsh, severity: warning}
+            exp_annotations: {summary: A node does not answer scrapes}
+
+  - interval: 1m
+    input_series:
+      - series: saltmarsh_gateway_ready{instance="a"}
+        values: 1x20 0x20
+    alert_rule_test:
+      - {alertname: SaltmarshGatewayNotReady, eval_time: 20m, exp_alerts: []}
+      - alertname: SaltmarshGatewayNotReady
+        eval_time: 34m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: critical}
+            exp_annotations: {summary: A gateway cannot bid}
+
+  - interval: 1m
+    input_series:
+      - series: saltmarsh_bidder_ready{instance="a"}
+        values: 1x20 0x20
+    alert_rule_test:
+      - {alertname: SaltmarshBidderNotReady, eval_time: 20m, exp_alerts: []}
+      - alertname: SaltmarshBidderNotReady
+        eval_time: 34m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: A bidder takes no requests}
+
+  - interval: 1m
+    input_series:
+      - series: saltmarsh_gateway_request_duration_seconds_bucket{instance="a",le="0.01"}
+        values: 0+9995x20 209850+9950x20
+      - series: saltmarsh_gateway_request_duration_seconds_count{instance="a"}
+        values: 0+10000x41
+    alert_rule_test:
+      - {alertname: SaltmarshSlowAnswers, eval_time: 20m, exp_alerts: []}
+      - alertname: SaltmarshSlowAnswers
+        eval_time: 34m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: Over 0.1% of answers take more than 10 ms}
+
+  - interval: 1m
+    input_series:
+      - series: saltmarsh_gateway_no_bids_total{instance="a",reason="timeout"}
+        values: 0+50x20 1500+500x20
+      - series: saltmarsh_gateway_no_bids_total{instance="a",reason="no-match"}
+        values: 0+5000x41
+      - series: saltmarsh_gateway_request_duration_seconds_count{instance="a"}
+        values: 0+10000x41
+    alert_rule_test:
+      - {alertname: SaltmarshRequestsNotServed, eval_time: 20m, exp_alerts: []}
+      - alertname: SaltmarshRequestsNotServed
+        eval_time: 34m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: critical}
+            exp_annotations: {summary: "Over 1% of requests get a timeout, overload or unavailable no-bid"}
+
+  - interval: 1m
+    input_series:
+      - series: saltmarsh_gateway_bids_total{funding_source="on_demand"}
+        values: 0+10x20 400+200x20
+      - series: saltmarsh_gateway_bids_total{funding_source="bidder"}
+        values: 0+1000x41
+    alert_rule_test:
+      - {alertname: SaltmarshFrequentOnDemandGrants, eval_time: 20m, exp_alerts: []}
+      - alertname: SaltmarshFrequentOnDemandGrants
+        eval_time: 34m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: Over 5% of bids wait for the wallet}
+
+  - interval: 1m
+    input_series:
+      - series: saltmarsh_wallet_is_leader{instance="a"}
+        values: 1x20 0x20
+      - series: saltmarsh_wallet_is_leader{instance="b"}
+        values: 0x41
+    alert_rule_test:
+      - {alertname: SaltmarshNoWalletLeader, eval_time: 20m, exp_alerts: []}
+      - alertname: SaltmarshNoWalletLeader
+        eval_time: 34m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: No wallet replica leads}
+
+  - interval: 1m
+    input_series:
+      - series: saltmarsh_wallet_has_leader{instance="a"}
+        values: 1x20 0x20
+    alert_rule_test:
+      - {alertname: SaltmarshReplicaWithoutLeader, eval_time: 20m, exp_alerts: []}
+      - alertname: SaltmarshReplicaWithoutLeader
+        eval_time: 34m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: A wallet replica follows no leader}
+
+  - interval: 1m
+    input_series:
+      - series: saltmarsh_wallet_elections_won_total{instance="a"}
+        values: 0x10 3x9 4+2x20
+    alert_rule_test:
+      - {alertname: SaltmarshFrequentElections, eval_time: 20m, exp_alerts: []}
+      - alertname: SaltmarshFrequentElections
+        eval_time: 34m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: The wallet leader changes often}
+
+  - interval: 1m
+    input_series:
+      - series: saltmarsh_wallet_loop_cpu_seconds_total{instance="a"}
+        values: 0+20x20 455+55x20
+    alert_rule_test:
+      - {alertname: SaltmarshWalletSaturated, eval_time: 20m, exp_alerts: []}
+      - alertname: SaltmarshWalletSaturated
+        eval_time: 34m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: The ledger thread is over 70% busy}
+
+  - interval: 1m
+    input_series:
+      - series: saltmarsh_wallet_report_lag_seconds{instance="a"}
+        values: 0.4x20 9x20
+      - series: saltmarsh_wallet_is_leader{instance="a"}
+        values: 1x20 1x20
+      - series: saltmarsh_wallet_report_lag_seconds{instance="b"}
+        values: 9x41
+      - series: saltmarsh_wallet_is_leader{instance="b"}
+        values: 0x41
+    alert_rule_test:
+      - {alertname: SaltmarshStaleSpendReports, eval_time: 20m, exp_alerts: []}
+      - alertname: SaltmarshStaleSpendReports
+        eval_time: 34m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: critical}
+            exp_annotations: {summary: Spend reports are more than 2 s old}
+
+  - interval: 1m
+    input_series:
+      - series: saltmarsh_wallet_in_doubt_micros{instance="a"}
+        values: 0x20 2500x20
+      - series: saltmarsh_wallet_is_leader{instance="a"}
+        values: 1x20 1x20
+    alert_rule_test:
+      - {alertname: SaltmarshMoneyInDoubt, eval_time: 20m, exp_alerts: []}
+      - alertname: SaltmarshMoneyInDoubt
+        eval_time: 34m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: critical}
+            exp_annotations: {summary: Money can be neither spent nor returned}
+
+  - interval: 1m
+    input_series:
+      - series: saltmarsh_events_total{instance="a",event="wallet_regressed"}
+        values: 0x20 1x20
+    alert_rule_test:
+      - {alertname: SaltmarshWalletLostCommits, eval_time: 20m, exp_alerts: []}
+      - alertname: SaltmarshWalletLostCommits
+        eval_time: 34m
+        exp_alerts:
+          - exp_labels: {instance: a, event: wallet_regressed, severity: critical}
+            exp_annotations: {summary: The wallet lacks commits that a gateway has seen}
+
+  - interval: 1m
+    input_series:
+      - series: saltmarsh_events_total{instance="a",event="duplicate_name"}
+        values: 0x20 1x20
+    alert_rule_test:
+      - {alertname: SaltmarshDuplicateGatewayName, eval_time: 20m, exp_alerts: []}
+      - alertname: SaltmarshDuplicateGatewayName
+        eval_time: 34m
+        exp_alerts:
+          - exp_labels: {instance: a, event: duplicate_name, severity: warning}
+            exp_annotations: {summary: Two running gateways have the same name}
+
+  - interval: 1m
+    input_series:
+      - series: saltmarsh_receipt_log_failed{instance="a"}
+        values: 0x20 1x20
+    alert_rule_test:
+      - {alertname: SaltmarshReceiptLogFailed, eval_time: 20m, exp_alerts: []}
+      - alertname: SaltmarshReceiptLogFailed
+        eval_time: 34m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: critical}
+            exp_annotations: {summary: A gateway cannot write receipts}
+
+  - interval: 1m
+    input_series:
+      - series: saltmarsh_events_total{instance="a",event="log_refused"}
+        values: 0x20 1x20
+    alert_rule_test:
+      - {alertname: SaltmarshReceiptLogRefused, eval_time: 20m, exp_alerts: []}
+      - alertname: SaltmarshReceiptLogRefused
+        eval_time: 34m
+        exp_alerts:
+          - exp_labels: {instance: a, event: log_refused, severity: warning}
+            exp_annotations: {summary: The wallet does not trust the log of a restarted gateway}
+
+  - interval: 1m
+    input_series:
+      - series: saltmarsh_events_total{instance="a",event="log_lost_writes"}
+        values: 0x20 1x20
+    alert_rule_test:
+      - {alertname: SaltmarshReceiptLogLostWrites, eval_time: 20m, exp_alerts: []}
+      - alertname: SaltmarshReceiptLogLostWrites
+        eval_time: 34m
+        exp_alerts:
+          - exp_labels: {instance: a, event: log_lost_writes, severity: critical}
+            exp_annotations: {summary: A disk lost synced receipts}
+
+  - interval: 1m
+    input_series:
+      - series: saltmarsh_receipt_sync_seconds_bucket{instance="a",le="0.005"}
+        values: 0+1000x20 20900+900x20
+      - series: saltmarsh_receipt_sync_seconds_bucket{instance="a",le="0.01"}
+        values: 0+1000x41
+      - series: saltmarsh_receipt_sync_seconds_bucket{instance="a",le="+Inf"}
+        values: 0+1000x41
+    alert_rule_test:
+      - {alertname: SaltmarshSlowReceiptSync, eval_time: 20m, exp_alerts: []}
+      - alertname: SaltmarshSlowReceiptSync
+        eval_time: 34m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: The p99 of fdatasync is over 5 ms}
+
+  - interval: 1m
+    input_series:
+      - series: saltmarsh_receipt_backup_lag_records{instance="a"}
+        values: 800x20 50000x20
+      - series: saltmarsh_gateway_bids_total{instance="a"}
+        values: 0+600000x41
+    alert_rule_test:
+      - {alertname: SaltmarshReceiptBackupLag, eval_time: 20m, exp_alerts: []}
+      - alertname: SaltmarshReceiptBackupLag
+        eval_time: 34m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: The backup lacks over 2 s of receipts}
+
+  - interval: 1m
+    input_series:
+      - series: saltmarsh_receipt_under_replicated_records{instance="a"}
+        values: 0x20 7x20
+    alert_rule_test:
+      - {alertname: SaltmarshReceiptsUnderReplicated, eval_time: 20m, exp_alerts: []}
+      - alertname: SaltmarshReceiptsUnderReplicated
+        eval_time: 34m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: Receipts have only one reachable copy}
+
+  - interval: 1m
+    input_series:
+      - series: saltmarsh_receipt_unreachable_records{instance="a"}
+        values: 0x20 7x20
+    alert_rule_test:
+      - {alertname: SaltmarshReceiptsUnreachable, eval_time: 20m, exp_alerts: []}
+      - alertname: SaltmarshReceiptsUnreachable
+        eval_time: 34m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: critical}
+            exp_annotations: {summary: Receipts have no reachable copy}
+
+  - interval: 1m
+    input_series:
+      - series: saltmarsh_receipt_disk_free_bytes{instance="a"}
+        values: 100000000000-1000000x20 95000000000-5000000000x15
+    alert_rule_test:
+      - {alertname: SaltmarshDiskFullWithinDay, eval_time: 20m, exp_alerts: []}
+      - alertname: SaltmarshDiskFullWithinDay
+        eval_time: 34m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: A disk will be full within 24 hours}
+
+  - interval: 1m
+    input_series:
+      - series: saltmarsh_receipt_disk_free_bytes{instance="a"}
+        values: 50000000000x20 9000000000x20
+    alert_rule_test:
+      - {alertname: SaltmarshDiskAlmostFull, eval_time: 20m, exp_alerts: []}
+      - alertname: SaltmarshDiskAlmostFull
+        eval_time: 34m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: critical}
+            exp_annotations: {summary: A disk has under 10 GB free}
