@@ -80,6 +80,22 @@ class ClusterScenarioTest {
     }
 
     @Test
+    void runnerUpBidsWhenTheWinnerIsPausedInFlight() {
+        startCluster(Durability.LOCAL, GrantMode.COMMITTED, LARGE_CAMPAIGN);
+        cluster.putCampaigns(List.of(SyntheticMatcher.createCampaign(1, 1_000_000 * PRICE, PRICE / 2, PRICE / 2)));
+        scheduler.runFor(Duration.ofSeconds(1));
+        syncDelay = Duration.ofMillis(200);
+        Answer answer = sendRequest();
+        scheduler.runFor(Duration.ofMillis(10));
+
+        cluster.putCampaigns(List.of(LARGE_CAMPAIGN.withStatus(Campaign.Status.PAUSED)));
+
+        assertThat(answer.awaitText()).isEqualTo("bid");
+        scheduler.runFor(Duration.ofSeconds(2));
+        assertThat(getSpend().spentMicros()).isZero();
+    }
+
+    @Test
     void electionGivesNoRequestsToABidderThatHasLostTheWallet() {
         startCluster(Durability.LOCAL, GrantMode.COMMITTED, LARGE_CAMPAIGN);
         cluster.getNetwork()
@@ -228,7 +244,7 @@ class ClusterScenarioTest {
 
     private Answer sendRequest() {
         var answer = new Answer();
-        cluster.sendRequest(gateway, SyntheticMatcher.createRequest(1, 0, 1, 0), answer);
+        cluster.sendRequest(gateway, SyntheticMatcher.createRequest(0b11, 0, 1, 0), answer);
         return answer;
     }
 

@@ -191,7 +191,10 @@ final class RequestPipeline {
         offers.forEach(funder::voidIfPaused);
         List<Caller.Bid> bids = listBids(request);
         if (bids.isEmpty()) {
-            sendNoBid(request, NoBidReason.NO_MATCH);
+            // Every winner was paused while its receipt was being stored, and a runner-up may still be eligible.
+            request.offers = List.of();
+            request.logPosition = 0;
+            retryRequest(request, NoBidReason.BUDGET);
             return;
         }
         finishRequest(request).sendBids(request.requestId, bids);
