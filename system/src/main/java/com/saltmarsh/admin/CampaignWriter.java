@@ -72,10 +72,10 @@ final class CampaignWriter {
      */
     void awaitBinding(List<CampaignChange> requestedChanges, List<AuditEntry> entries) throws InterruptedException {
         long deadlineNanos = clock.getNanos() + BIND_TIMEOUT.toNanos();
-        List<CampaignChange> pendingChanges = filterChanges(requestedChanges, CampaignWriter::isPending);
+        List<CampaignChange> pendingChanges = filterChanges(requestedChanges, this::isPending);
         while (!pendingChanges.isEmpty() && clock.getNanos() - deadlineNanos < 0) {
             Thread.sleep(POLL_INTERVAL);
-            pendingChanges = filterChanges(pendingChanges, CampaignWriter::isPending);
+            pendingChanges = filterChanges(pendingChanges, this::isPending);
         }
         List<String> refusedIds = listIds(filterChanges(requestedChanges, CampaignWriter::isBudgetRefused));
         if (!refusedIds.isEmpty()) {
@@ -124,11 +124,12 @@ final class CampaignWriter {
         return matches;
     }
 
-    private static boolean isPending(Ledger ledger, CampaignChange change) {
+    /** An end time in the past stops a campaign as a pause does, so it must bind too. */
+    private boolean isPending(Ledger ledger, CampaignChange change) {
         CampaignTable campaigns = ledger.getCampaigns();
         int index = campaigns.findIndex(change.definition().id());
         return campaigns.getAccounts().getPendingDecreaseMicros(index) > 0
-                || (change.definition().isPaused() && !ledger.isChangeBound(index));
+                || (change.definition().activeUntilMillis() <= clock.getEpochMillis() && !ledger.isChangeBound(index));
     }
 
     /** A concurrent raise alone is no refusal: the change counts as applied just before it. */

@@ -119,6 +119,17 @@ class AdminApiTest {
     }
 
     @Test
+    void acknowledgesPastEndTimeOnlyAfterTheCellConfirmsIt() {
+        wallet.openCell(40_000);
+        String ended = reader.sendGet("/v1/campaigns:export")
+                .getBody()
+                .replaceFirst("\\{", "{\"end_time\":\"2020-01-01T00:00:00Z\",");
+        importFile("", ended, "application/x-ndjson").expectStatus(503);
+        wallet.applyReport(0, 0, 0);
+        importFile("", ended, "application/x-ndjson").expectStatus(200);
+    }
+
+    @Test
     void acknowledgesLowerBudgetOnlyAfterItBinds() {
         wallet.openCell(40_000);
         wallet.applyReport(10_000, 0, 0);
