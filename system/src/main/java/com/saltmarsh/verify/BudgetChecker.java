@@ -89,7 +89,8 @@ final class BudgetChecker {
                                     incident.describeFaults(),
                                     poll.sumInDoubtMicros(),
                                     formatSeconds(poll.sentMicros()))));
-            provenCount += findReturnMicros(incident).isPresent() ? 1 : 0;
+            // A budget that is exhausted only after the deadline does not show that its money returned in time.
+            provenCount += findReturnMicros(incident).orElse(Long.MAX_VALUE) <= deadlineMicros ? 1 : 0;
         }
         return violations.toCheck(
                 provenCount > 0,

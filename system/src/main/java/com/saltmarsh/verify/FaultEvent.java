@@ -56,7 +56,7 @@ public record FaultEvent(
             return name().toLowerCase(Locale.ROOT).replace('_', '-');
         }
 
-        boolean isRepair() {
+        public boolean isRepair() {
             return this == RESTART || this == RESUME || this == HEAL;
         }
     }

@@ -11,6 +11,8 @@ import com.saltmarsh.load.record.Exchange;
 import com.saltmarsh.load.workload.Workload;
 import com.saltmarsh.verify.CandidateIndex.Candidate;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
@@ -27,12 +29,15 @@ final class ReceiptChecker {
             .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
             .readerFor(ReceiptJson.class);
 
-    record ReceiptJson(String campaignId, String requestId, long priceMicros, String status) {}
+    record ReceiptJson(String bidId, String campaignId, String requestId, long priceMicros, String status) {}
 
     private final Workload workload;
     private final Violations violations = new Violations(Check.Name.RECEIPTS);
-    private final LongSet unmatchedConfirmed = new LongOpenHashSet();
+    /** From the hash of a receipt to that of its bid id. */
+    private final Long2IntMap unmatchedConfirmed = new Long2IntOpenHashMap();
+
     private final LongSet presumed = new LongOpenHashSet();
+    private final LongSet presumedOffers = new LongOpenHashSet();
     private boolean hasExport;
     private long matchedCount;
 
@@ -60,7 +65,7 @@ final class ReceiptChecker {
         if (hasExport && bid != null) {
             long key = hashReceipt(
                     exchange.request().id(), workload.findCampaignIndex(bid.campaignId()), bid.priceMicros());
-            if (unmatchedConfirmed.remove(key) || presumed.contains(key)) {
+            if (unmatchedConfirmed.keySet().remove(key) || presumed.contains(key)) {
                 matchedCount++;
             } else {
                 violations.addViolation("request %s at %s has no receipt for %s"
@@ -72,8 +77,10 @@ final class ReceiptChecker {
 
     void addLostAnswer(Exchange exchange, Collection<Candidate> candidates) {
         for (Candidate candidate : candidates) {
-            if (unmatchedConfirmed.remove(
-                    hashReceipt(exchange.request().id(), candidate.campaign().index, candidate.priceMicros()))) {
+            if (unmatchedConfirmed
+                    .keySet()
+                    .remove(hashReceipt(
+                            exchange.request().id(), candidate.campaign().index, candidate.priceMicros()))) {
                 return;
             }
         }
@@ -102,10 +109,19 @@ final class ReceiptChecker {
         }
         long key =
                 hashReceipt(HexFormat.fromHexDigitsToLong(receipt.requestId()), campaignIndex, receipt.priceMicros());
-        if (unmatchedConfirmed.contains(key) || presumed.contains(key)) {
+        // A hedged request has two offers. Each may be presumed once, but only one can be confirmed.
+        int bidIdHash = receipt.bidId().hashCode();
+        boolean isConfirmed = receipt.status().equals("confirmed");
+        if (presumedOffers.contains(key + bidIdHash)
+                || (unmatchedConfirmed.containsKey(key) && (isConfirmed || unmatchedConfirmed.get(key) == bidIdHash))) {
             violations.addViolation("the export repeats " + receipt);
         }
-        (receipt.status().equals("confirmed") ? unmatchedConfirmed : presumed).add(key);
+        if (isConfirmed) {
+            unmatchedConfirmed.put(key, bidIdHash);
+        } else {
+            presumed.add(key);
+            presumedOffers.add(key + bidIdHash);
+        }
     }
 
     private static long hashReceipt(long requestId, int campaignIndex, long priceMicros) {

@@ -143,9 +143,9 @@ final class SimulatedRun {
                 index -> withheldMicros.applyAsLong(second, auction.campaigns[index]));
         Bid bid = null;
         if (result.outcome() == Outcome.BID) {
-            receiptLines.add(
-                    "{\"campaign_id\":\"" + result.campaign().id() + "\",\"request_id\":\"" + result.requestId()
-                            + "\",\"status\":\"confirmed\",\"price_micros\":" + result.priceMicros() + "}");
+            receiptLines.add("{\"bid_id\":\"1-" + receiptLines.size() + "\",\"campaign_id\":\""
+                    + result.campaign().id() + "\",\"request_id\":\"" + result.requestId()
+                    + "\",\"status\":\"confirmed\",\"price_micros\":" + result.priceMicros() + "}");
             Creative creative = result.campaign().creatives().get(result.creativeIndex());
             bid = new Bid(
                     result.campaign().id(),

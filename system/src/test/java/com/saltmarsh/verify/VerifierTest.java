@@ -252,6 +252,31 @@ class VerifierTest {
     }
 
     @Test
+    void allowsPresumedSecondOfferOfAHedgedRequest() throws Exception {
+        copyOneReceipt(line -> line.replace("\"1-", "\"2-").replace("confirmed", "presumed"));
+        assertValid();
+    }
+
+    @Test
+    void detectsConfirmedSecondOfferOfAHedgedRequest() throws Exception {
+        copyOneReceipt(line -> line.replace("\"1-", "\"2-"));
+        assertViolated(Name.RECEIPTS, "the export repeats");
+    }
+
+    @Test
+    void detectsOfferThatIsBothConfirmedAndPresumed() throws Exception {
+        copyOneReceipt(line -> line.replace("confirmed", "presumed"));
+        assertViolated(Name.RECEIPTS, "the export repeats");
+    }
+
+    @Test
+    void budgetExhaustedAfterTheDeadlineDoesNotExerciseP3() throws Exception {
+        run.addEvent(-30, Kind.KILL, "bidder-0");
+        assertValid();
+        assertThat(report.getCheck(Name.P3).verdict()).isEqualTo(NOT_EXERCISED);
+    }
+
+    @Test
     void allowsChargeForALostAnswer() throws Exception {
         replaceOneBid(Outcome.LOST, _ -> null);
         assertValid();
@@ -301,6 +326,16 @@ class VerifierTest {
     private void presumeSpendAfterKilling(String node) {
         run.addEvent(9, Kind.KILL, node);
         run.reportFilter = (second, original) -> second > 9 ? adjustReport(original, 700, 0, 0, 700) : original;
+    }
+
+    private void copyOneReceipt(UnaryOperator<String> editLine) {
+        var isCopied = new AtomicBoolean();
+        run.answerFilter = (second, answer) -> {
+            if (second == 30 && !isCopied.getAndSet(true)) {
+                run.receiptLines.add(editLine.apply(run.receiptLines.getLast()));
+            }
+            return answer;
+        };
     }
 
     private void replaceOneBid(Outcome outcome, UnaryOperator<Bid> replacement) {
