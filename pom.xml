@@ -10,6 +10,7 @@
   <modules>
     <module>system</module>
     <module>simulator</module>
+    <module>fault-suite</module>
     <module>benchmarks</module>
   </modules>
 

@@ -1,0 +1,140 @@
+package com.saltmarsh.faultsuite;
+
+import static com.saltmarsh.faultsuite.Commands.runCommand;
+import static com.saltmarsh.faultsuite.Commands.runScript;
+import static com.saltmarsh.faultsuite.TestCluster.waitUntil;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.saltmarsh.cluster.NodeRole;
+import com.saltmarsh.verify.FaultEvent;
+import com.saltmarsh.verify.FaultEvent.Kind;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.apache.commons.io.file.PathUtils;
+import org.jspecify.annotations.Nullable;
+
+/** The faults and repairs that a script can apply. Each is recorded for the verifier. */
+final class FaultInjector {
+    final TestCluster cluster;
+    private final JsonNode clusterState;
+    private final List<FaultEvent> events = new ArrayList<>();
+
+    FaultInjector(TestCluster cluster) throws IOException {
+        this.cluster = cluster;
+        clusterState = cluster.getJson("/v1/cluster");
+    }
+
+    List<FaultEvent> getEvents() {
+        return List.copyOf(events);
+    }
+
+    List<Node> selectNodes(Target target) {
+        return target.selectNodes(cluster, clusterState);
+    }
+
+    static List<Node> excludeNodes(List<Node> nodes, List<Node> excludedNodes) {
+        return nodes.stream().filter(node -> !excludedNodes.contains(node)).toList();
+    }
+
+    void killNodes(List<Node> nodes) throws IOException {
+        sendSignal("KILL", nodes);
+        recordEvents(Kind.KILL, nodes);
+        nodes.forEach(node -> cluster.getProcess(node).onExit().join());
+    }
+
+    /** A node counts as repaired once it listens, so that recovery times leave out the start of its JVM. */
+    void restartNodes(List<Node> nodes) throws Exception {
+        for (Node node : nodes) {
+            cluster.startNode(node);
+        }
+        for (Node node : nodes) {
+            waitUntil(node.name() + " listens", () -> cluster.isListening(node));
+            recordEvents(Kind.RESTART, List.of(node));
+        }
+    }
+
+    void pauseNodes(List<Node> nodes) throws IOException {
+        sendSignal("STOP", nodes);
+        recordEvents(Kind.PAUSE, nodes);
+    }
+
+    void resumeNodes(List<Node> nodes) throws IOException {
+        recordEvents(Kind.RESUME, nodes);
+        sendSignal("CONT", nodes);
+    }
+
+    /** Which packets a partition drops, as seen from the isolated nodes. */
+    enum Direction {
+        BOTH,
+        INBOUND,
+        OUTBOUND
+    }
+
+    /** Separates {@code nodes} from {@code peers}, and returns when the partition has healed. */
+    void partitionNodes(List<Node> nodes, List<Node> peers, Direction direction, Duration duration)
+            throws IOException, InterruptedException {
+        if (direction != Direction.INBOUND) {
+            Namespaces.dropPackets(nodes, peers);
+        }
+        if (direction != Direction.OUTBOUND) {
+            Namespaces.dropPackets(peers, nodes);
+        }
+        nodes.forEach(
+                node -> recordEvents(node.role() == NodeRole.GATEWAY ? Kind.CUT_OFF : Kind.PARTITION, List.of(node)));
+        Thread.sleep(duration);
+        recordEvents(Kind.HEAL, nodes);
+        Namespaces.acceptAllPackets();
+    }
+
+    /** Takes all free space of the node's disk, and returns the file that holds it. */
+    Path fillDisk(Node node) throws IOException {
+        Path file = node.dataDirectory().resolve("filler");
+        // cat ends with an error once the disk is full.
+        runCommand("sh", "-c", "! cat /dev/zero > \"$0\"", file);
+        recordEvents(Kind.DEGRADE, List.of(node));
+        return file;
+    }
+
+    /** Copies the data directory at one instant, as a disk snapshot would. */
+    Path copyDataDirectory(Node node) throws IOException {
+        Path copy = node.dataDirectory().resolveSibling(node.name() + "-copy");
+        pauseNodes(List.of(node));
+        runCommand("cp", "-a", node.dataDirectory(), copy);
+        resumeNodes(List.of(node));
+        return copy;
+    }
+
+    /** Replaces the data directory with {@code copy}, or deletes it if that is null. */
+    void replaceDataDirectory(Node node, @Nullable Path copy) throws IOException {
+        PathUtils.deleteDirectory(node.dataDirectory());
+        if (copy != null) {
+            Files.move(copy, node.dataDirectory());
+        }
+    }
+
+    /** Drains and restarts a node. This records no event, so the verifier judges the cluster as healthy. */
+    void restartGracefully(Node node) throws Exception {
+        sendSignal("TERM", List.of(node));
+        waitUntil(node.name() + " exits", () -> !cluster.getProcess(node).isAlive());
+        cluster.startNode(node);
+        waitUntil("every node is ready", () -> cluster.getNodes().stream().allMatch(cluster::isReady));
+    }
+
+    private void sendSignal(String signal, List<Node> nodes) throws IOException {
+        runScript(nodes.stream()
+                .map(node -> Long.toString(cluster.getProcess(node).pid()))
+                .collect(Collectors.joining(" ", "kill -" + signal + " ", "")));
+    }
+
+    private void recordEvents(Kind kind, List<Node> nodes) {
+        Instant time = Instant.now();
+        nodes.forEach(node -> events.add(
+                new FaultEvent(time, kind, node.name(), node.role() == NodeRole.GATEWAY ? node.getHttpUrl() : null)));
+    }
+}

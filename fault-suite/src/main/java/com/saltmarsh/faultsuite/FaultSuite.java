@@ -1,0 +1,157 @@
+package com.saltmarsh.faultsuite;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.regex.Pattern;
+import org.apache.commons.io.file.PathUtils;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code bin/fault-suite}. Each scenario has a process and a cluster of its own. */
+@Command(
+        name = "fault-suite",
+        mixinStandardHelpOptions = true,
+        description = "Inject faults into real clusters under load, and judge what callers saw.",
+        footer = {"", "Examples:", "  bin/fault-suite", "  bin/fault-suite kill-gateway 'quorum-partition-.*'"})
+final class FaultSuite implements Callable<Integer> {
+    private static final int CORES_PER_SCENARIO = 4;
+
+    @Parameters(
+            paramLabel = "PATTERN",
+            defaultValue = ".*",
+            description = "Regular expressions for whole scenario names. Default: all.")
+    private List<Pattern> patterns;
+
+    @Option(names = "--list", description = "Print the scenarios' names, and run nothing.")
+    private boolean isListing;
+
+    @Option(names = "--jobs", paramLabel = "N", description = "Scenarios at a time. Default: one per 4 cores.")
+    private int jobCount = Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_PER_SCENARIO);
+
+    @Option(
+            names = "--output-dir",
+            paramLabel = "DIR",
+            defaultValue = "${sys:java.io.tmpdir}",
+            description = "Where to create the directory of logs and records. Default: ${DEFAULT-VALUE}.")
+    private Path outputDirectory;
+
+    @Option(names = "--safety-only", description = "Check only what does not depend on the machine's speed.")
+    private boolean isSafetyOnly;
+
+    @Option(names = "--node-option", paramLabel = "OPTION", description = "An option for every node. Repeatable.")
+    private List<String> nodeOptions = new ArrayList<>();
+
+    private enum Result {
+        PASSED,
+        FAILED,
+        SKIPPED
+    }
+
+    static void main(String[] arguments) {
+        Runtime.getRuntime()
+                .addShutdownHook(new Thread(
+                        () -> ProcessHandle.current().descendants().forEach(ProcessHandle::destroyForcibly)));
+        System.exit(new CommandLine(new FaultSuite()).execute(arguments));
+    }
+
+    @Override
+    public Integer call() throws IOException, InterruptedException, ExecutionException {
+        List<Scenario> scenarios = Scenarios.listScenarios().stream()
+                .filter(scenario -> patterns.stream()
+                        .anyMatch(pattern -> pattern.matcher(scenario.name()).matches()))
+                .toList();
+        if (scenarios.isEmpty() || jobCount < 1) {
+            System.err.println(
+                    jobCount < 1
+                            ? "--jobs=%d must be at least 1".formatted(jobCount)
+                            : "no scenario matches %s; see --list".formatted(patterns));
+            return CommandLine.ExitCode.USAGE;
+        }
+        if (isListing) {
+            scenarios.forEach(scenario -> System.out.println(scenario.name()));
+            return 0;
+        }
+        Optional<String> namespaceError = Namespaces.findSetupError();
+        namespaceError.ifPresent(error -> System.err.println(
+                "Skipping partitions and full disks, which need user namespaces, ip and nft: " + error));
+        Path directory = Files.createTempDirectory(
+                Files.createDirectories(outputDirectory).toRealPath(), "fault-suite-");
+        System.err.printf(
+                "Running %d scenarios of about a minute, %d at a time, in %s%n", scenarios.size(), jobCount, directory);
+        List<Callable<Result>> tasks = scenarios.stream()
+                .sorted(Comparator.comparingInt(Scenario::durationSeconds).reversed())
+                .<Callable<Result>>map(scenario ->
+                        () -> runScenario(scenario, directory.resolve(scenario.name()), namespaceError.isEmpty()))
+                .toList();
+        List<Result> results = new ArrayList<>();
+        try (ExecutorService executor = Executors.newFixedThreadPool(jobCount)) {
+            for (Future<Result> future : executor.invokeAll(tasks)) {
+                results.add(future.get());
+            }
+        }
+        System.out.printf(
+                "passed=%d failed=%d skipped=%d%n",
+                Collections.frequency(results, Result.PASSED),
+                Collections.frequency(results, Result.FAILED),
+                Collections.frequency(results, Result.SKIPPED));
+        return results.contains(Result.FAILED) ? 1 : 0;
+    }
+
+    private Result runScenario(Scenario scenario, Path directory, boolean hasNamespaces)
+            throws IOException, InterruptedException {
+        if (!hasNamespaces && scenario.requirement() != Scenario.Requirement.NONE) {
+            return printResult(scenario, Result.SKIPPED, "");
+        }
+        List<String> command = new ArrayList<>(hasNamespaces ? Namespaces.UNSHARE_COMMAND : List.of());
+        command.addAll(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "--enable-native-access=ALL-UNNAMED",
+                "--sun-misc-unsafe-memory-access=allow",
+                "-XX:+UseZGC",
+                "-Xmx1g",
+                "-XX:TieredStopAtLevel=1",
+                "-XX:+PerfDisableSharedMem",
+                "-cp",
+                System.getProperty("java.class.path"),
+                ScenarioRunner.class.getName(),
+                scenario.name(),
+                directory.toString(),
+                "--namespaces=" + hasNamespaces,
+                "--safety-only=" + isSafetyOnly));
+        nodeOptions.forEach(option -> command.add("--node-option=" + option));
+        Path logFile = Files.createDirectories(directory).resolve("scenario.log");
+        Process process = new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(logFile.toFile())
+                .start();
+        int exitStatus = process.waitFor();
+        if (exitStatus == 0) {
+            PathUtils.deleteDirectory(directory.resolve("data"));
+            Files.delete(directory.resolve("receipts.ndjson"));
+        }
+        boolean hasSummary = exitStatus == 0 || exitStatus == ScenarioRunner.VIOLATION_STATUS;
+        return printResult(
+                scenario,
+                exitStatus == 0 ? Result.PASSED : Result.FAILED,
+                hasSummary ? Files.readAllLines(logFile).getLast() : "see " + logFile);
+    }
+
+    private static Result printResult(Scenario scenario, Result result, String summary) {
+        System.out.println(
+                "%-7s %-36s %s".formatted(result, scenario.name(), summary).strip());
+        return result;
+    }
+}

@@ -1,0 +1,19 @@
+package com.saltmarsh.faultsuite;
+
+import com.saltmarsh.cluster.NodeRole;
+import java.nio.file.Path;
+
+/** One node of a {@link TestCluster}. It listens on {@code httpPort} and the two ports above it. */
+record Node(String name, NodeRole role, String host, int httpPort, Path dataDirectory) {
+    String getHttpUrl() {
+        return "http://" + host + ":" + httpPort;
+    }
+
+    int getPeerPort() {
+        return httpPort + 1;
+    }
+
+    int getRaftPort() {
+        return httpPort + 2;
+    }
+}

@@ -1,0 +1,65 @@
+package com.saltmarsh.faultsuite;
+
+import com.saltmarsh.load.workload.Phase;
+import com.saltmarsh.load.workload.Workload;
+import com.saltmarsh.load.workload.WorkloadSpec;
+import com.saltmarsh.protocol.model.LeaseTerms.Durability;
+
+/** A script of faults and repairs, which starts at {@link #FAULT_SECOND} of a run of {@code durationSeconds}. */
+record Scenario(
+        String name,
+        Durability durability,
+        Requirement requirement,
+        RecoveryLimits limits,
+        int durationSeconds,
+        Script script) {
+    static final int FAULT_SECOND = 8;
+
+    private static final int REQUESTS_PER_SECOND = 2_000;
+    private static final int PROBE_CAMPAIGN_COUNT = 4;
+    private static final double PROBE_SHARE = 0.4;
+    /** 200 requests at a price of 2,500 micros. */
+    private static final long PROBE_MICROS_PER_SECOND = 500_000;
+
+    /** What a scenario needs of the machine. Both {@link #PARTITIONS} and {@link #SMALL_DISKS} need namespaces. */
+    enum Requirement {
+        NONE,
+        PARTITIONS,
+        SMALL_DISKS
+    }
+
+    /** Injects faults and repairs all of them. */
+    @FunctionalInterface
+    interface Script {
+        void injectFaults(FaultInjector injector) throws Exception;
+    }
+
+    /**
+     * Returns Zipf traffic with edits and two sets of probe campaigns. A lost slice shows only when its campaign has no
+     * other money, so demand exhausts the first set 0.5 s after the fault. The second holds standing slices through
+     * every fault, and is exhausted in the last seconds.
+     */
+    Workload createWorkload() {
+        long faultProbeMicros = PROBE_MICROS_PER_SECOND * FAULT_SECOND + PROBE_MICROS_PER_SECOND / 2;
+        return new Workload(WorkloadSpec.createZipf(1, 2_000, REQUESTS_PER_SECOND, durationSeconds)
+                .withPhases(
+                        new Phase(
+                                Phase.Kind.PARALLEL,
+                                0,
+                                durationSeconds,
+                                PROBE_SHARE,
+                                PROBE_CAMPAIGN_COUNT,
+                                faultProbeMicros),
+                        new Phase(Phase.Kind.PARALLEL, durationSeconds - 4, durationSeconds, PROBE_SHARE, 1, 2_000_000),
+                        Phase.createEdits(0, durationSeconds, 4)));
+    }
+
+    /** Whether the campaign is one of those that are exhausted just after the fault. */
+    static boolean isFaultProbe(String campaignId) {
+        return campaignId.contains("-phase0-c");
+    }
+
+    static boolean isFinalProbe(String campaignId) {
+        return campaignId.contains("-phase1-c");
+    }
+}

@@ -1,0 +1,137 @@
+package com.saltmarsh.faultsuite;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.saltmarsh.admin.client.AdminClient;
+import com.saltmarsh.cluster.NodeRole;
+import com.saltmarsh.load.LoadGenerator;
+import com.saltmarsh.load.LoadListener;
+import com.saltmarsh.load.LoadOptions;
+import com.saltmarsh.load.LoadTarget;
+import com.saltmarsh.load.record.History;
+import com.saltmarsh.security.Scope;
+import com.saltmarsh.verify.FaultEvent;
+import com.saltmarsh.verify.VerificationReport;
+import com.saltmarsh.verify.Verifier;
+import com.saltmarsh.verify.VerifyOptions;
+import java.io.InputStream;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The process of one scenario. Its last line of output is the summary, and its exit status is 0 if it passed. */
+@Command(name = "scenario")
+final class ScenarioRunner implements Callable<Integer> {
+    static final int VIOLATION_STATUS = 3;
+
+    @Parameters(index = "0")
+    private String name;
+
+    @Parameters(index = "1")
+    private Path directory;
+
+    @Option(names = "--namespaces")
+    private boolean hasNamespaces;
+
+    @Option(names = "--safety-only")
+    private boolean isSafetyOnly;
+
+    @Option(names = "--node-option")
+    private List<String> nodeOptions = new ArrayList<>();
+
+    static void main(String[] arguments) {
+        System.exit(new CommandLine(new ScenarioRunner()).execute(arguments));
+    }
+
+    @Override
+    public Integer call() throws Exception {
+        Scenario scenario = Scenarios.listScenarios().stream()
+                .filter(candidate -> candidate.name().equals(name))
+                .findFirst()
+                .orElseThrow();
+        Path recordFile = directory.resolve("run.record");
+        Path receiptsFile = directory.resolve("receipts.ndjson");
+        List<FaultEvent> events;
+        JsonNode reconciliation;
+        try (var cluster = new TestCluster(directory, scenario.durability(), hasNamespaces, nodeOptions)) {
+            Runtime.getRuntime().addShutdownHook(new Thread(cluster::close));
+            cluster.startCluster(scenario.requirement() == Scenario.Requirement.SMALL_DISKS);
+            events = runLoad(scenario, cluster, recordFile);
+            Files.write(
+                    directory.resolve("events.ndjson"),
+                    events.stream().map(FaultEvent::formatJson).toList());
+            try (AdminClient client = cluster.createAdminClient();
+                    InputStream receipts = client.openStream("/v1/receipts")) {
+                Files.copy(receipts, receiptsFile);
+            }
+            reconciliation = cluster.getJson("/v1/receipts:reconcile");
+        }
+        VerifyOptions defaults = VerifyOptions.DEFAULTS;
+        var options = new VerifyOptions(
+                events,
+                receiptsFile,
+                Duration.ofMillis(1),
+                defaults.maxMissShare(),
+                Duration.ofMillis(scenario.limits().reportMillis),
+                TestCluster.DEADLINE);
+        VerificationReport report = Verifier.verifyRecords(List.of(recordFile), options);
+        System.out.println(report.formatText());
+        try (Writer writer = Files.newBufferedWriter(directory.resolve("timeline.csv"))) {
+            report.timeline().writeCsv(writer);
+        }
+        var judge = new ScenarioJudge(scenario, History.readRecords(List.of(recordFile)), events, report);
+        judge.checkSafety(reconciliation);
+        if (!isSafetyOnly) {
+            judge.checkRecovery(receiptsFile);
+        }
+        System.out.println(judge.formatSummary());
+        return judge.hasPassed() ? 0 : VIOLATION_STATUS;
+    }
+
+    private List<FaultEvent> runLoad(Scenario scenario, TestCluster cluster, Path recordFile) throws Exception {
+        LoadTarget target = LoadTarget.forUrls(
+                cluster.getHttpUrls(NodeRole.GATEWAY),
+                cluster.readSecret(Scope.BID),
+                cluster.getHttpUrls(NodeRole.WALLET),
+                cluster.readSecret(Scope.ADMIN));
+        var startTime = new CompletableFuture<Instant>();
+        var script = new FutureTask<>(() -> runScript(scenario, cluster, startTime.get()));
+        Thread.ofPlatform().daemon().start(script);
+        new LoadGenerator(scenario.createWorkload(), target, LoadOptions.DEFAULTS, new LoadListener() {
+                    @Override
+                    public void onProgress(String line) {
+                        System.out.println(line);
+                    }
+
+                    @Override
+                    public void onStart(Instant time) {
+                        startTime.complete(time);
+                    }
+                })
+                .runLoad(recordFile);
+        return script.get();
+    }
+
+    private List<FaultEvent> runScript(Scenario scenario, TestCluster cluster, Instant startTime) throws Exception {
+        Instant faultTime = startTime.plusSeconds(Scenario.FAULT_SECOND);
+        Thread.sleep(Instant.now().until(faultTime.minusSeconds(1)));
+        var injector = new FaultInjector(cluster);
+        Thread.sleep(Instant.now().until(faultTime));
+        scenario.script().injectFaults(injector);
+        if (!isSafetyOnly && Instant.now().isAfter(startTime.plusSeconds(scenario.durationSeconds()))) {
+            throw new IllegalStateException(
+                    "the script outlasted the load of durationSeconds=" + scenario.durationSeconds());
+        }
+        return injector.getEvents();
+    }
+}

@@ -1,0 +1,203 @@
+package com.saltmarsh.faultsuite;
+
+import static com.saltmarsh.faultsuite.FaultInjector.excludeNodes;
+import static com.saltmarsh.faultsuite.Target.ALL;
+import static com.saltmarsh.faultsuite.Target.BIDDER;
+import static com.saltmarsh.faultsuite.Target.CELL;
+import static com.saltmarsh.faultsuite.Target.FOLLOWER;
+import static com.saltmarsh.faultsuite.Target.GATEWAY;
+import static com.saltmarsh.faultsuite.Target.GATEWAY_AND_BIDDER;
+import static com.saltmarsh.faultsuite.Target.LEADER;
+import static com.saltmarsh.faultsuite.Target.LEADER_AND_BIDDER;
+import static com.saltmarsh.faultsuite.Target.LEADER_AND_CELL;
+import static com.saltmarsh.faultsuite.Target.LEADER_AND_FOLLOWER;
+import static com.saltmarsh.faultsuite.Target.LEADER_AND_GATEWAY;
+import static com.saltmarsh.faultsuite.Target.TWO_BIDDERS;
+import static com.saltmarsh.faultsuite.Target.TWO_GATEWAYS;
+import static com.saltmarsh.faultsuite.TestCluster.waitUntil;
+
+import com.saltmarsh.cluster.NodeRole;
+import com.saltmarsh.faultsuite.FaultInjector.Direction;
+import com.saltmarsh.faultsuite.Scenario.Requirement;
+import com.saltmarsh.faultsuite.Scenario.Script;
+import com.saltmarsh.protocol.model.LeaseTerms.Durability;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+
+/** The scenarios of the suite. */
+final class Scenarios {
+    /** Longer than every recovery limit, so that a restart cannot be what meets one. */
+    private static final Duration DOWNTIME = Duration.ofSeconds(6);
+
+    private static final Duration PAUSE_DURATION = Duration.ofSeconds(20);
+    /** Longer than the cell lease. */
+    private static final Duration PARTITION_DURATION = Duration.ofSeconds(13);
+
+    private final List<Scenario> scenarios = new ArrayList<>();
+    private final Durability durability;
+
+    private Scenarios(Durability durability) {
+        this.durability = durability;
+    }
+
+    static List<Scenario> listScenarios() {
+        var local = new Scenarios(Durability.LOCAL);
+        local.addCommonScenarios();
+        Stream.of(TWO_BIDDERS, TWO_GATEWAYS, FOLLOWER, LEADER_AND_FOLLOWER, LEADER_AND_GATEWAY, LEADER_AND_BIDDER)
+                .forEach(local::addKillAndPause);
+        local.addPartition(BIDDER, Direction.BOTH);
+        local.addPartition(GATEWAY, Direction.OUTBOUND);
+        local.addPartition(LEADER, Direction.OUTBOUND);
+        local.addDiskScenarios();
+        local.addScenario("rotate-tokens", Requirement.NONE, RecoveryLimits.ONE_NODE, 18, TokenRotation::rotateTokens);
+
+        var quorum = new Scenarios(Durability.QUORUM);
+        quorum.addCommonScenarios();
+        return Stream.concat(local.scenarios.stream(), quorum.scenarios.stream())
+                .toList();
+    }
+
+    private void addCommonScenarios() {
+        Stream.of(BIDDER, GATEWAY, LEADER, GATEWAY_AND_BIDDER).forEach(this::addKillAndPause);
+        addKill(ALL, 42);
+        Stream.of(GATEWAY, LEADER, CELL, LEADER_AND_CELL).forEach(target -> addPartition(target, Direction.BOTH));
+        Stream.of(GATEWAY, LEADER).forEach(target -> addPartition(target, Direction.INBOUND));
+        addScenario("rolling-restart", Requirement.NONE, RecoveryLimits.ONE_NODE, 90, injector -> {
+            for (Node node : injector.selectNodes(ALL)) {
+                injector.restartGracefully(node);
+            }
+        });
+    }
+
+    private void addKillAndPause(Target target) {
+        addKill(target, 30);
+        addScenario("pause-" + target.getLabel(), Requirement.NONE, target.getLimits(durability), 38, injector -> {
+            injector.pauseNodes(injector.selectNodes(target));
+            Thread.sleep(PAUSE_DURATION);
+            injector.resumeNodes(injector.selectNodes(target));
+        });
+    }
+
+    private void addKill(Target target, int durationSeconds) {
+        addScenario(
+                "kill-" + target.getLabel(),
+                Requirement.NONE,
+                target.getLimits(durability),
+                durationSeconds,
+                injector -> {
+                    injector.killNodes(injector.selectNodes(target));
+                    Thread.sleep(DOWNTIME);
+                    injector.restartNodes(injector.selectNodes(target));
+                });
+    }
+
+    private void addPartition(Target target, Direction direction) {
+        String suffix =
+                direction == Direction.BOTH ? "" : "-" + direction.name().toLowerCase(Locale.ROOT);
+        addScenario(
+                "partition-" + target.getLabel() + suffix,
+                Requirement.PARTITIONS,
+                target.getLimits(durability),
+                31,
+                injector -> {
+                    List<Node> nodes = injector.selectNodes(target);
+                    injector.partitionNodes(
+                            nodes, excludeNodes(injector.selectNodes(ALL), nodes), direction, PARTITION_DURATION);
+                });
+    }
+
+    private void addDiskScenarios() {
+        for (boolean hasOldCopy : List.of(false, true)) {
+            String prefix = hasOldCopy ? "restore-" : "wipe-";
+            addScenario(
+                    prefix + "wallet",
+                    Requirement.NONE,
+                    RecoveryLimits.AFTER_REPAIR,
+                    42,
+                    injector -> replaceWalletDisk(injector, hasOldCopy));
+            addScenario(
+                    prefix + "gateway",
+                    Requirement.NONE,
+                    RecoveryLimits.GATEWAY,
+                    28,
+                    injector -> replaceGatewayDisk(injector, hasOldCopy, List.of()));
+            addScenario(
+                    prefix + "gateway-and-pause-bidder",
+                    Requirement.NONE,
+                    RecoveryLimits.AFTER_REPAIR,
+                    42,
+                    injector -> {
+                        replaceGatewayDisk(injector, hasOldCopy, injector.selectNodes(BIDDER));
+                        Thread.sleep(PARTITION_DURATION);
+                        injector.resumeNodes(injector.selectNodes(BIDDER));
+                    });
+        }
+        addScenario(
+                "fill-gateway-disk",
+                Requirement.SMALL_DISKS,
+                RecoveryLimits.GATEWAY,
+                55,
+                injector -> fillDisk(injector, GATEWAY));
+        addScenario(
+                "fill-leader-disk",
+                Requirement.SMALL_DISKS,
+                RecoveryLimits.ONE_NODE,
+                35,
+                injector -> fillDisk(injector, LEADER));
+    }
+
+    /**
+     * One follower misses some commits, and the other loses them with its disk. If these two elected a leader before the
+     * old one returns, reported spend would decrease.
+     */
+    private static void replaceWalletDisk(FaultInjector injector, boolean hasOldCopy) throws Exception {
+        List<Node> quorum = injector.selectNodes(LEADER_AND_FOLLOWER);
+        Node follower = injector.selectNodes(FOLLOWER).getFirst();
+        Node laggingFollower =
+                excludeNodes(injector.cluster.getNodes(NodeRole.WALLET), quorum).getFirst();
+        Path copy = hasOldCopy ? injector.copyDataDirectory(follower) : null;
+        injector.killNodes(List.of(laggingFollower));
+        Thread.sleep(Duration.ofSeconds(3));
+        injector.killNodes(quorum);
+        injector.replaceDataDirectory(follower, copy);
+        injector.restartNodes(List.of(follower, laggingFollower));
+        Thread.sleep(Duration.ofSeconds(5));
+        injector.restartNodes(injector.selectNodes(LEADER));
+    }
+
+    /** The new disk lacks recent receipts, so it must not close the streams of {@code pausedBidders}. */
+    private static void replaceGatewayDisk(FaultInjector injector, boolean hasOldCopy, List<Node> pausedBidders)
+            throws Exception {
+        Node gateway = injector.selectNodes(GATEWAY).getFirst();
+        Path copy = hasOldCopy ? injector.copyDataDirectory(gateway) : null;
+        Thread.sleep(Duration.ofMillis(200));
+        if (!pausedBidders.isEmpty()) {
+            injector.pauseNodes(pausedBidders);
+        }
+        injector.killNodes(List.of(gateway));
+        injector.replaceDataDirectory(gateway, copy);
+        injector.restartNodes(List.of(gateway));
+    }
+
+    /** A node notices a full disk only once it has used up its preallocated files. */
+    private static void fillDisk(FaultInjector injector, Target target) throws Exception {
+        Node node = injector.selectNodes(target).getFirst();
+        Path filler = injector.fillDisk(node);
+        waitUntil(node.name() + " is not ready", () -> !injector.cluster.isReady(node));
+        Thread.sleep(DOWNTIME);
+        injector.cluster.getProcess(node).destroyForcibly().waitFor();
+        Files.delete(filler);
+        injector.restartNodes(List.of(node));
+    }
+
+    private void addScenario(
+            String name, Requirement requirement, RecoveryLimits limits, int durationSeconds, Script script) {
+        String prefix = durability == Durability.QUORUM ? "quorum-" : "";
+        scenarios.add(new Scenario(prefix + name, durability, requirement, limits, durationSeconds, script));
+    }
+}

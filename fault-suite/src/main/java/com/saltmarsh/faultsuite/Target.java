@@ -1,0 +1,80 @@
+package com.saltmarsh.faultsuite;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.saltmarsh.cluster.NodeRole;
+import com.saltmarsh.protocol.model.LeaseTerms.Durability;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** The nodes that a fault hits, by their function just before it. */
+enum Target {
+    BIDDER,
+    /** Both bidders of one cell. */
+    TWO_BIDDERS,
+    GATEWAY,
+    /** Of three gateways, so one of them holds the backup of the other. */
+    TWO_GATEWAYS,
+    LEADER,
+    FOLLOWER,
+    LEADER_AND_FOLLOWER,
+    LEADER_AND_GATEWAY,
+    LEADER_AND_BIDDER,
+    /** Both ends of one stream. */
+    GATEWAY_AND_BIDDER,
+    CELL,
+    LEADER_AND_CELL,
+    ALL;
+
+    String getLabel() {
+        return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+
+    /** {@code clusterState} is the body of {@code GET /v1/cluster}. */
+    List<Node> selectNodes(TestCluster cluster, JsonNode clusterState) {
+        Node leader = cluster.getNode(clusterState.path("leader").asText());
+        Node follower = cluster.getNodes(NodeRole.WALLET).stream()
+                .filter(node -> !node.equals(leader))
+                .findFirst()
+                .orElseThrow();
+        Function<String, Node> getNode =
+                pointer -> cluster.getNode(clusterState.at(pointer).asText());
+        Node gateway = getNode.apply("/leases/0/gateway");
+        List<Node> bidders = clusterState
+                .at("/leases/0/bidders")
+                .valueStream()
+                .map(name -> cluster.getNode(name.asText()))
+                .toList();
+        return switch (this) {
+            case BIDDER -> bidders.subList(0, 1);
+            case TWO_BIDDERS -> bidders.subList(0, 2);
+            case GATEWAY -> List.of(gateway);
+            case TWO_GATEWAYS -> List.of(gateway, getNode.apply("/leases/1/gateway"));
+            case LEADER -> List.of(leader);
+            case FOLLOWER -> List.of(follower);
+            case LEADER_AND_FOLLOWER -> List.of(leader, follower);
+            case LEADER_AND_GATEWAY -> List.of(leader, gateway);
+            case LEADER_AND_BIDDER -> List.of(leader, bidders.getFirst());
+            case GATEWAY_AND_BIDDER -> List.of(gateway, bidders.getFirst());
+            case CELL -> Stream.concat(Stream.of(gateway), bidders.stream()).toList();
+            case LEADER_AND_CELL ->
+                Stream.concat(Stream.of(leader, gateway), bidders.stream()).toList();
+            case ALL -> cluster.getNodes();
+        };
+    }
+
+    /** Returns the limits that hold while these nodes are unreachable. */
+    RecoveryLimits getLimits(Durability durability) {
+        return switch (this) {
+            case BIDDER, TWO_BIDDERS, LEADER, FOLLOWER -> RecoveryLimits.ONE_NODE;
+            case GATEWAY -> RecoveryLimits.GATEWAY;
+            case TWO_GATEWAYS, LEADER_AND_GATEWAY, LEADER_AND_BIDDER -> RecoveryLimits.SEVERAL_NODES;
+            case GATEWAY_AND_BIDDER, CELL ->
+                durability == Durability.QUORUM ? RecoveryLimits.GATEWAY : RecoveryLimits.AFTER_REPAIR;
+            case LEADER_AND_CELL ->
+                durability == Durability.QUORUM ? RecoveryLimits.SEVERAL_NODES : RecoveryLimits.AFTER_REPAIR;
+            case LEADER_AND_FOLLOWER, ALL -> RecoveryLimits.AFTER_REPAIR;
+        };
+    }
+}

@@ -1,0 +1,215 @@
+package com.saltmarsh.faultsuite;
+
+import static com.saltmarsh.cluster.NodeRole.BIDDER;
+import static com.saltmarsh.cluster.NodeRole.GATEWAY;
+import static com.saltmarsh.cluster.NodeRole.WALLET;
+import static com.saltmarsh.faultsuite.Commands.runCommand;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.saltmarsh.admin.client.AdminClient;
+import com.saltmarsh.cluster.LocalCluster;
+import com.saltmarsh.cluster.NodeRole;
+import com.saltmarsh.node.JvmCommand;
+import com.saltmarsh.protocol.model.LeaseTerms.Durability;
+import com.saltmarsh.security.Scope;
+import com.saltmarsh.security.SecretsDirectory;
+import com.saltmarsh.security.TokenFile;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeoutException;
+import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The processes of one scenario: in one network namespace each, or on loopback where those are not permitted. */
+final class TestCluster implements AutoCloseable {
+    /** Many clusters share a machine, so the deadline leaves room for scheduling delays. */
+    static final Duration DEADLINE = Duration.ofMillis(100);
+
+    private static final Map<NodeRole, Integer> NODE_COUNTS = Map.of(WALLET, 3, GATEWAY, 3, BIDDER, 6);
+    private static final Duration WAIT_TIMEOUT = Duration.ofMinutes(2);
+
+    final HttpClient httpClient =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private final Path directory;
+    private final Durability durability;
+    private final boolean hasNamespaces;
+    private final List<String> extraOptions;
+    private final List<Node> nodes = new ArrayList<>();
+    private final Map<Node, Process> processes = new ConcurrentHashMap<>();
+
+    /** {@code extraOptions} go to every node. */
+    TestCluster(Path directory, Durability durability, boolean hasNamespaces, List<String> extraOptions)
+            throws IOException {
+        this.directory = directory;
+        this.durability = durability;
+        this.hasNamespaces = hasNamespaces;
+        this.extraOptions = extraOptions;
+        int basePort = LocalCluster.findFreeBasePort();
+        for (NodeRole role : NodeRole.values()) {
+            for (int index = 0; index < Objects.requireNonNull(NODE_COUNTS.get(role)); index++) {
+                String name = role.getLabel() + "-" + index;
+                String host = hasNamespaces ? Namespaces.formatAddress(nodes.size()) : "127.0.0.1";
+                nodes.add(new Node(name, role, host, basePort + 3 * nodes.size(), directory.resolve("data/" + name)));
+            }
+        }
+    }
+
+    /** With {@code hasSmallDisks}, each data directory is a file system of its own, which a scenario can fill. */
+    void startCluster(boolean hasSmallDisks) throws Exception {
+        SecretsDirectory.initialize(getSecretsDirectory());
+        if (hasNamespaces) {
+            Namespaces.createNetwork(nodes);
+        }
+        for (Node node : nodes) {
+            Files.createDirectories(node.dataDirectory());
+            if (hasSmallDisks) {
+                runCommand("mount", "-t", "tmpfs", "-o", "size=512m", node.name(), node.dataDirectory());
+            }
+        }
+        runCommand(Stream.concat(
+                        JvmCommand.createCommand("wallet").stream(),
+                        Stream.of(
+                                "format",
+                                "--data-dir=" + nodes.getFirst().dataDirectory(),
+                                "--replicas=" + joinWallets(Node::getRaftPort)))
+                .toArray());
+        for (Node node : nodes) {
+            startNode(node);
+        }
+        waitUntil("every node is ready", () -> nodes.stream().allMatch(this::isReady));
+    }
+
+    void startNode(Node node) throws IOException {
+        List<String> command = new ArrayList<>(hasNamespaces ? List.of("ip", "netns", "exec", node.name()) : List.of());
+        command.addAll(JvmCommand.createCommand(node.role().getLabel()));
+        // The optimizing compiler would use more CPU than the whole scenario.
+        command.add(command.indexOf("-cp"), "-XX:TieredStopAtLevel=1");
+        command.addAll(List.of(
+                "--name=" + node.name(),
+                "--host-id=" + node.name(),
+                "--data-dir=" + node.dataDirectory(),
+                "--secrets-dir=" + getSecretsDirectory(),
+                "--listen-host=" + node.host(),
+                "--http-port=" + node.httpPort(),
+                "--allow-plain-http"));
+        command.addAll(
+                node.role() == WALLET
+                        ? List.of("--raft-port=" + node.getRaftPort(), "--replicas=" + joinWallets(Node::getRaftPort))
+                        : List.of("--wallets=" + joinWallets(Node::getPeerPort), "--warm-up-ms=500"));
+        if (node.role() == GATEWAY) {
+            command.add("--receipt-durability=" + durability.name().toLowerCase(Locale.ROOT));
+            command.add("--deadline-ms=" + DEADLINE.toMillis());
+            command.add("--grant-mode=memory");
+        }
+        command.addAll(extraOptions);
+        processes.put(
+                node,
+                new ProcessBuilder(command)
+                        .redirectErrorStream(true)
+                        .redirectOutput(Redirect.appendTo(
+                                directory.resolve(node.name() + ".log").toFile()))
+                        .start());
+    }
+
+    Process getProcess(Node node) {
+        return Objects.requireNonNull(processes.get(node));
+    }
+
+    Path getSecretsDirectory() {
+        return directory.resolve("data/secrets");
+    }
+
+    List<Node> getNodes() {
+        return List.copyOf(nodes);
+    }
+
+    List<Node> getNodes(NodeRole role) {
+        return nodes.stream().filter(node -> node.role() == role).toList();
+    }
+
+    List<String> getHttpUrls(NodeRole role) {
+        return getNodes(role).stream().map(Node::getHttpUrl).toList();
+    }
+
+    Node getNode(String name) {
+        return nodes.stream()
+                .filter(node -> node.name().equals(name))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException("no node has name='%s'".formatted(name)));
+    }
+
+    String readSecret(Scope scope) throws IOException {
+        return new TokenFile(getSecretsDirectory())
+                .readTokens().stream()
+                        .filter(token -> token.scope() == scope)
+                        .findFirst()
+                        .orElseThrow()
+                        .secret();
+    }
+
+    AdminClient createAdminClient() throws IOException {
+        return new AdminClient(getHttpUrls(WALLET), readSecret(Scope.ADMIN));
+    }
+
+    JsonNode getJson(String path) throws IOException {
+        try (AdminClient client = createAdminClient()) {
+            return client.getJson(path);
+        }
+    }
+
+    boolean isReady(Node node) {
+        return probeEndpoint(node, "/readyz");
+    }
+
+    boolean isListening(Node node) {
+        return probeEndpoint(node, "/healthz");
+    }
+
+    static void waitUntil(String description, Callable<Boolean> condition) throws Exception {
+        long startNanos = System.nanoTime();
+        while (!condition.call()) {
+            if (System.nanoTime() - startNanos > WAIT_TIMEOUT.toNanos()) {
+                throw new TimeoutException("waited %d s until %s".formatted(WAIT_TIMEOUT.toSeconds(), description));
+            }
+            Thread.sleep(50);
+        }
+    }
+
+    @Override
+    public void close() {
+        processes.values().forEach(Process::destroyForcibly);
+        processes.values().forEach(process -> process.onExit().join());
+        httpClient.shutdownNow();
+    }
+
+    private String joinWallets(ToIntFunction<Node> getPort) {
+        return getNodes(WALLET).stream()
+                .map(node -> node.host() + ":" + getPort.applyAsInt(node))
+                .collect(Collectors.joining(","));
+    }
+
+    private boolean probeEndpoint(Node node, String path) {
+        HttpRequest request = HttpRequest.newBuilder(URI.create(node.getHttpUrl() + path))
+                .timeout(Duration.ofSeconds(1))
+                .build();
+        return httpClient
+                .sendAsync(request, BodyHandlers.discarding())
+                .handle((response, _) -> response != null && response.statusCode() == 200)
+                .join();
+    }
+}
