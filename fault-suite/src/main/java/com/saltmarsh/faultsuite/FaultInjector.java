@@ -34,6 +34,17 @@ final class FaultInjector {
         return List.copyOf(events);
     }
 
+    /** Whether only wallet replicas failed, and yet a cell lost the lease that it had before. */
+    boolean hasElectionFencedCell() throws IOException {
+        return !events.isEmpty()
+                && events.stream()
+                        .allMatch(event -> String.valueOf(event.node()).startsWith("wallet"))
+                && !cluster.getJson("/v1/cluster")
+                        .required("leases")
+                        .findValues("id")
+                        .equals(clusterState.required("leases").findValues("id"));
+    }
+
     List<Node> selectNodes(Target target) {
         return target.selectNodes(cluster, clusterState);
     }

@@ -61,9 +61,6 @@ final class FaultSuite implements Callable<Integer> {
     }
 
     static void main(String[] arguments) {
-        Runtime.getRuntime()
-                .addShutdownHook(new Thread(
-                        () -> ProcessHandle.current().descendants().forEach(ProcessHandle::destroyForcibly)));
         System.exit(new CommandLine(new FaultSuite()).execute(arguments));
     }
 

@@ -7,6 +7,7 @@ import com.saltmarsh.campaign.Campaign;
 import com.saltmarsh.load.record.Exchange;
 import com.saltmarsh.load.record.History;
 import com.saltmarsh.load.record.SpendPoll;
+import com.saltmarsh.protocol.model.LeaseTerms.Durability;
 import com.saltmarsh.verify.Check;
 import com.saltmarsh.verify.FaultEvent;
 import com.saltmarsh.verify.VerificationReport;
@@ -126,9 +127,10 @@ final class ScenarioJudge {
         return longestMicros;
     }
 
-    /** Drains lose no request, and neither does the loss of a wallet replica while the others have a quorum. */
+    /** Drains lose no request. Neither does an election, unless each bid needs a commit. */
     private boolean mayFailRequests() {
         return scenario.limits() == RecoveryLimits.AFTER_REPAIR
+                || (scenario.durability() == Durability.QUORUM && !events.isEmpty())
                 || events.stream()
                         .anyMatch(event -> !String.valueOf(event.node()).startsWith("wallet"));
     }

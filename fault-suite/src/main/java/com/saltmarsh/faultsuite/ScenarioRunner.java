@@ -50,7 +50,14 @@ final class ScenarioRunner implements Callable<Integer> {
     private List<String> nodeOptions = new ArrayList<>();
 
     static void main(String[] arguments) {
+        Thread.ofPlatform().daemon().start(ScenarioRunner::exitWithSuite);
         System.exit(new CommandLine(new ScenarioRunner()).execute(arguments));
+    }
+
+    /** Standard input is a pipe from the suite, so it ends however the suite does. */
+    private static void exitWithSuite() {
+        var _ = IO.readln();
+        System.exit(1);
     }
 
     @Override
@@ -131,6 +138,10 @@ final class ScenarioRunner implements Callable<Integer> {
         if (!isSafetyOnly && Instant.now().isAfter(startTime.plusSeconds(scenario.durationSeconds()))) {
             throw new IllegalStateException(
                     "the script outlasted the load of durationSeconds=" + scenario.durationSeconds());
+        }
+        Thread.sleep(Instant.now().until(startTime.plusSeconds(scenario.durationSeconds())));
+        if (!isSafetyOnly && injector.hasElectionFencedCell()) {
+            throw new IllegalStateException("a cell was fenced, although only wallet replicas failed");
         }
         return injector.getEvents();
     }

@@ -18,6 +18,7 @@ final class GatewayMonitor implements AutoCloseable {
     private static final Duration DISCOVERY_INTERVAL = Duration.ofSeconds(1);
     private static final Duration PROBE_INTERVAL = Duration.ofMillis(200);
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+    private static final int MAX_PROBES_DURING_DRAIN = 6;
     private static final String UNBILLED_REQUEST =
             "{\"id\":\"token-check\",\"test\":1,\"imp\":[{\"id\":\"1\",\"banner\":{\"w\":1,\"h\":1}}]}";
 
@@ -85,18 +86,28 @@ final class GatewayMonitor implements AutoCloseable {
         }
     }
 
+    /** A cut-off gateway can fail a probe before it has refused any request, and P2 needs its answers. */
     private void probeRepeatedly(Gateway gateway) throws InterruptedException {
+        boolean wasReady = gateway.isHealthy;
+        int unreadyCount = 0;
         while (true) {
             Thread.sleep(PROBE_INTERVAL);
-            probeReadiness(gateway);
+            boolean isUnready = probeReadiness(gateway).status() == HttpURLConnection.HTTP_UNAVAILABLE;
+            wasReady = isUnready ? wasReady : gateway.isHealthy;
+            unreadyCount = isUnready ? unreadyCount + 1 : 0;
+            if (wasReady && unreadyCount > MAX_PROBES_DURING_DRAIN) {
+                gateway.isRefusing = true;
+            }
         }
     }
 
     /** Any status below 500 is ready, so that a server without {@code /readyz} can be measured. */
-    private void probeReadiness(Gateway gateway) throws InterruptedException {
+    private Reply probeReadiness(Gateway gateway) throws InterruptedException {
         gateway.resolveAddress();
         HttpRequest request =
                 HttpRequest.newBuilder(URI.create(gateway.url + "/readyz")).build();
-        gateway.isHealthy = !httpClient.sendRequest(request, PROBE_TIMEOUT).isServerFailure();
+        Reply reply = httpClient.sendRequest(request, PROBE_TIMEOUT);
+        gateway.isHealthy = !reply.isServerFailure();
+        return reply;
     }
 }
