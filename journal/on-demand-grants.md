@@ -50,3 +50,29 @@ behind a sync in progress.
 
 Only memory grants keep campaigns from stalling at these latencies. Committed grants need a commit of about 2 ms or
 less, or a longer deadline.
+
+## On real machines
+
+Eleven 4-core virtual machines with round trips of about 3 ms: 3 wallet replicas, 3 gateways, 6 bidders on 3 machines,
+and 2 generators that took turns. Both forms had a cluster of their own on the same machines, loaded alternately. Each
+run sent 9,000 requests/s for 16 s to 4,000 campaigns: 8 s of Zipf demand, 2 s each of a 500 USD and a 5 USD flash crowd,
+and 4 s of a cascade. Misses are strict, with no allowance for responses that overtake each other.
+
+| Deadline | Grants | Misses: Zipf | 500 USD | 5 USD | Cascade | All, % (worst campaign) | Goodput/s |
+|---|---|---|---|---|---|---|---|
+| 10 ms | committed | 11 | 0 | 472 | 9,424 | 7.5 (84) | 7,048 |
+| 10 ms | memory | 5 | 0 | 253 | 4,298 | 3.4 (50) | 7,879 |
+| 10 ms | committed | 0 | 0 | 287 | 9,007 | 6.8 (73) | 7,182 |
+| 10 ms | memory | 0 | 0 | 133 | 4,062 | 3.0 (55) | 7,689 |
+| 20 ms | committed | 8 | 0 | 17 | 5,076 | 3.6 (50) | 6,706 |
+| 20 ms | memory | 1 | 0 | 0 | 250 | 0.18 (13) | 5,943 |
+| 40 ms | committed | 0 | 0 | 0 | 0 | 0 | 7,011 |
+| 40 ms | memory | 0 | 0 | 0 | 0 | 0 | 8,090 |
+
+A third pair at 10 ms sent nothing, because its generators were not ready at their start time. Goodput counts answers
+within 10 ms, and varies more with the machines than with the form.
+
+- Memory grants halve the misses at 10 ms, and remove 95% of them at 20 ms. They are the better default.
+- The first committed run also failed the exhaustion check: two campaigns were refused for 5 and 9 s with 1.5 prices left.
+- Neither form keeps P5 in the cascade at 10 or 20 ms on this network. Both do at 40 ms; nothing in between was tried.
+  The simulation's zero misses at 10 ms were too hopeful for machines on which 2-8% of requests time out anyway.
