@@ -9,7 +9,6 @@ import com.saltmarsh.cluster.NodeRole;
 import com.saltmarsh.verify.FaultEvent;
 import com.saltmarsh.verify.FaultEvent.Kind;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -121,11 +120,11 @@ final class FaultInjector {
         return copy;
     }
 
-    /** Replaces the data directory with {@code copy}, or deletes it if that is null. */
+    /** Replaces the data directory with {@code copy}, or empties it if that is null. */
     void replaceDataDirectory(Node node, @Nullable Path copy) throws IOException {
-        PathUtils.deleteDirectory(node.dataDirectory());
+        PathUtils.cleanDirectory(node.dataDirectory());
         if (copy != null) {
-            Files.move(copy, node.dataDirectory());
+            runCommand("cp", "-a", copy + "/.", node.dataDirectory());
         }
     }
 

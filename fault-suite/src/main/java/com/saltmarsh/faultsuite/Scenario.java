@@ -21,11 +21,10 @@ record Scenario(
     /** 200 requests at a price of 2,500 micros. */
     private static final long PROBE_MICROS_PER_SECOND = 500_000;
 
-    /** What a scenario needs of the machine. Both {@link #PARTITIONS} and {@link #SMALL_DISKS} need namespaces. */
+    /** What a scenario needs of the machine. */
     enum Requirement {
         NONE,
-        PARTITIONS,
-        SMALL_DISKS
+        NAMESPACES
     }
 
     /** Injects faults and repairs all of them. */

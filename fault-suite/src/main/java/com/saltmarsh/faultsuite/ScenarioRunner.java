@@ -72,7 +72,7 @@ final class ScenarioRunner implements Callable<Integer> {
         JsonNode reconciliation;
         try (var cluster = new TestCluster(directory, scenario.durability(), hasNamespaces, nodeOptions)) {
             Runtime.getRuntime().addShutdownHook(new Thread(cluster::close));
-            cluster.startCluster(scenario.requirement() == Scenario.Requirement.SMALL_DISKS);
+            cluster.startCluster();
             events = runLoad(scenario, cluster, recordFile);
             Files.write(
                     directory.resolve("events.ndjson"),

@@ -101,7 +101,7 @@ final class Scenarios {
                 direction == Direction.BOTH ? "" : "-" + direction.name().toLowerCase(Locale.ROOT);
         addScenario(
                 "partition-" + target.getLabel() + suffix,
-                Requirement.PARTITIONS,
+                Requirement.NAMESPACES,
                 target.getLimits(durability),
                 31,
                 injector -> {
@@ -139,13 +139,13 @@ final class Scenarios {
         }
         addScenario(
                 "fill-gateway-disk",
-                Requirement.SMALL_DISKS,
+                Requirement.NAMESPACES,
                 RecoveryLimits.GATEWAY,
                 55,
                 injector -> fillDisk(injector, GATEWAY));
         addScenario(
                 "fill-leader-disk",
-                Requirement.SMALL_DISKS,
+                Requirement.NAMESPACES,
                 RecoveryLimits.ONE_NODE,
                 35,
                 injector -> fillDisk(injector, LEADER));

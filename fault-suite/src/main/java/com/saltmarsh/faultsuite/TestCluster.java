@@ -69,15 +69,15 @@ final class TestCluster implements AutoCloseable {
         }
     }
 
-    /** With {@code hasSmallDisks}, each data directory is a file system of its own, which a scenario can fill. */
-    void startCluster(boolean hasSmallDisks) throws Exception {
+    /** With namespaces each node has a file system of its own, which a scenario can fill and no other can stall. */
+    void startCluster() throws Exception {
         SecretsDirectory.initialize(getSecretsDirectory());
         if (hasNamespaces) {
             Namespaces.createNetwork(nodes);
         }
         for (Node node : nodes) {
             Files.createDirectories(node.dataDirectory());
-            if (hasSmallDisks) {
+            if (hasNamespaces) {
                 runCommand("mount", "-t", "tmpfs", "-o", "size=512m", node.name(), node.dataDirectory());
             }
         }

@@ -131,6 +131,8 @@ class ClusterScenarioTest {
 
         assertThat(sendRequest().awaitText()).isEqualTo("timeout");
         assertThat(getSpend().availableMicros()).isEqualTo(LARGE_CAMPAIGN.budgetMicros());
+        scheduler.runFor(Duration.ofSeconds(1));
+        assertThat(gateway.getProcess().isReady()).isFalse();
     }
 
     @Test

@@ -64,6 +64,7 @@ final class ActiveLease {
     boolean isReady() {
         return isServing()
                 && reporter.isLeaseValid(clock.getNanos())
+                && !reporter.lacksQuorum()
                 && !log.isStalled()
                 && router.countRoutableStreams() > 0;
     }

@@ -63,6 +63,14 @@ final class SpendReporter {
         return renewed && nowNanos - renewalNanos < config.timeouts().leaseTtl().toNanos();
     }
 
+    /** Returns whether each bid needs a commit, and the wallet has been silent for as long as a fence takes. */
+    boolean lacksQuorum() {
+        return config.terms().durability() == LeaseTerms.Durability.QUORUM
+                && getReportAgeNanos()
+                        > config.timeouts().fenceTimeout().toNanos()
+                                + config.deadline().toNanos();
+    }
+
     long getReportAgeNanos() {
         return clock.getNanos() - renewalNanos;
     }
