@@ -41,4 +41,5 @@ That is 2.6 million receipts/s for each gateway. Larger fleets, and a scan's eff
 
 A full export is still bound by its one formatting thread. Flight Recorder gave no execution samples on this machine,
 so thread dumps served as the profile: 21 of 57 samples in the NDJSON writer were looking up the campaign's id in the
-catalog. The writers now read ids from a list; the table predates that.
+catalog. Reading ids from a list instead gained nothing measurable (7.6, 6.6 and 6.4 s), probably because thread dumps
+sample only at safepoints. Formatting on several threads is untried.
