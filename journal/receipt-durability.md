@@ -36,8 +36,9 @@ From the [runs on real machines](fault-testing.md), at 5,000 requests/s:
 | The same and the leader, for 12 s | quorum | 0 | 0.37 s | 1.6 s | 0.13 USD |
 
 The local cell kept bidding for 10 s. The quorum cell answered `timeout` for 10 s while it still passed `/readyz`, so a
-caller that routes by readiness alone lost a third of its requests for that long. Such a cell now fails `/readyz` after the
-fence timeout plus one deadline.
+caller that routes by readiness alone lost a third of its requests for that long. Such a cell now fails `/readyz` after
+2 s plus one deadline. The first attempt used the fence timeout, and simulator seed 367 showed that a slow election then
+made gateways unready.
 
 ## Choice
 

@@ -67,7 +67,7 @@ final class Scenarios {
         addKill(ALL, 42);
         Stream.of(GATEWAY, LEADER, CELL, LEADER_AND_CELL).forEach(target -> addPartition(target, Direction.BOTH));
         Stream.of(GATEWAY, LEADER).forEach(target -> addPartition(target, Direction.INBOUND));
-        addScenario("rolling-restart", Requirement.NONE, RecoveryLimits.ONE_NODE, 90, injector -> {
+        addScenario("rolling-restart", Requirement.NONE, RecoveryLimits.ONE_NODE, 120, injector -> {
             for (Node node : injector.selectNodes(ALL)) {
                 injector.restartGracefully(node);
             }

@@ -114,7 +114,6 @@ final class TestCluster implements AutoCloseable {
         if (node.role() == GATEWAY) {
             command.add("--receipt-durability=" + durability.name().toLowerCase(Locale.ROOT));
             command.add("--deadline-ms=" + DEADLINE.toMillis());
-            command.add("--grant-mode=memory");
         }
         command.addAll(extraOptions);
         processes.put(

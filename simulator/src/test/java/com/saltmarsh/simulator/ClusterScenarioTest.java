@@ -131,7 +131,7 @@ class ClusterScenarioTest {
 
         assertThat(sendRequest().awaitText()).isEqualTo("timeout");
         assertThat(getSpend().availableMicros()).isEqualTo(LARGE_CAMPAIGN.budgetMicros());
-        scheduler.runFor(Duration.ofSeconds(1));
+        scheduler.runFor(Duration.ofSeconds(3));
         assertThat(gateway.getProcess().isReady()).isFalse();
     }
 

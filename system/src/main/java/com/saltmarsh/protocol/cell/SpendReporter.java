@@ -22,6 +22,8 @@ final class SpendReporter {
     private static final long MIN_INTERVAL_NANOS = 25_000_000;
     /** A fence presumes every unreported bid of a quorum lease, so such a lease reports as often as it ticks. */
     private static final long QUORUM_INTERVAL_NANOS = Timeouts.TICK_NANOS;
+    /** An election must not make every gateway unready at once. */
+    private static final long MAX_ELECTION_NANOS = 2_000_000_000;
 
     private final long leaseId;
     private final CellConfig config;
@@ -63,12 +65,10 @@ final class SpendReporter {
         return renewed && nowNanos - renewalNanos < config.timeouts().leaseTtl().toNanos();
     }
 
-    /** Returns whether each bid needs a commit, and the wallet has been silent for as long as a fence takes. */
+    /** Returns whether each bid needs a commit, and the wallet has been silent for longer than an election. */
     boolean lacksQuorum() {
         return config.terms().durability() == LeaseTerms.Durability.QUORUM
-                && getReportAgeNanos()
-                        > config.timeouts().fenceTimeout().toNanos()
-                                + config.deadline().toNanos();
+                && getReportAgeNanos() > MAX_ELECTION_NANOS + config.deadline().toNanos();
     }
 
     long getReportAgeNanos() {
