@@ -80,12 +80,19 @@ times out, and the returned money revives another campaign. Rounding limits to w
 deferred return). It stays on an argument: three 2 USD campaigns are spent before the first refusal can arrive.
 
 Read exactly at the response, 0.3% misses remain. 5% of 2 USD is 44 microseconds of this traffic, and group syncs reorder
-responses by up to 1 ms. With constant delays the count is 0. The simulator prints both counts and judges the net one.
+responses by up to 1 ms. With constant delays the count is 0. The simulator first judged the net count.
+An independent check rejected that: 1 ms is a quarter of a campaign's life, so a stall with 30% left would pass. The
+verdict is strict again, and a test requires no miss with constant delays.
 
 ### Edits
 
 Counted from the commit of each edit, `edits` had 97 misses (worst campaign 2.1%) on seed 11. The API allows 2 s for a
 raise or a resumption to take effect, so the simulator now allows 50 ms. Seed 12 then had none.
+
+An independent check found that the allowance covered every edit, although the API gives none for a lower budget. Limited
+to raises and resumptions, seed 12 has 82 misses (worst campaign 3.38%), and 129 without any allowance. The likely cause,
+not yet confirmed: the wallet subtracts a pending decrease at once and declares the campaign exhausted, while the cells
+still hold its remainder.
 
 ### Placement
 

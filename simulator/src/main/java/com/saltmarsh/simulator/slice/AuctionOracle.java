@@ -22,6 +22,9 @@ final class AuctionOracle {
     /** Omits a miss if the campaign's last 5% is reached by responses that are already on their way. */
     final MissCounter settledMisses;
 
+    /** Also counts the misses while a raise or a resumption is on its way to the bidders. */
+    final MissCounter missesWithEditDelay;
+
     final MissCounter missesAtOnePercent;
 
     private final CampaignIndex index = new CampaignIndex(0);
@@ -43,6 +46,7 @@ final class AuctionOracle {
         editEffectiveNanos = new long[campaigns.length];
         missesAtFivePercent = new MissCounter(campaigns.length, 5);
         settledMisses = new MissCounter(campaigns.length, 5);
+        missesWithEditDelay = new MissCounter(campaigns.length, 5);
         missesAtOnePercent = new MissCounter(campaigns.length, 1);
         for (int campaignIndex = 0; campaignIndex < campaigns.length; campaignIndex++) {
             putCampaign(campaignIndex, initialCampaigns.get(campaignIndex));
@@ -51,7 +55,10 @@ final class AuctionOracle {
 
     /** Applies an edit at the time at which it is proposed. */
     void editCampaign(int campaignIndex, Campaign campaign) {
-        editEffectiveNanos[campaignIndex] = scheduler.getNanos() + EDIT_DELAY_NANOS;
+        Campaign previous = campaigns[campaignIndex];
+        if (campaign.budgetMicros() > previous.budgetMicros() || previous.status() == Campaign.Status.PAUSED) {
+            editEffectiveNanos[campaignIndex] = scheduler.getNanos() + EDIT_DELAY_NANOS;
+        }
         putCampaign(campaignIndex, campaign);
     }
 
@@ -71,10 +78,14 @@ final class AuctionOracle {
         boolean lossCounted = false;
         boolean countedAtOnePercent = false;
         boolean countedAtFivePercent = false;
+        boolean countedWithEditDelay = false;
         while (!countedAtFivePercent && cursor.next() && cursor.priceMicros() > winningMicros) {
             int campaignIndex = cursor.campaignIndex();
-            if (getRemainingMicros(campaignIndex) >= cursor.priceMicros()
-                    && scheduler.getNanos() >= editEffectiveNanos[campaignIndex]) {
+            if (getRemainingMicros(campaignIndex) < cursor.priceMicros()) {
+                continue;
+            }
+            countedWithEditDelay = countedWithEditDelay || tryCountImpression(missesWithEditDelay, campaignIndex, true);
+            if (scheduler.getNanos() >= editEffectiveNanos[campaignIndex]) {
                 lostMicros[campaignIndex] += lossCounted ? 0 : cursor.priceMicros();
                 lossCounted = true;
                 lastLossNanos[campaignIndex] = scheduler.getNanos();
@@ -117,6 +128,7 @@ final class AuctionOracle {
     private void chargeWinner(int campaignIndex, long priceMicros) {
         tryCountImpression(missesAtFivePercent, campaignIndex, false);
         tryCountImpression(settledMisses, campaignIndex, false);
+        tryCountImpression(missesWithEditDelay, campaignIndex, false);
         tryCountImpression(missesAtOnePercent, campaignIndex, false);
         spentMicros[campaignIndex] += priceMicros;
         if (getRemainingMicros(campaignIndex) < 0) {

@@ -11,6 +11,7 @@ import java.util.Map;
  * What one {@link SliceSimulation} measured.
  *
  * @param settledMisses those of {@code missesAtFivePercent} whose campaign still had 5% left 1 ms later
+ * @param missesWithEditDelay {@code missesAtFivePercent} plus those within 50 ms of a raise or a resumption
  * @param exhaustedCount the campaigns that had enough demand for their budgets one second before the end
  * @param maxRemainingPrices the most that one of them had left at the end, in maximum prices
  * @param lostRequestCount the requests without an answer, or with a timeout, overload or unavailable no-bid
@@ -21,6 +22,7 @@ record SliceResult(
         SliceConfig config,
         MissCounter.Summary missesAtFivePercent,
         MissCounter.Summary settledMisses,
+        MissCounter.Summary missesWithEditDelay,
         MissCounter.Summary missesAtOnePercent,
         int exhaustedCount,
         double maxRemainingPrices,
@@ -60,8 +62,8 @@ record SliceResult(
     /** Returns the targets of docs/slices.md that the run did not meet. */
     List<String> listMissedTargets() {
         List<String> missed = new ArrayList<>();
-        checkTarget(missed, settledMisses.overallPercent() < 0.01, "misses under 0.01%");
-        checkTarget(missed, settledMisses.worstPercent() < 1, "each campaign's misses under 1%");
+        checkTarget(missed, missesAtFivePercent.overallPercent() < 0.01, "misses under 0.01%");
+        checkTarget(missed, missesAtFivePercent.worstPercent() < 1, "each campaign's misses under 1%");
         checkTarget(missed, maxRemainingPrices <= 1, "at most one price left");
         checkTarget(missed, lostRequestCount == 0, "no lost request");
         checkTarget(missed, inactiveLeasedMicros == 0, "no slice of a paused or ended campaign");
@@ -80,7 +82,7 @@ record SliceResult(
                 """
                 %s, %s grants, seed %d: %s
                   misses     at 5%% left %s; net of responses in flight %s
-                             at 1%% left %s
+                             with the delay of edits %s; at 1%% left %s
                   exhausted  %d campaigns, at most %.2f prices left; paused or ended campaigns hold %d micros
                   requests   %d, %d lost, %.2f%% bid; funded by bidder %.2f%%, cell %.2f%%, on demand %.3f%%
                   wallet     %d messages/s %s
@@ -93,6 +95,7 @@ record SliceResult(
                 missed.isEmpty() ? "all targets met" : "NOT MET: " + String.join("; ", missed),
                 formatMisses(missesAtFivePercent),
                 formatMisses(settledMisses),
+                formatMisses(missesWithEditDelay),
                 formatMisses(missesAtOnePercent),
                 exhaustedCount,
                 maxRemainingPrices,

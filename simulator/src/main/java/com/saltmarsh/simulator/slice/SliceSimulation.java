@@ -115,6 +115,7 @@ final class SliceSimulation {
                 config,
                 oracle.missesAtFivePercent.createSummary(),
                 oracle.settledMisses.createSummary(),
+                oracle.missesWithEditDelay.createSummary(),
                 oracle.missesAtOnePercent.createSummary(),
                 exhaustedCampaigns.length,
                 oracle.findMaxRemainingPrices(exhaustedCampaigns, scheduler.getNanos() - 1_000_000_000),

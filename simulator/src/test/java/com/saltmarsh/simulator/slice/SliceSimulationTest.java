@@ -27,6 +27,16 @@ class SliceSimulationTest {
     }
 
     @Test
+    void cascadeHasNoMissWhenResponsesKeepTheirOrder() {
+        var config = new SliceConfig(1, GrantMode.MEMORY, 15_000, 5, 3, 12, 400, 2000, 5000, true);
+        SliceResult result = new SliceSimulation(SliceWorkload.CASCADE, config).runWorkload();
+        assertThat(result.exhaustedCount()).isPositive();
+        assertThat(result.missesAtFivePercent().missCount())
+                .as(result::formatReport)
+                .isZero();
+    }
+
+    @Test
     void exhaustsCascadeWithCommittedGrantsWhenCommitFitsDeadline() {
         SliceResult result = runSmallCluster(SliceWorkload.CASCADE, GrantMode.COMMITTED, 2000);
         assertThat(result.listMissedTargets()).as(result::formatReport).isEmpty();
