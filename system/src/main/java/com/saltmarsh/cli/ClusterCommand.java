@@ -101,6 +101,14 @@ final class ClusterCommand {
             if (bidderCount != null && bidderCount < currentBidderCount) {
                 cluster.scale(NodeRole.BIDDER, bidderCount);
             }
+            ClusterManifest manifest = cluster.readManifest();
+            int finalBidderCount = manifest.getNodes(NodeRole.BIDDER).size();
+            int finalGatewayCount = manifest.getNodes(NodeRole.GATEWAY).size();
+            if (finalBidderCount < finalGatewayCount) {
+                System.err.printf(
+                        "warning: --bidders=%d is below --gateways=%d; a gateway without a bidder is not ready and does not bid%n",
+                        finalBidderCount, finalGatewayCount);
+            }
         }
     }
 
