@@ -41,7 +41,7 @@ public final class HttpExchange {
     HttpExchange(Channel channel, HttpRequest request) {
         this.channel = channel;
         this.request = request;
-        this.uri = new QueryStringDecoder(request.uri());
+        this.uri = RequestTarget.parse(request);
     }
 
     public String getMethod() {

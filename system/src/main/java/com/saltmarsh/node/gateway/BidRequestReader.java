@@ -1,6 +1,7 @@
 package com.saltmarsh.node.gateway;
 
 import com.saltmarsh.http.HealthEndpoints;
+import com.saltmarsh.http.RequestTarget;
 import com.saltmarsh.node.gateway.BidExchange.Persistence;
 import com.saltmarsh.protocol.model.NoBidReason;
 import com.saltmarsh.security.Scope;
@@ -14,7 +15,6 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
-import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -102,7 +102,7 @@ final class BidRequestReader extends ChannelInboundHandlerAdapter {
         try {
             String path = request.uri().equals(BidServer.BID_PATH)
                     ? BidServer.BID_PATH
-                    : new QueryStringDecoder(request.uri()).rawPath();
+                    : RequestTarget.parse(request).rawPath();
             if (request.decoderResult().isFailure()) {
                 throw new RequestRefusal(400, "the HTTP request line or a header is malformed or too long");
             } else if (!path.equals(BidServer.BID_PATH)) {

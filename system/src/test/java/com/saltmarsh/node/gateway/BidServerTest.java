@@ -58,6 +58,7 @@ class BidServerTest {
         for (String request : List.of(
                 formatRequest("", "{}"),
                 formatRequest("", "{}").replace("/bid ", "/bid?exchange=a "),
+                formatRequest("", "{}").replace("POST /", "POST http://localhost:80/"),
                 formatRequest("content-type: Application/JSON ; charset=UTF-8\r\n", "{}"),
                 formatRequest(GZIP, compressText("{}")),
                 CHUNKED + "1\r\n{\r\n1\r\n}\r\n0\r\n\r\n")) {
