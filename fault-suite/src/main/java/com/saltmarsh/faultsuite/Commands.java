@@ -14,7 +14,7 @@ final class Commands {
         Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
         String output = process.inputReader().readAllAsString();
         if (process.onExit().join().exitValue() != 0) {
-            throw new IOException("'%s' failed: %s".formatted(String.join(" ", command), output.strip()));
+            throw new IOException("'%s' failed:%n%s".formatted(String.join(" ", command), output.strip()));
         }
     }
 
