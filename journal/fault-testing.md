@@ -55,7 +55,7 @@ in every scenario that was judged.
 | Run | Passed | Failures |
 |---|---|---|
 | 1 | 1 of 3 | Defects 1 and 2. |
-| 2, three at a time | 13 of 35 | CPU-starved, with median latencies of 100-500 ms before any fault: P5, `failed_requests`, and five `money_ms` of 4.3 to 9.4 s. P2 was twice not exercised. Both rolling restarts outlasted their load. |
+| 2, three at a time | 13 of 36 | CPU-starved, with median latencies of 100-500 ms before any fault: P5, `failed_requests`, and five `money_ms` of 4.3 to 9.4 s. P2 was twice not exercised. Both rolling restarts outlasted their load. |
 | 3, two at a time | 1 of 4 | `pause-leader` had 4 timeouts 15 s after the fault. Two unrelated clusters stalled in the same seconds, which pointed to the shared disk, so each node now has a `tmpfs`. |
 | 4, two at a time | 10 of 12 | Both rolling restarts outlasted their 90 s of load, which is now 120 s. |
 | 5, `--safety-only`, loopback | 3 of 3 | |
