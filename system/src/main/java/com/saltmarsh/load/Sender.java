@@ -21,6 +21,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** Sends every {@code senderCount}th request when it is due, whatever became of earlier ones. Runs on one event loop. */
 final class Sender {
     /** Requests that are due within one tick share a timer wake-up. The delay counts as latency. */
-    private static final long TICK_NANOS = MICROSECONDS.toNanos(100);
+    private static final long TICK_NANOS = MICROSECONDS.toNanos(200);
     /** A request that could not be sent for this long is dropped, as its auction would be over. */
     private static final long SEND_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
 
@@ -61,6 +62,7 @@ final class Sender {
     private final Bid[] bidCache = new Bid[1 << 15];
 
     private int nextIndex;
+
     private boolean isClosed;
 
     Sender(Context context, EventLoop loop, int senderIndex) {
@@ -167,10 +169,7 @@ final class Sender {
             }
             long dueNanos = batch.dueNanos[nextIndex];
             if (dueNanos > nowNanos || sentCount++ == MAX_BURST_SIZE) {
-                scheduleTask(
-                        this::sendDueRequests,
-                        Math.max(dueNanos, nowNanos + TICK_NANOS)
-                                - context.clock().getNanos());
+                scheduleNextTick(nowNanos, dueNanos);
                 return;
             }
             if (senderIndex == 0 && batch.second >= context.options().warmupSeconds()) {
@@ -178,6 +177,16 @@ final class Sender {
             }
             routeRequest(batch.createRequest(nextIndex), nowNanos);
             nextIndex += context.senderCount();
+        }
+    }
+
+    /** A busy sender sleeps outside the selector, so that no response has to wake it. */
+    private void scheduleNextTick(long tickStartNanos, long dueNanos) {
+        if (dueNanos > tickStartNanos + TICK_NANOS) {
+            scheduleTask(this::sendDueRequests, dueNanos - context.clock().getNanos());
+        } else {
+            LockSupport.parkNanos(tickStartNanos + TICK_NANOS - context.clock().getNanos());
+            scheduleTask(this::sendDueRequests, 0);
         }
     }
 

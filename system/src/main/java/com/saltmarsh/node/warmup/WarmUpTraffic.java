@@ -16,6 +16,12 @@ record WarmUpTraffic(List<Campaign> campaigns, List<byte[]> bodies) {
     private static final int BODY_COUNT = 512;
     private static final int IRREGULAR_BODY_INTERVAL = 32;
     private static final int SMALL_BUDGET_INTERVAL = 16;
+
+    /** Campaigns with a budget of one price, which only an on-demand grant can fund. Each round exhausts a few. */
+    private static final int ON_DEMAND_CAMPAIGN_COUNT = 400;
+
+    private static final int ON_DEMAND_BODY_INTERVAL = 128;
+
     private static final String BANNER = "\"imp\":[{\"id\":\"1\",\"banner\":{\"w\":300,\"h\":250}}]";
 
     private static final List<String> IRREGULAR_BODIES = List.of(
@@ -54,6 +60,11 @@ record WarmUpTraffic(List<Campaign> campaigns, List<byte[]> bodies) {
                 "deal",
                 new Targeting(List.of("warm-up"), List.of("US"), List.of("com.example"), List.of(4), List.of("12"))));
 
+        var onDemandTargeting = new Targeting(List.of(), List.of(), List.of("on-demand.example"), List.of(), List.of());
+        for (int index = 0; index < ON_DEMAND_CAMPAIGN_COUNT; index++) {
+            Campaign campaign = createBannerCampaign("on-demand-" + index, onDemandTargeting);
+            campaigns.add(campaign.withBudgetMicros(campaign.bidPriceMicros()));
+        }
         List<byte[]> bodies = new ArrayList<>();
         for (int index = 0; index < BODY_COUNT; index++) {
             bodies.add(workload.createRequestJson(0, index));
@@ -61,6 +72,12 @@ record WarmUpTraffic(List<Campaign> campaigns, List<byte[]> bodies) {
         for (int index = 0; index < IRREGULAR_BODIES.size(); index++) {
             bodies.set(
                     index * IRREGULAR_BODY_INTERVAL, IRREGULAR_BODIES.get(index).getBytes(StandardCharsets.UTF_8));
+        }
+        for (int index = 1; index < BODY_COUNT; index += ON_DEMAND_BODY_INTERVAL) {
+            bodies.set(
+                    index,
+                    ("{\"id\":\"a\",\"site\":{\"domain\":\"on-demand.example\"}," + BANNER + "}")
+                            .getBytes(StandardCharsets.UTF_8));
         }
         return new WarmUpTraffic(campaigns, bodies);
     }

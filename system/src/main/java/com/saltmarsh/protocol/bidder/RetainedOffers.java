@@ -3,40 +3,39 @@ package com.saltmarsh.protocol.bidder;
 import com.saltmarsh.protocol.message.BidderMessage.RecoveryReport;
 import com.saltmarsh.protocol.message.StreamMessage.StreamUpdate;
 import com.saltmarsh.protocol.model.Offer;
+import com.saltmarsh.protocol.model.OfferQueue;
 import com.saltmarsh.protocol.model.Outcome;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
-/** The bidder's copy of a stream's recent offers, from which the stream can be closed without its gateway. */
+/**
+ * The bidder's copy of a stream's recent offers, from which the stream can be closed without its gateway. It holds no
+ * object per offer, so that a young collection has nothing to copy.
+ */
 final class RetainedOffers {
-    private static final class Entry {
-        final String requestId;
-        final Offer offer;
-        final long timeMillis;
+    private static final int UNDECIDED = Integer.MIN_VALUE;
 
-        @Nullable
-        Outcome outcome;
+    private final OfferQueue offers = new OfferQueue();
 
-        Entry(String requestId, Offer offer, long timeMillis) {
-            this.requestId = requestId;
-            this.offer = offer;
-            this.timeMillis = timeMillis;
-        }
-    }
+    /** {@link Outcome#candidateIndex}, or {@link #UNDECIDED}. */
+    private final IntArrayList outcomes = new IntArrayList();
 
-    private final List<Entry> entries = new ArrayList<>();
+    /** The time of the auction, until the outcome gives that of the receipt. */
+    private final LongArrayList timesMillis = new LongArrayList();
+
     private long firstSequence;
     private long decidedSequence;
     private long logPosition;
 
     int size() {
-        return entries.size();
+        return outcomes.size();
     }
 
     long getNextSequence() {
-        return firstSequence + entries.size();
+        return firstSequence + size();
     }
 
     /** Returns the first sequence whose outcome is unknown. */
@@ -45,46 +44,57 @@ final class RetainedOffers {
     }
 
     void addOffer(String requestId, Offer offer, long timeMillis) {
-        entries.add(new Entry(requestId, offer, timeMillis));
+        offers.addOffer(offer, requestId);
+        outcomes.add(UNDECIDED);
+        timesMillis.add(timeMillis);
     }
 
     void applyUpdate(StreamUpdate update) {
         for (Outcome outcome : update.outcomes()) {
-            getEntry(outcome.sequence()).outcome = outcome;
+            outcomes.set(toIndex(outcome.sequence()), outcome.candidateIndex());
+            timesMillis.set(toIndex(outcome.sequence()), outcome.timeMillis());
         }
-        while (decidedSequence < getNextSequence() && getEntry(decidedSequence).outcome != null) {
+        while (decidedSequence < getNextSequence() && outcomes.getInt(toIndex(decidedSequence)) != UNDECIDED) {
             decidedSequence++;
         }
         if (update.releasedSequence() > firstSequence) {
-            entries.subList(0, Math.toIntExact(update.releasedSequence() - firstSequence))
-                    .clear();
-            firstSequence = update.releasedSequence();
+            removeOldestOffers(toIndex(update.releasedSequence()));
         }
         logPosition = update.logPosition();
     }
 
     RecoveryReport createRecoveryReport(long streamId, long incarnation) {
         List<RecoveredReceipt> receipts = new ArrayList<>();
-        for (Entry entry : entries) {
-            Outcome outcome = entry.outcome;
-            if (outcome == null) {
+        List<OfferQueue.Entry> entries = offers.decodeEntries();
+        for (int offerIndex = 0; offerIndex < size(); offerIndex++) {
+            Offer offer = entries.get(offerIndex).offer();
+            String requestId = entries.get(offerIndex).requestId();
+            int outcome = outcomes.getInt(offerIndex);
+            long timeMillis = timesMillis.getLong(offerIndex);
+            if (outcome == UNDECIDED) {
                 // The gateway may have funded any of the candidates, or may still do so.
-                for (int index = 0; index < entry.offer.candidates().size(); index++) {
+                for (int index = 0; index < offer.candidates().size(); index++) {
                     receipts.add(new RecoveredReceipt(
                             RecoveredReceipt.Kind.PRESUMED,
-                            entry.offer.createReceipt(streamId, entry.requestId, index, entry.timeMillis)));
+                            offer.createReceipt(streamId, requestId, index, timeMillis)));
                 }
-            } else if (outcome.candidateIndex() != Outcome.VOID) {
+            } else if (outcome != Outcome.VOID) {
                 receipts.add(new RecoveredReceipt(
                         RecoveredReceipt.Kind.CONFIRMED,
-                        entry.offer.createReceipt(
-                                streamId, entry.requestId, outcome.candidateIndex(), outcome.timeMillis())));
+                        offer.createReceipt(streamId, requestId, outcome, timeMillis)));
             }
         }
         return new RecoveryReport(streamId, incarnation, logPosition, receipts);
     }
 
-    private Entry getEntry(long sequence) {
-        return entries.get(Math.toIntExact(sequence - firstSequence));
+    private void removeOldestOffers(int offerCount) {
+        offers.removeOldestOffers(offerCount);
+        outcomes.removeElements(0, offerCount);
+        timesMillis.removeElements(0, offerCount);
+        firstSequence += offerCount;
+    }
+
+    private int toIndex(long sequence) {
+        return Math.toIntExact(sequence - firstSequence);
     }
 }

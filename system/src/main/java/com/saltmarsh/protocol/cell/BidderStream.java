@@ -74,6 +74,10 @@ final class BidderStream {
         send(new AuctionRequest(candidateLimit, request.body));
     }
 
+    int getDispatchCount() {
+        return dispatches.size();
+    }
+
     boolean hasDispatches() {
         return !dispatches.isEmpty();
     }

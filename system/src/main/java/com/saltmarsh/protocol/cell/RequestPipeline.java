@@ -22,6 +22,12 @@ import java.util.Queue;
 final class RequestPipeline {
     private static final int MAX_IN_FLIGHT_REQUESTS = 8192;
     private static final int MAX_DISPATCH_COUNT = 3;
+
+    /** About a saturated gateway's work for one request. It bounds the requests that can finish within one deadline. */
+    private static final long SERVICE_NANOS = 40_000;
+
+    /** Each response is a system call. Between these many, the event loop serves the bidders and the log. */
+    private static final int MAX_RESPONSES_PER_POLL = 32;
     /** The part of a deadline that is kept for timer delay and for writing the answer, at most a tenth. */
     private static final long MAX_MARGIN_NANOS = 1_000_000;
     /** One request in this many may be hedged, so that hedging cannot add much to an overload. */
@@ -44,6 +50,17 @@ final class RequestPipeline {
             new PriorityQueue<>((first, second) -> Long.signum(first.cutoffNanos - second.cutoffNanos));
 
     private final ArrayDeque<PendingRequest> syncQueue = new ArrayDeque<>();
+
+    /** Requests whose bids are stored and not sent yet. */
+    private final ArrayDeque<PendingRequest> sendQueue = new ArrayDeque<>();
+
+    /**
+     * Callers that get an overload no-bid. It costs almost as much as a bid, so it waits until no bid does, which also
+     * slows callers that have a bounded number of connections.
+     */
+    private final ArrayDeque<Caller> shedQueue = new ArrayDeque<>();
+
+    private final long maxInFlightCount;
     /** The moving average of the time from appending a receipt until its bid may be sent. */
     private long averageStoreNanos;
 
@@ -66,6 +83,8 @@ final class RequestPipeline {
         this.funder = funder;
         this.reporter = reporter;
         this.log = log;
+
+        this.maxInFlightCount = Math.min(MAX_IN_FLIGHT_REQUESTS, deadlineNanos / SERVICE_NANOS);
         this.pendingBatcher = new WalletBatcher<>(
                 link,
                 deadlineNanos,
@@ -79,21 +98,44 @@ final class RequestPipeline {
     }
 
     int getInFlightCount() {
-        return inFlightCount;
+        return inFlightCount + shedQueue.size();
     }
 
     void onRequest(byte[] body, long arrivalNanos, Caller caller) {
         long nowNanos = clock.getNanos();
-        var request = new PendingRequest(body, arrivalNanos, computeCutoff(arrivalNanos, deadlineNanos), caller);
-        inFlightCount++;
+        long cutoffNanos = computeCutoff(arrivalNanos, deadlineNanos);
         if (!reporter.isLeaseValid(nowNanos) || log.isStalled()) {
-            sendNoBid(request, NoBidReason.UNAVAILABLE);
-        } else if (inFlightCount > MAX_IN_FLIGHT_REQUESTS || nowNanos - request.cutoffNanos >= 0) {
-            sendNoBid(request, NoBidReason.OVERLOAD);
-        } else if (tryDispatch(request, 0, nowNanos)) {
+            caller.sendNoBid(NoBidReason.UNAVAILABLE);
+        } else if (nowNanos - cutoffNanos >= 0) {
+            caller.sendNoBid(NoBidReason.OVERLOAD);
+        } else if (isOverloaded(nowNanos)) {
+            shedRequest(caller);
+        } else {
+            startAuction(new PendingRequest(body, arrivalNanos, cutoffNanos, caller), nowNanos);
+        }
+    }
+
+    private boolean isOverloaded(long nowNanos) {
+        return inFlightCount >= maxInFlightCount
+                || (sendQueue.size() > maxInFlightCount / 8
+                        && nowNanos - sendQueue.getFirst().arrivalNanos > deadlineNanos / 2);
+    }
+
+    private void shedRequest(Caller caller) {
+        shedQueue.add(caller);
+        if (shedQueue.size() > MAX_IN_FLIGHT_REQUESTS) {
+            shedQueue.remove().sendNoBid(NoBidReason.OVERLOAD);
+        }
+    }
+
+    private void startAuction(PendingRequest request, long nowNanos) {
+        inFlightCount++;
+        if (tryDispatch(request, 0, nowNanos)) {
             hedgeCredit = Math.min(hedgeCredit + 1, MAX_HEDGE_CREDIT);
             hedgeQueue.add(request);
             cutoffQueue.add(request);
+        } else if (router.countRoutableStreams() > 0) {
+            shedRequest(finishRequest(request));
         } else {
             sendNoBid(request, NoBidReason.UNAVAILABLE);
         }
@@ -172,11 +214,29 @@ final class RequestPipeline {
     }
 
     private void onStored(PendingRequest request) {
-        if (--request.awaitedStoreCount > 0 || request.isAnswered()) {
+        if (--request.awaitedStoreCount == 0 && !request.isAnswered()) {
+            averageStoreNanos += (clock.getNanos() - request.appendNanos - averageStoreNanos) / 64;
+            sendQueue.add(request);
+        }
+    }
+
+    /** Sends bids first, and at least one overload no-bid. Returns the delay until the next response is due. */
+    private long sendResponses() {
+        int remainingCount = MAX_RESPONSES_PER_POLL;
+        for (; remainingCount > 1 && !sendQueue.isEmpty(); remainingCount--) {
+            answerStoredRequest(sendQueue.remove());
+        }
+        for (; remainingCount > 0 && !shedQueue.isEmpty(); remainingCount--) {
+            shedQueue.remove().sendNoBid(NoBidReason.OVERLOAD);
+        }
+        return sendQueue.isEmpty() && shedQueue.isEmpty() ? Long.MAX_VALUE : 0;
+    }
+
+    private void answerStoredRequest(PendingRequest request) {
+        if (request.isAnswered()) {
             return;
         }
         long nowNanos = clock.getNanos();
-        averageStoreNanos += (nowNanos - request.appendNanos - averageStoreNanos) / 64;
         if (nowNanos - request.cutoffNanos >= 0) {
             sendNoBid(request, NoBidReason.TIMEOUT);
         } else if (!reporter.isLeaseValid(nowNanos)) {
@@ -217,6 +277,8 @@ final class RequestPipeline {
 
     /** Answers every request in flight with a no-bid. */
     void abortRequests() {
+        shedQueue.forEach(caller -> caller.sendNoBid(NoBidReason.OVERLOAD));
+        shedQueue.clear();
         cutoffQueue.stream()
                 .filter(request -> !request.isAnswered())
                 .forEach(request -> sendNoBid(request, NoBidReason.UNAVAILABLE));
@@ -224,7 +286,9 @@ final class RequestPipeline {
 
     /** Runs the timers, and returns the delay until the next one. */
     long runTimers(long nowNanos) {
-        long delayNanos = Math.min(expireRequests(cutoffQueue, nowNanos), expireRequests(earlyCutoffQueue, nowNanos));
+        long delayNanos = sendResponses();
+        delayNanos = Math.min(delayNanos, expireRequests(cutoffQueue, nowNanos));
+        delayNanos = Math.min(delayNanos, expireRequests(earlyCutoffQueue, nowNanos));
         delayNanos = Math.min(delayNanos, hedgeRequests(nowNanos));
         long storeNanos = Math.min(2 * averageStoreNanos, deadlineNanos / 4);
         delayNanos = Math.min(delayNanos, funder.fundOverdueOffers(nowNanos + storeNanos, this::recordReceipts));

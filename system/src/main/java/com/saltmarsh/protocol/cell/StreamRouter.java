@@ -12,6 +12,9 @@ final class StreamRouter {
     /** A bidder that is this many deadlines behind gets nothing, even if there is no other. */
     private static final int MAX_BACKLOG_DEADLINES = 5;
 
+    /** With more unanswered requests than this, half a deadline is enough, because a new one would time out. */
+    private static final int LONG_QUEUE_SIZE = 256;
+
     private final List<BidderStream> streams;
     private final long deadlineNanos;
     private @Nullable BidderStream batchStream;
@@ -51,12 +54,19 @@ final class StreamRouter {
         batchStream = null;
     }
 
+    private boolean isSaturated(BidderStream stream, long nowNanos) {
+        return stream.getBacklogNanos(nowNanos)
+                > (stream.getDispatchCount() > LONG_QUEUE_SIZE
+                        ? deadlineNanos / 2
+                        : MAX_BACKLOG_DEADLINES * deadlineNanos);
+    }
+
     private @Nullable BidderStream findFastestStream(long excludedStreamId, long nowNanos) {
         BidderStream fastest = null;
         for (BidderStream stream : streams) {
             if (stream.id != excludedStreamId
                     && isRoutable(stream)
-                    && stream.getBacklogNanos(nowNanos) <= MAX_BACKLOG_DEADLINES * deadlineNanos
+                    && !isSaturated(stream, nowNanos)
                     && (fastest == null
                             || stream.estimateLatencyNanos(nowNanos) < fastest.estimateLatencyNanos(nowNanos))) {
                 fastest = stream;
