@@ -9,6 +9,7 @@ import com.saltmarsh.node.NodeOptions;
 import com.saltmarsh.node.NodeProcess;
 import com.saltmarsh.node.SystemClock;
 import com.saltmarsh.node.WalletConnection;
+import com.saltmarsh.node.warmup.WalletWarmUp;
 import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.Ledger;
@@ -84,6 +85,7 @@ public final class WalletNode {
         receipts.startRepair(() -> wallet.findLeaderName()
                 .filter(options.getName()::equals)
                 .map(_ -> new Ledger(wallet.readLedger(Ledger::captureSnapshot).join())));
+        WalletWarmUp.warmWallet();
         node.registerNode(options.createIdentity(NodeInfo.Role.WALLET));
         return node;
     }

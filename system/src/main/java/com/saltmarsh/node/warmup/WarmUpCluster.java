@@ -33,7 +33,7 @@ import java.util.function.BiFunction;
 final class WarmUpCluster implements AutoCloseable {
     static final Address ANY_LOOPBACK_PORT = new Address("127.0.0.1", 0);
     static final Duration TIMEOUT = Duration.ofSeconds(20);
-    private static final Timeouts TIMEOUTS = new Timeouts(TIMEOUT, TIMEOUT, TIMEOUT);
+    static final Timeouts TIMEOUTS = new Timeouts(TIMEOUT, TIMEOUT, TIMEOUT);
 
     /** Long enough for interpreted code on a busy machine to bid. */
     private static final Duration DEADLINE = Duration.ofMillis(500);
@@ -63,10 +63,10 @@ final class WarmUpCluster implements AutoCloseable {
                         StreamConnection.SERVICE,
                         () -> getCell().createStreamListener()));
         peerAddress = new Address(ANY_LOOPBACK_PORT.host(), peerSocket.getPort());
-        var terms = new LeaseTerms(createIdentity(Role.GATEWAY), durability, GrantMode.MEMORY);
+        var terms = new LeaseTerms(createIdentity(Role.GATEWAY, peerAddress), durability, GrantMode.MEMORY);
         cell = new CellNode(createContext(), new CellConfig(terms, DEADLINE, TIMEOUTS), logFactory);
         cell.joinCluster();
-        bidder = new BidderNode(createContext(), createIdentity(Role.BIDDER), TIMEOUTS);
+        bidder = new BidderNode(createContext(), createIdentity(Role.BIDDER, peerAddress), TIMEOUTS);
         bidder.joinCluster();
     }
 
@@ -88,7 +88,7 @@ final class WarmUpCluster implements AutoCloseable {
         peerSocket.close();
     }
 
-    private NodeInfo createIdentity(Role role) {
+    static NodeInfo createIdentity(Role role, Address peerAddress) {
         return new NodeInfo(role, role.name(), 1, role.name(), "", peerAddress.toString(), "");
     }
 }

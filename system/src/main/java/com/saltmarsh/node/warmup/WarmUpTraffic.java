@@ -82,7 +82,7 @@ record WarmUpTraffic(List<Campaign> campaigns, List<byte[]> bodies) {
         return new WarmUpTraffic(campaigns, bodies);
     }
 
-    private static Campaign createBannerCampaign(String id, Targeting targeting) {
+    static Campaign createBannerCampaign(String id, Targeting targeting) {
         var creative = new Creative(
                 "banner", Creative.Format.BANNER, 300, 250, 0, "", "<a href=\"é\">", "b.example", List.of("IAB1"));
         return new Campaign(
