@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options of every command that calls the admin API. An option takes precedence over the environment. */
@@ -35,12 +36,8 @@ final class AdminClientOptions {
             description = "Take the addresses and the token from a local cluster. Default: $SALTMARSH_DATA_DIR.")
     private @Nullable String clusterDirectory;
 
-    @Option(
-            names = "--ca-certificate",
-            paramLabel = "FILE",
-            defaultValue = "${env:SALTMARSH_CA_CERTIFICATE}",
-            description = "PEM certificates to trust for HTTPS. Default: $SALTMARSH_CA_CERTIFICATE, or the JDK's.")
-    private @Nullable Path caCertificate;
+    @Mixin
+    private TrustOptions trustOptions;
 
     AdminClient createClient() throws IOException {
         if (walletUrls != null && clusterDirectory != null) {
@@ -65,6 +62,7 @@ final class AdminClientOptions {
 
     private AdminClient createClient(List<String> urls, String token) throws IOException {
         SSLContext sslContext = null;
+        Path caCertificate = trustOptions.getCaCertificate();
         if (caCertificate != null) {
             SslContextBuilder builder = SslContextBuilder.forClient().sslProvider(SslProvider.JDK);
             sslContext = ((JdkSslContext)

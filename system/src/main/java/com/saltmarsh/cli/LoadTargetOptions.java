@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Where {@code saltmarsh load} sends. A run creates campaigns, so the environment never selects the cluster. */
@@ -40,12 +41,8 @@ final class LoadTargetOptions {
             description = "Supplies the tokens unless $SALTMARSH_BID_TOKEN and $SALTMARSH_ADMIN_TOKEN do.")
     private @Nullable Path secretsDirectory;
 
-    @Option(
-            names = "--ca-certificate",
-            paramLabel = "FILE",
-            defaultValue = "${env:SALTMARSH_CA_CERTIFICATE}",
-            description = "PEM certificates to trust for HTTPS. Default: $SALTMARSH_CA_CERTIFICATE, or the JDK's.")
-    private @Nullable Path caCertificate;
+    @Mixin
+    private TrustOptions trustOptions;
 
     LoadTarget createTarget() throws IOException {
         boolean hasUrls = !gatewayUrls.isEmpty() || !walletUrls.isEmpty();
@@ -59,7 +56,7 @@ final class LoadTargetOptions {
                         findToken(Scope.BID),
                         walletUrls,
                         walletUrls.isEmpty() ? "" : findToken(Scope.ADMIN));
-        return target.withCaCertificate(caCertificate);
+        return target.withCaCertificate(trustOptions.getCaCertificate());
     }
 
     private String findToken(Scope scope) throws IOException {

@@ -39,32 +39,6 @@ public record LoadOptions(
         requireRange("responseTimeoutMillis", responseTimeout.toMillis(), 10, 300_000);
     }
 
-    public LoadOptions withGeneratorIndex(int newGeneratorIndex) {
-        return new LoadOptions(
-                newGeneratorIndex,
-                startTime,
-                warmupSeconds,
-                threadCount,
-                maxConnections,
-                gatewaySkew,
-                routing,
-                responseTimeout,
-                settleTimeout);
-    }
-
-    public LoadOptions withStartTime(Instant newStartTime) {
-        return new LoadOptions(
-                generatorIndex,
-                newStartTime,
-                warmupSeconds,
-                threadCount,
-                maxConnections,
-                gatewaySkew,
-                routing,
-                responseTimeout,
-                settleTimeout);
-    }
-
     public LoadOptions withWarmupSeconds(int newWarmupSeconds) {
         return new LoadOptions(
                 generatorIndex,
@@ -73,32 +47,6 @@ public record LoadOptions(
                 threadCount,
                 maxConnections,
                 gatewaySkew,
-                routing,
-                responseTimeout,
-                settleTimeout);
-    }
-
-    public LoadOptions withThreadCount(int newThreadCount) {
-        return new LoadOptions(
-                generatorIndex,
-                startTime,
-                warmupSeconds,
-                newThreadCount,
-                maxConnections,
-                gatewaySkew,
-                routing,
-                responseTimeout,
-                settleTimeout);
-    }
-
-    public LoadOptions withGatewaySkew(double newGatewaySkew) {
-        return new LoadOptions(
-                generatorIndex,
-                startTime,
-                warmupSeconds,
-                threadCount,
-                maxConnections,
-                newGatewaySkew,
                 routing,
                 responseTimeout,
                 settleTimeout);

@@ -108,11 +108,6 @@ public final class NodeOptions {
         return secretsDirectory;
     }
 
-    /** Returns the zone, which is empty if none was given. */
-    public String getZone() {
-        return zone;
-    }
-
     public String getHostId() {
         try {
             return hostId != null ? hostId : InetAddress.getLocalHost().getHostName();

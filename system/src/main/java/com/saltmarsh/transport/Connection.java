@@ -93,11 +93,6 @@ public final class Connection {
         return isClosed;
     }
 
-    /** Returns the size of the frames that the socket has not taken yet. It is exact only on the event loop. */
-    public long getPendingBytes() {
-        return pendingBytes;
-    }
-
     public EventLoop getEventLoop() {
         return loop;
     }

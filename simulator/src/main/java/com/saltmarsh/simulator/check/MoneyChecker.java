@@ -72,10 +72,6 @@ public final class MoneyChecker implements ClusterObserver {
         return sentBids.size();
     }
 
-    public long getSentMicros(int campaignIndex) {
-        return getHistory(campaignIndex).sentMicros;
-    }
-
     public boolean areAllBidsCharged() {
         return unsettledBids.isEmpty();
     }

@@ -59,10 +59,6 @@ public final class GatewayProcess extends SimulatedProcess {
         log.failWrites();
     }
 
-    public boolean hasLogFailed() {
-        return log.hasFailed();
-    }
-
     @Override
     void exit(boolean drained, boolean closesConnections) {
         if (drained && unansweredCount > 0) {

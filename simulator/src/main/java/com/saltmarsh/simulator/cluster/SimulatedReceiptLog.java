@@ -125,10 +125,6 @@ final class SimulatedReceiptLog implements ReceiptLog {
         gateway.submitInput(gateway.getProtocol()::onLogFailed);
     }
 
-    boolean hasFailed() {
-        return failed;
-    }
-
     /** A crash keeps none or a random prefix of the records that were not synced. */
     void truncateUnsyncedRecords() {
         for (Writer writer : writers) {
