@@ -1,7 +1,7 @@
 package com.saltmarsh.admin;
 
-import static com.saltmarsh.admin.format.Dollars.CPM;
-import static com.saltmarsh.admin.format.Dollars.TOTAL;
+import static com.saltmarsh.campaign.Dollars.CPM;
+import static com.saltmarsh.campaign.Dollars.TOTAL;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;

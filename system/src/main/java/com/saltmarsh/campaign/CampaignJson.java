@@ -40,7 +40,7 @@ public final class CampaignJson {
             return fromTree(MAPPER.readTree(json, offset, length));
         } catch (IOException e) {
             String cause = e instanceof JsonProcessingException syntaxError
-                    ? syntaxError.getOriginalMessage()
+                    ? JsonErrors.describeError(syntaxError)
                     : e.getMessage();
             throw new InvalidCampaignException(List.of(new FieldError("campaign", "malformed JSON: " + cause)));
         }

@@ -37,6 +37,13 @@ final class CampaignFileCommands {
                 description = "csv or ndjson. Default: ndjson for .ndjson, .jsonl and .json files, otherwise csv.")
         private @Nullable Format format;
 
+        static void refuseWorkbookName(String file) {
+            if (file.toLowerCase(Locale.ROOT).matches(".*\\.(xls[xmb]?|ods|numbers)")) {
+                throw new IllegalArgumentException(
+                        "cannot write the workbook %s; export to a .csv file, which spreadsheets open".formatted(file));
+            }
+        }
+
         boolean isCsv(String file) {
             return format == null
                     ? !file.toLowerCase(Locale.ROOT).matches(".*\\.(ndjson|jsonl?)")

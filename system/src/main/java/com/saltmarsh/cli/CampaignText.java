@@ -3,7 +3,7 @@ package com.saltmarsh.cli;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.saltmarsh.admin.format.Dollars;
+import com.saltmarsh.campaign.Dollars;
 
 /** Renders the admin API's campaigns and changes for a terminal, with amounts in dollars. */
 final class CampaignText {

@@ -1,5 +1,7 @@
 package com.saltmarsh.cli;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.saltmarsh.campaign.JsonErrors;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
@@ -51,6 +53,7 @@ final class ErrorPrinter {
             case AccessDeniedException denied -> denied.getFile() + ": permission denied";
             case FileAlreadyExistsException existing -> existing.getFile() + ": the file already exists";
             case NotDirectoryException file -> file.getFile() + ": not a directory";
+            case JsonProcessingException json -> "malformed JSON: " + JsonErrors.describeError(json);
             default -> Objects.requireNonNullElse(exception.getMessage(), exception.toString());
         };
     }

@@ -1,6 +1,6 @@
 package com.saltmarsh.cli;
 
-import com.saltmarsh.admin.format.Dollars;
+import com.saltmarsh.campaign.Dollars;
 import com.saltmarsh.load.workload.Phase;
 import java.util.HashMap;
 import java.util.List;

@@ -68,6 +68,7 @@ final class ReceiptsCommand {
 
         @Override
         void runCommand(AdminClient client) throws IOException {
+            refuseWorkbookName(file);
             String target = "/v1/receipts?format=" + (isCsv(file) && !isJson ? "csv" : "ndjson")
                     + formatParameter("from", fromTime) + formatParameter("to", toTime)
                     + formatParameter("campaign_id", campaignId) + "&allow_incomplete=" + allowIncomplete;

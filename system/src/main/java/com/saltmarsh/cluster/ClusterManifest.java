@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.SerializationFeature;
+import com.saltmarsh.campaign.JsonErrors;
 import com.saltmarsh.security.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -48,7 +49,8 @@ public record ClusterManifest(
             }
             return manifest;
         } catch (JsonProcessingException exception) {
-            throw new IOException("%s is malformed: %s".formatted(file, exception.getOriginalMessage()), exception);
+            throw new IOException(
+                    "%s is malformed: %s".formatted(file, JsonErrors.describeError(exception)), exception);
         }
     }
 

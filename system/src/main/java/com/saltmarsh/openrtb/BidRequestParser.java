@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.saltmarsh.campaign.JsonErrors;
 import com.saltmarsh.openrtb.Impression.Deal;
 import com.saltmarsh.openrtb.Impression.Size;
 import com.saltmarsh.openrtb.Impression.Video;
@@ -58,7 +59,7 @@ public final class BidRequestParser {
             }
             return request;
         } catch (JsonProcessingException e) {
-            throw json.createError("", "malformed JSON: " + e.getOriginalMessage());
+            throw json.createError("", "malformed JSON: " + JsonErrors.describeError(e));
         }
     }
 

@@ -20,15 +20,25 @@ final class JsonCursor {
 
     private final JsonParser parser;
     private String fieldName = "";
+    private boolean isAtEmptyObject;
 
     JsonCursor(JsonParser parser) {
         this.parser = parser;
     }
 
+    /** Also accepts {@code []} below the root, which is how PHP encodes an empty object. */
     void requireObject() throws IOException, InvalidRequestException {
-        if (!parser.isExpectedStartObjectToken()) {
+        if (parser.isExpectedStartObjectToken()) {
+            return;
+        }
+        if (!isArray()) {
             throw createValueError("must be an object");
         }
+        JsonStreamContext parent = parser.getParsingContext().getParent();
+        if (parent.inRoot() || parser.nextToken() != JsonToken.END_ARRAY) {
+            throw createError(parent, "", "must be an object, not an array");
+        }
+        isAtEmptyObject = true;
     }
 
     void requireArray() throws IOException, InvalidRequestException {
@@ -43,6 +53,10 @@ final class JsonCursor {
 
     /** Moves to the next value of the current object that is not null, or returns false at the object's end. */
     boolean nextField() throws IOException {
+        if (isAtEmptyObject) {
+            isAtEmptyObject = false;
+            return false;
+        }
         for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
             if (parser.nextToken() != JsonToken.VALUE_NULL) {
                 fieldName = name;
@@ -120,8 +134,12 @@ final class JsonCursor {
 
     /** Creates an error for the current value, or for its field {@code childName} if that is not empty. */
     InvalidRequestException createError(String childName, String message) {
+        return createError(parser.getParsingContext(), childName, message);
+    }
+
+    private static InvalidRequestException createError(JsonStreamContext location, String childName, String message) {
         var path = new StringBuilder(childName.isEmpty() ? "" : "." + childName);
-        for (JsonStreamContext context = parser.getParsingContext(); context != null; context = context.getParent()) {
+        for (JsonStreamContext context = location; context != null; context = context.getParent()) {
             if (context.inArray() && context.hasCurrentIndex()) {
                 path.insert(0, "[" + context.getCurrentIndex() + "]");
             } else if (context.hasCurrentName()) {

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.datatype.jsr310.JavaTimeModule;
+import com.saltmarsh.campaign.JsonErrors;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -77,7 +78,7 @@ public record FaultEvent(
         } catch (JsonProcessingException exception) {
             throw new IOException(
                     "line %d of %s: %s"
-                            .formatted(exception.getLocation().getLineNr(), file, exception.getOriginalMessage()),
+                            .formatted(exception.getLocation().getLineNr(), file, JsonErrors.describeCause(exception)),
                     exception);
         }
     }

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.saltmarsh.campaign.JsonErrors;
 import com.saltmarsh.load.record.Bid;
 import com.saltmarsh.load.record.Exchange;
 import com.saltmarsh.load.workload.Workload;
@@ -55,7 +56,7 @@ final class ReceiptChecker {
         } catch (JsonProcessingException exception) {
             throw new IOException(
                     "line %d of %s: %s"
-                            .formatted(exception.getLocation().getLineNr(), file, exception.getOriginalMessage()),
+                            .formatted(exception.getLocation().getLineNr(), file, JsonErrors.describeCause(exception)),
                     exception);
         }
     }

@@ -72,13 +72,16 @@ class ClusterIT {
                 .isEqualTo(5_000);
         assertThat(runCommand("spend cli").expectSuccess()).contains("$5.00", "$0.005");
         assertThat(runCommand("campaign update cli --budget 0.004").expectFailure())
-                .contains("409");
+                .contains("409", "$0.004", "$0.005");
 
         runCommand("campaign pause cli").expectSuccess();
         assertThat(runCommand("campaign explain cli").expectSuccess())
                 .startsWith("paused:")
                 .doesNotContain("no_traffic");
 
+        Path workbook = directory.resolve("campaigns.xlsx");
+        assertThat(runCommand("campaign export", workbook).expectFailure()).contains(".csv");
+        assertThat(workbook).doesNotExist();
         Path file = directory.resolve("campaigns.csv");
         runCommand("campaign export", file).expectSuccess();
         Files.writeString(file, Files.readString(file).replace("5.00", "7.25"));

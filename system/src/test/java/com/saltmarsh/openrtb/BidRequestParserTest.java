@@ -127,6 +127,16 @@ class BidRequestParserTest {
     }
 
     @Test
+    void readsEmptyArrayAsEmptyObject() throws Exception {
+        String json =
+                "{'site': {}, 'device': {'geo': {}, 'devicetype': 4}, 'user': {'data': [{}]}, 'id': 'r', 'imp': [{'pmp': {}, 'banner': {}, 'id': '1'}]}";
+        assertThat(parseRequest(json.replace("{}", "[]"))).isEqualTo(parseRequest(json));
+        assertThat(parseRequest(createRequest("'device': [], 'tmax': 7")))
+                .isEqualTo(parseRequest(createRequest("'tmax': 7")));
+        assertRefused(createRequest("'device': [{}]"), "device: must be an object");
+    }
+
+    @Test
     void enforcesLimits() throws Exception {
         assertThat(parseRequest(createImpressions(128)).impressions()).hasSize(128);
         assertRefused(createImpressions(129), "imp[128]: exceeds the limit of 128");

@@ -1,5 +1,6 @@
 package com.saltmarsh.admin.format;
 
+import com.saltmarsh.campaign.Dollars;
 import java.util.List;
 import java.util.regex.Pattern;
 

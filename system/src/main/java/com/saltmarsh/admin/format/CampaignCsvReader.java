@@ -8,6 +8,7 @@ import com.saltmarsh.admin.format.CsvColumn.Parent;
 import com.saltmarsh.admin.format.CsvTable.Row;
 import com.saltmarsh.campaign.Campaign;
 import com.saltmarsh.campaign.CampaignJson;
+import com.saltmarsh.campaign.Dollars;
 import com.saltmarsh.campaign.FieldError;
 import com.saltmarsh.campaign.InvalidCampaignException;
 import java.util.ArrayList;

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.saltmarsh.campaign.Campaign;
 import com.saltmarsh.campaign.CampaignJson;
+import com.saltmarsh.campaign.Dollars;
 import java.io.IOException;
 import java.io.Writer;
 import java.util.Arrays;

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
@@ -18,6 +19,10 @@ import org.apache.commons.csv.CSVRecord;
 final class CsvTable {
     private static final int MAX_HEADER_ROW = 50;
     private static final int MAX_ROWS = 2_000_000;
+
+    /** In order of preference, because a title row can look like a misspelled header. */
+    private static final List<Predicate<List<String>>> HEADER_TESTS =
+            List.of(CsvTable::isHeaderRow, CsvTable::isMisspelledHeaderRow);
 
     /** A row, numbered as in a spreadsheet. It has a cell, possibly empty, for each column of the file. */
     record Row(int number, Map<CsvColumn, String> cells) {
@@ -35,11 +40,13 @@ final class CsvTable {
     /** Reads {@code text} with the separator under which it has a header row, and adds errors to {@code batch}. */
     CsvTable(String text, CampaignBatch batch) {
         this.batch = batch;
-        for (String separator : List.of(",", ";", "\t", "|")) {
-            readRecords(text, separator);
-            if (!headers.isEmpty()) {
-                isCommaSeparated = separator.equals(",");
-                return;
+        for (Predicate<List<String>> headerTest : HEADER_TESTS) {
+            for (String separator : List.of(",", ";", "\t", "|")) {
+                readRecords(text, separator, headerTest);
+                if (!headers.isEmpty()) {
+                    isCommaSeparated = separator.equals(",");
+                    return;
+                }
             }
         }
         batch.addError(1, "id", "the file needs a header row with id and at least one more of " + listHeaders());
@@ -61,7 +68,7 @@ final class CsvTable {
                 .toList();
     }
 
-    private void readRecords(String text, String separator) {
+    private void readRecords(String text, String separator, Predicate<List<String>> headerTest) {
         CSVFormat format = CSVFormat.EXCEL
                 .builder()
                 .setDelimiter(separator)
@@ -78,7 +85,7 @@ final class CsvTable {
                     return;
                 } else if (!headers.isEmpty()) {
                     readRow(rowNumber, cells);
-                } else if (isHeaderRow(cells)) {
+                } else if (headerTest.test(cells)) {
                     readHeaders(rowNumber, cells);
                 } else if (rowNumber == MAX_HEADER_ROW) {
                     return;
@@ -100,7 +107,7 @@ final class CsvTable {
                 batch.addError(rowNumber, column.getHeader(), "the column appears twice");
             } else if (column != null) {
                 columnsByIndex.put(index, column);
-            } else if (!header.isEmpty() && !header.startsWith("#")) {
+            } else if (isUnknownHeader(header)) {
                 addCellError(
                         rowNumber, index, header, "must start with # to be ignored, or be one of " + listHeaders());
             }
@@ -136,6 +143,15 @@ final class CsvTable {
                 .filter(Objects::nonNull)
                 .toList();
         return columns.size() > 1 && columns.contains(CsvColumn.ID);
+    }
+
+    private static boolean isMisspelledHeaderRow(List<String> cells) {
+        return cells.stream().anyMatch(cell -> CsvColumn.findByHeader(cell) == CsvColumn.ID)
+                && cells.stream().anyMatch(CsvTable::isUnknownHeader);
+    }
+
+    private static boolean isUnknownHeader(String header) {
+        return !header.isEmpty() && !header.startsWith("#") && CsvColumn.findByHeader(header) == null;
     }
 
     private static List<String> listHeaders() {

@@ -3,6 +3,7 @@ package com.saltmarsh.admin.format;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.io.SerializedString;
+import com.saltmarsh.campaign.Dollars;
 import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;

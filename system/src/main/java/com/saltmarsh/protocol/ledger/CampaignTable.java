@@ -1,6 +1,7 @@
 package com.saltmarsh.protocol.ledger;
 
 import com.saltmarsh.campaign.Campaign;
+import com.saltmarsh.campaign.Dollars;
 import com.saltmarsh.protocol.ledger.Accounts.Field;
 import com.saltmarsh.protocol.ledger.AdminCommand.CampaignChange;
 import com.saltmarsh.protocol.ledger.CommandResult.Reason;
@@ -91,8 +92,12 @@ public final class CampaignTable {
                 && change.budgetMicros() != accounts.get(index, Field.REQUESTED_BUDGET)) {
             return new Refused(
                     Reason.BUDGET_BELOW_SPEND,
-                    "campaign %s: budget_micros=%d is below spent_micros + in_doubt_micros=%d"
-                            .formatted(campaignId, change.budgetMicros(), minimumMicros));
+                    "campaign %s: budget=$%s is below the $%s (%d micros) that is spent or in doubt"
+                            .formatted(
+                                    campaignId,
+                                    Dollars.TOTAL.formatMicros(change.budgetMicros()),
+                                    Dollars.TOTAL.formatMicros(minimumMicros),
+                                    minimumMicros));
         }
         return null;
     }

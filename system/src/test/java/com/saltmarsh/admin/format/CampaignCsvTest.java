@@ -118,6 +118,16 @@ class CampaignCsvTest {
                         "6 row");
     }
 
+    @Test
+    void namesUnknownColumnsWhenOnlyIdIsKnown() {
+        assertThat(readBatch("id,budget,contries\na,5,US\n").getErrors())
+                .satisfiesExactly(
+                        error -> assertThat(error.field()).isEqualTo("column 2"),
+                        error -> assertThat(error.message()).contains("contries"));
+        assertThat(readCampaign("ID,report 7\nid,budget_usd\na,5\n").budgetMicros())
+                .isEqualTo(5_000_000);
+    }
+
     private static CampaignBatch readBatch(String csv) {
         return CampaignCsvReader.readCampaigns(csv, id -> createCampaign(id, "x"));
     }

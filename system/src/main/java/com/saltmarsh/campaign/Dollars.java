@@ -1,4 +1,4 @@
-package com.saltmarsh.admin.format;
+package com.saltmarsh.campaign;
 
 import java.math.BigDecimal;
 
