@@ -136,6 +136,19 @@ class ClusterScenarioTest {
     }
 
     @Test
+    void quorumBidIsSentIfANewLeaderIsElectedBeforeItsDeadline() {
+        startCluster(Durability.QUORUM, GrantMode.COMMITTED, LARGE_CAMPAIGN);
+        cluster.getNetwork().isolateNodes(List.of(cluster.getConsensus().getLeaderNode()));
+        Answer answer = sendRequest();
+        scheduler.runFor(Duration.ofMillis(10));
+
+        cluster.getConsensus().electLeader();
+
+        assertThat(answer.awaitText()).isEqualTo("bid");
+        scheduler.runUntil("the bid is charged", TIMEOUT, () -> getSpend().spentMicros() == PRICE);
+    }
+
+    @Test
     void rule4BidderKeepsAChargedOfferUntilItsReceiptIsOnTwoDisks() {
         startCluster(Durability.LOCAL, GrantMode.COMMITTED, LARGE_CAMPAIGN);
         SimulatedNode backup = cluster.addNode(Role.GATEWAY, "backup-host");

@@ -213,6 +213,11 @@ final class RequestPipeline {
         pendingBatcher.takeBatch(accepted.batchId()).forEach(this::onStored);
     }
 
+    /** A new leader never answers what its predecessor received. Recording a pending receipt twice has no effect. */
+    void resendPendingReceipts() {
+        pendingBatcher.resendBatches(clock.getNanos());
+    }
+
     private void onStored(PendingRequest request) {
         if (--request.awaitedStoreCount == 0 && !request.isAnswered()) {
             averageStoreNanos += (clock.getNanos() - request.appendNanos - averageStoreNanos) / 64;
@@ -290,7 +295,8 @@ final class RequestPipeline {
         delayNanos = Math.min(delayNanos, expireRequests(cutoffQueue, nowNanos));
         delayNanos = Math.min(delayNanos, expireRequests(earlyCutoffQueue, nowNanos));
         delayNanos = Math.min(delayNanos, hedgeRequests(nowNanos));
-        long storeNanos = Math.min(2 * averageStoreNanos, deadlineNanos / 4);
+        // The lower bound covers this timer's own delay, which on a fast disk exceeds the time of a sync.
+        long storeNanos = Math.clamp(2 * averageStoreNanos, deadlineNanos / 20, deadlineNanos / 4);
         delayNanos = Math.min(delayNanos, funder.fundOverdueOffers(nowNanos + storeNanos, this::recordReceipts));
         router.endBatch();
         return Math.min(delayNanos, Math.min(funder.sendBatchIfDue(nowNanos), pendingBatcher.sendBatchIfDue(nowNanos)));

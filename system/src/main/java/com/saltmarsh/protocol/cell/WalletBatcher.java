@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
-/** Sends items to the wallet in numbered batches, at most one per millisecond, and never retries one. */
+/** Sends items to the wallet in numbered batches, at most one new batch per millisecond. */
 final class WalletBatcher<T> {
     private static final long MIN_INTERVAL_NANOS = 1_000_000;
 
@@ -40,6 +40,15 @@ final class WalletBatcher<T> {
     List<T> takeBatch(long batchId) {
         Batch<T> batch = unanswered.remove(batchId);
         return batch == null ? List.of() : batch.items();
+    }
+
+    /** Repeats each unanswered batch that has not timed out. The batches must be idempotent. */
+    void resendBatches(long nowNanos) {
+        unanswered.forEach((batchId, batch) -> {
+            if (nowNanos - batch.sendNanos() <= timeoutNanos) {
+                wallet.send(encoder.createMessage(batchId, batch.items()));
+            }
+        });
     }
 
     /** Returns the delay until the next batch is due. */
