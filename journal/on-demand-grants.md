@@ -76,3 +76,19 @@ within 10 ms, and varies more with the machines than with the form.
 - The first committed run also failed the exhaustion check: two campaigns were refused for 5 and 9 s with 1.5 prices left.
 - Neither form keeps P5 in the cascade at 10 or 20 ms on this network. Both do at 40 ms; nothing in between was tried.
   The simulation's zero misses at 10 ms were too hopeful for machines on which 2-8% of requests time out anyway.
+
+## The first grant of a leader
+
+After a default `cluster up`, a campaign with a budget of one price got 204 `budget` on its first request in 5 of 5 starts,
+and again after a leader change. `-Xlog:class+load` showed why. The leader generated 27 classes in 9 ms before it had
+reserved the grant: method handles for the first reflective decoding of `GrantBatch`, then the granter's lambdas. The
+gateway and the bidder loaded none.
+
+| Option | Result |
+|---|---|
+| Run the bidder's warm-up, a whole cluster on loopback sockets, in each replica | 204 `timeout` in 3 of 3 starts, and 3-7 s more for `cluster up` on 4 cores. It compiles the auction, which a wallet never runs, and encodes no command. |
+| **Send 300 grants to a temporary leader, through both codecs, without sockets** | No class is loaded during the first grant. It takes 0.36-0.54 s in a restarted replica. `cluster up` took 20.1 s against 20.0 s, in one run each. |
+
+With nine nodes on 4 cores of a busy host, the first grant then got a bid in 6 of 8 starts, and in 6 of 8 leader changes.
+Later grants in the same runs got 28 of 32, and each gateway's first bid from a slice 15 of 16. These single requests to an
+idle cluster took 4-10 ms at the client, so little margin is left. The remaining misses were not isolated.

@@ -144,6 +144,7 @@ final class CampaignFileCommands {
         /** Downloads everything before it writes, so that a failed download leaves an earlier export intact. */
         @Override
         void runCommand(AdminClient client) throws IOException {
+            refuseWorkbookName(file);
             String target =
                     "/v1/campaigns:export?format=" + (isCsv(file) ? "csv" : "ndjson") + filter.formatParameters();
             byte[] content;
