@@ -88,7 +88,9 @@ gateway and the bidder loaded none.
 |---|---|
 | Run the bidder's warm-up, a whole cluster on loopback sockets, in each replica | 204 `timeout` in 3 of 3 starts, and 3-7 s more for `cluster up` on 4 cores. It compiles the auction, which a wallet never runs, and encodes no command. |
 | **Send 300 grants to a temporary leader, through both codecs, without sockets** | No class is loaded during the first grant. It takes 0.36-0.54 s in a restarted replica. `cluster up` took 20.1 s against 20.0 s, in one run each. |
+| Both | No better: 10 of 14 first grants got a bid. `cluster up` took 23-25 s in three runs, against 16-18 s in five and 27 s in one. |
 
-With nine nodes on 4 cores of a busy host, the first grant then got a bid in 6 of 8 starts, and in 6 of 8 leader changes.
-Later grants in the same runs got 28 of 32, and each gateway's first bid from a slice 15 of 16. These single requests to an
-idle cluster took 4-10 ms at the client, so little margin is left. The remaining misses were not isolated.
+With the chosen option, and nine nodes on 4 cores of a host with a load average above 38 on 32 cores, the first grant got
+a bid in 4 of 6 starts and after 6 of 6 leader changes. Later grants got 21 of 24, and each gateway's first bid from a
+slice 12 of 12. A first grant still took about 1.5 ms longer than the next. Both of its misses were `timeout`, with a
+receipt sync above 3 ms.

@@ -73,7 +73,7 @@ final class BidderCommand implements Callable<Integer> {
         var router = new Router();
         new HealthEndpoints(process.getRegistry(), bidder::isReady).addRoutes(router);
         HttpServer.start(EventLoops.createLoop("http"), process.getHttpBinding(), router, process.getTokens());
-        new WarmUp(context, warmUpLimit).warmProtocol();
+        new WarmUp(context, warmUpLimit).warmBidder();
         bidder.joinCluster();
         process.runUntilSigterm(() -> bidder.drain(drainTimeout));
         return 0;

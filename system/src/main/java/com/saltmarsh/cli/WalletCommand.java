@@ -4,7 +4,6 @@ import com.saltmarsh.node.NodeOptions;
 import com.saltmarsh.node.NodeProcess;
 import com.saltmarsh.node.TimeoutOptions;
 import com.saltmarsh.node.wallet.WalletNode;
-import com.saltmarsh.node.warmup.WarmUp;
 import com.saltmarsh.raft.RaftConfig;
 import com.saltmarsh.transport.Address;
 import java.io.IOException;
@@ -77,7 +76,6 @@ final class WalletCommand implements Callable<Integer> {
                 electionTimeoutMillis,
                 snapshotIntervalSeconds);
         WalletNode node = WalletNode.start(process, raftConfig, timeoutOptions.toTimeouts());
-        WarmUp.startWalletWarmUp(process);
         process.runUntilSigterm(node::drain);
         return 0;
     }

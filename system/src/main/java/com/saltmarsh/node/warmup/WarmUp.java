@@ -11,9 +11,6 @@ import com.saltmarsh.receipt.ReceiptNode;
 import com.saltmarsh.security.Scope;
 import com.saltmarsh.security.Token;
 import com.saltmarsh.security.TokenStore;
-import com.saltmarsh.transport.EventLoops;
-import com.saltmarsh.transport.Transport;
-import io.netty.channel.EventLoop;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -36,7 +33,6 @@ public final class WarmUp {
     private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
     static final int MIN_ROUND_COUNT = 4;
     private static final int MAX_IN_FLIGHT_REQUESTS = 4;
-    private static final Duration WALLET_DURATION = Duration.ofMillis(200);
 
     /** Sends every body of the traffic once, and waits for the answers. */
     private interface Round {
@@ -52,23 +48,7 @@ public final class WarmUp {
         this.duration = duration;
     }
 
-    /** Loads the leader's path of an on-demand grant. It runs in the background, because a quorum may need this replica at once. */
-    public static void startWalletWarmUp(NodeProcess process) {
-        Thread.ofPlatform().daemon().name("warm-up-requests").start(() -> {
-            EventLoop loop = EventLoops.createLoop("warm-up");
-            var context = new NodeContext(
-                    loop, new Transport(loop, process.getTls()), List.of(), new PrometheusRegistry(), (_, _) -> {});
-            try {
-                new WarmUp(context, WALLET_DURATION).warmProtocol();
-            } catch (InterruptedException exception) {
-                logFailure(exception);
-            }
-            var _ = loop.shutdownGracefully();
-        });
-    }
-
-    /** Runs auctions, grants and reports, with no HTTP and no disk. */
-    public void warmProtocol() throws InterruptedException {
+    public void warmBidder() throws InterruptedException {
         if (duration.isZero()) {
             return;
         }
