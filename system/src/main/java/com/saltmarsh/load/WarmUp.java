@@ -15,6 +15,7 @@ import java.lang.management.ManagementFactory;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends to a {@link WarmUpServer} in rounds of one second until the JIT compiler is idle, so that the system under test
@@ -24,6 +25,8 @@ final class WarmUp {
     private static final int MAX_RATE = 25_000;
     /** A light load is not delayed by compilation, so it gets few rounds. */
     private static final int RATE_PER_ROUND = 1_250;
+    /** A slow machine ends its warm-up this early, rather than miss the common start time. */
+    private static final int START_MARGIN_SECONDS = 8;
 
     private static final int IDLE_COMPILATION_MILLIS = 60;
     /** Compiled code outlives a run, so later runs in the same JVM skip the warm-up. */
@@ -32,7 +35,11 @@ final class WarmUp {
     private WarmUp() {}
 
     static void warmUpSenders(
-            int requestsPerSecond, List<EventLoop> loops, SslContext tlsContext, LoadListener listener)
+            int requestsPerSecond,
+            List<EventLoop> loops,
+            SslContext tlsContext,
+            LoadListener listener,
+            @Nullable Instant startTime)
             throws IOException, InterruptedException {
         int rate = Math.min(2 * requestsPerSecond, MAX_RATE);
         if (HIGHEST_RATE.getAndAccumulate(rate, Math::max) >= rate) {
@@ -49,6 +56,10 @@ final class WarmUp {
             List<Gateway> gateways = List.of(new Gateway(url, "warm-up"), new Gateway(url, "warm-up"));
             CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
             for (int round = 0; round < maxRoundCount; round++) {
+                if (startTime != null
+                        && Instant.now().plusSeconds(START_MARGIN_SECONDS).isAfter(startTime)) {
+                    return;
+                }
                 long compilationMillis = compiler.getTotalCompilationTime();
                 // Compiles the failover path too, which would otherwise deoptimize the sender at the first fault.
                 gateways.getFirst().isHealthy = true;

@@ -31,9 +31,10 @@ public final class CatalogFeed {
         return followerVersion >= catalog.getVersion();
     }
 
-    public void sendChanges(Catalog catalog) {
+    /** Returns whether a delta was sent that leaves the follower still behind. */
+    public boolean sendChanges(Catalog catalog) {
         if (followerVersion == NO_REQUEST || isFollowerCurrent(catalog)) {
-            return;
+            return false;
         }
         List<CatalogEntry> entries = followerRole == NodeInfo.Role.GATEWAY
                 ? catalog.listChanges(followerVersion, GATEWAY_DELTA_SIZE)
@@ -45,5 +46,6 @@ public final class CatalogFeed {
                         .toList();
         connection.send(new CatalogDelta(entries));
         followerVersion = NO_REQUEST;
+        return entries.getLast().revision() < catalog.getVersion();
     }
 }

@@ -99,7 +99,6 @@ final class JRaftNode {
         raftOptions.setMaxElectionDelayMs(config.electionTimeoutMillis() * 3 / 5);
         raftOptions.setElectionHeartbeatFactor(5);
         raftOptions.setMaxAppendBufferSize(4 << 20);
-        raftOptions.setMaxByteCountPerRpc(1 << 20);
         raftOptions.setMaxLogsInMemoryBytes(256L << 20);
         raftOptions.setOpenStatistics(false);
     }

@@ -1,6 +1,5 @@
 package com.saltmarsh.protocol.wallet;
 
-import com.saltmarsh.protocol.CatalogFeed;
 import com.saltmarsh.protocol.Clock;
 import com.saltmarsh.protocol.Connection;
 import com.saltmarsh.protocol.EventListener;
@@ -18,11 +17,8 @@ import com.saltmarsh.protocol.message.CellMessage;
 import com.saltmarsh.protocol.message.Message;
 import com.saltmarsh.protocol.message.Message.CatalogRequest;
 import com.saltmarsh.protocol.message.Message.LeaderAnnouncement;
-import com.saltmarsh.protocol.model.NodeInfo;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 
 /** Everything that the wallet keeps in memory for one term of leadership. None of it is needed for safety later. */
@@ -35,7 +31,7 @@ final class WalletLeader implements ProtocolNode {
     private final CellService cellService;
     private final BidderService bidderService;
     private final FailureDetector failureDetector;
-    private final Map<Connection, CatalogFeed> catalogFeeds = new LinkedHashMap<>();
+    private final CatalogService catalogService = new CatalogService();
     private final Set<Connection> connections = new LinkedHashSet<>();
 
     WalletLeader(Ledger ledger, CommandPipeline pipeline, Timeouts timeouts, Clock clock, EventListener listener) {
@@ -74,10 +70,7 @@ final class WalletLeader implements ProtocolNode {
             case CellMessage cellMessage -> cellService.onMessage(connection, cellMessage);
             case BidderStatus status -> bidderService.onStatus(connection, status);
             case RecoveryReport report -> bidderService.onRecoveryReport(connection, report);
-            case CatalogRequest request ->
-                catalogFeeds
-                        .computeIfAbsent(connection, _ -> new CatalogFeed(connection, NodeInfo.Role.GATEWAY))
-                        .onRequest(request);
+            case CatalogRequest request -> catalogService.onRequest(connection, request);
             default -> connection.close();
         }
     }
@@ -85,7 +78,7 @@ final class WalletLeader implements ProtocolNode {
     @Override
     public void onClosed(Connection connection) {
         connections.remove(connection);
-        catalogFeeds.remove(connection);
+        catalogService.onClosed(connection);
         cellService.onClosed(connection);
         bidderService.onClosed(connection);
     }
@@ -101,9 +94,7 @@ final class WalletLeader implements ProtocolNode {
             reviewer.reviewCampaigns();
         }
         sessions.getAll().forEach(CellSession::sendBudgetNotice);
-        for (CatalogFeed feed : catalogFeeds.values()) {
-            feed.sendChanges(ledger.getCampaigns().getCatalog());
-        }
+        catalogService.sendChanges(ledger.getCampaigns().getCatalog(), ticker);
         return ticker.getNanosUntilTick();
     }
 }
