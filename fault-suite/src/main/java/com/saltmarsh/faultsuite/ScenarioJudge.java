@@ -77,10 +77,7 @@ final class ScenarioJudge {
                 : Scenario.FAULT_SECOND * 1_000_000L;
         checkFigure("money_ms", Math.max(0, findProbeExhaustionMicros() - startMicros) / 1_000, limits.moneyMillis);
         checkFigure("reports_ms", computeLongestRefusalMicros(startMicros) / 1_000, limits.reportMillis);
-        checkFigure(
-                "failed_requests",
-                exchanges.stream().filter(ScenarioJudge::hasFailed).count(),
-                mayFailRequests() ? Long.MAX_VALUE : 0);
+        checkFailedRequests();
         checkPresumedReceipts(receiptsFile);
         checkGatewaysBid();
     }
@@ -128,9 +125,27 @@ final class ScenarioJudge {
     }
 
     /** Drains lose no request. Neither does an election, unless each bid needs a commit. */
+    private void checkFailedRequests() {
+        List<Exchange> failed =
+                exchanges.stream().filter(ScenarioJudge::hasFailed).toList();
+        boolean hasQuorumElection =
+                !mayFailRequests() && scenario.durability() == Durability.QUORUM && !events.isEmpty();
+        checkFigure("failed_requests", failed.size(), mayFailRequests() || hasQuorumElection ? Long.MAX_VALUE : 0);
+        if (hasQuorumElection) {
+            long startMicros = Scenario.FAULT_SECOND * 1_000_000L - TestCluster.DEADLINE.toMillis() * 1_000;
+            long endMicros = toRunMicros(events.getFirst()) + scenario.limits().reportMillis * 1_000L;
+            checkFigure(
+                    "failed_outside_election",
+                    failed.stream()
+                            .filter(exchange ->
+                                    exchange.sentMicros() < startMicros || exchange.sentMicros() > endMicros)
+                            .count(),
+                    0);
+        }
+    }
+
     private boolean mayFailRequests() {
         return scenario.limits() == RecoveryLimits.AFTER_REPAIR
-                || (scenario.durability() == Durability.QUORUM && !events.isEmpty())
                 || events.stream()
                         .anyMatch(event -> !String.valueOf(event.node()).startsWith("wallet"));
     }

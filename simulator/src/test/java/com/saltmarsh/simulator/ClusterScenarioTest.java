@@ -149,6 +149,21 @@ class ClusterScenarioTest {
     }
 
     @Test
+    void runnerUpBidsAfterALostGrantAlthoughItsSyncIsSlowerThanAverage() {
+        startCluster(Durability.LOCAL, GrantMode.MEMORY, LARGE_CAMPAIGN);
+        cluster.putCampaigns(List.of(SyntheticMatcher.createCampaign(1, 10 * PRICE, 2 * PRICE, 2 * PRICE)));
+        scheduler.runFor(Duration.ofMillis(500));
+        cluster.getNetwork().isolateNodes(List.of(cluster.getConsensus().getLeaderNode()));
+        Answer answer = sendRequest();
+        scheduler.runFor(Duration.ofMillis(10));
+
+        cluster.getConsensus().electLeader();
+
+        assertThat(answer.awaitText()).isEqualTo("bid");
+        scheduler.runUntil("the runner-up is charged", TIMEOUT, () -> getSpend().spentMicros() == PRICE);
+    }
+
+    @Test
     void rule4BidderKeepsAChargedOfferUntilItsReceiptIsOnTwoDisks() {
         startCluster(Durability.LOCAL, GrantMode.COMMITTED, LARGE_CAMPAIGN);
         SimulatedNode backup = cluster.addNode(Role.GATEWAY, "backup-host");
