@@ -15,7 +15,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
-import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
 
 /** The faults and repairs that a script can apply. Each is recorded for the verifier. */
@@ -122,7 +121,7 @@ final class FaultInjector {
 
     /** Replaces the data directory with {@code copy}, or empties it if that is null. */
     void replaceDataDirectory(Node node, @Nullable Path copy) throws IOException {
-        PathUtils.cleanDirectory(node.dataDirectory());
+        runCommand("find", node.dataDirectory(), "-mindepth", "1", "-delete");
         if (copy != null) {
             runCommand("cp", "-a", copy + "/.", node.dataDirectory());
         }
