@@ -40,8 +40,8 @@ import picocli.CommandLine.Mixin;
                 "Find each system's highest rate at which 99.9%% and 99%% of requests get a correct answer within 10 ms. Exits with 1 after a wrong answer or an overspent budget.",
         footer = {"", "Example:", "  benchmarks/compare --system-cpus 0-7 --load-cpus 8-23"})
 public final class Comparison implements Callable<Integer> {
-    private static final int START_RATE_PER_CPU = 6000;
-    private static final int WARM_UP_SECONDS = 6;
+    private static final int START_RATE_PER_CPU = 4000;
+    private static final int WARM_UP_SECONDS = 12;
     private static final int PORTS_PER_SYSTEM = 100;
 
     @Mixin
