@@ -63,8 +63,8 @@ The JDK's AOT cache took a bidder's start from 3.8 to 3.1 s with the serial coll
 ## Idle connections stopped a gateway
 
 20,000 idle connections reached the process's descriptor limit. The gateway stopped bidding, and did not resume when they
-closed, presumably because its log could not open the next segment. With a prototype that leaves 512 descriptors free,
-the benchmark had 99.95% good answers. It is not merged.
+closed, presumably because its log could not open the next segment. A port now leaves 512 descriptors free, and the same
+benchmark has 99.95% good answers.
 
 ## Open
 

@@ -1,5 +1,6 @@
 package com.saltmarsh.transport;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
@@ -9,6 +10,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ServerChannel;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -16,6 +18,15 @@ import java.util.function.Consumer;
 
 /** A listening TCP socket and the connections that it accepted. */
 public final class ServerSocket implements AutoCloseable {
+    private static final int RESERVED_DESCRIPTORS = 512;
+
+    /** Further connections are closed at once. Without a free file descriptor, a log would fail for good. */
+    private static final long MAX_CONNECTIONS = ManagementFactory.getOperatingSystemMXBean()
+                    instanceof UnixOperatingSystemMXBean system
+            ? Math.max(
+                    system.getMaxFileDescriptorCount() - RESERVED_DESCRIPTORS, system.getMaxFileDescriptorCount() / 2)
+            : Long.MAX_VALUE;
+
     private final Channel serverChannel;
     private final Set<Channel> acceptedChannels;
     private final int port;
@@ -38,6 +49,10 @@ public final class ServerSocket implements AutoCloseable {
                 .childHandler(new ChannelInitializer<Channel>() {
                     @Override
                     protected void initChannel(Channel channel) {
+                        if (acceptedChannels.size() >= MAX_CONNECTIONS) {
+                            channel.close();
+                            return;
+                        }
                         acceptedChannels.add(channel);
                         channel.closeFuture().addListener(_ -> acceptedChannels.remove(channel));
                         channelInitializer.accept(channel);
