@@ -49,7 +49,7 @@ than their own arrival, so the leader's clock was ahead by that plus the age of 
 
 ## Local suite
 
-No run had all 56 scenarios. All had 8 cores of a busy machine. P1, Accounting, Receipts and the reconciliation passed
+None of these first runs had all 56 scenarios. All had 8 cores of a busy machine. P1, Accounting, Receipts and the reconciliation passed
 in every scenario that was judged.
 
 | Run | Passed | Failures |
@@ -62,7 +62,7 @@ in every scenario that was judged.
 
 In run 4, `money_ms` was at most 1,966 and `reports_ms` at most 613. The records of its rolling restarts verify, but they
 would still fail `failed_requests`: 1 of 180,000 requests timed out under local durability and 864 under quorum
-durability, nearly all while a wallet replica drained. This is open.
+durability, nearly all while a wallet replica drained. See defects 4 and 5.
 
 After run 2, quorum scenarios stopped requiring zero failed requests when the leader fails, which that mode cannot offer.
 
@@ -86,3 +86,97 @@ After run 2, quorum scenarios stopped requiring zero failed requests when the le
 | `timeout` and `unavailable` are not misses, so a run with 7% bids is valid. | Read the goodput too. The suite requires every gateway to bid at the end. |
 | Any amount may be presumed once a gateway has failed. | The suite requires each presumed request to have been in flight there. |
 | After a `clock-jump` event, `as_of` is never compared again. | The run above recorded its jumps as `degrade`, which keeps the comparison. |
+
+## Independent check
+
+A model that had written none of the product made the runs below. It also wrote the fixes of defects 4 to 6.
+
+### All 56 scenarios
+
+Runs had 12 cores of a busy machine, three scenarios at a time (run 8: 10 cores, two), and some overlapped a build.
+
+| Run | Code | Passed | Failures |
+|---|---|---|---|
+| 6 | `33c1a54` | 19 of 22 | `pause-leader` and both one-way leader partitions: 2 or 3 timeouts in the second of the fault |
+| 7: the other 34, and those three | `c06a3f0` with fixes 4 and 5 | 33 of 37 | `wipe-wallet` (defect 6), and the first three rows below |
+| 8: quorum leader faults, judged more strictly | `cf5aa00` | 2 of 4 | The last row below |
+| 9: `wipe-*` and `restore-*` | `cf5aa00` with fix 6 | 6 of 6 | |
+
+No judged run violated P1 to P5, Answers, Accounting, Receipts or the reconciliation. `money_ms` was at most 1,984, and
+`reports_ms` at most 973. `FaultSuiteIT` passed on 12 cores (49 s) and on 2 (81 s).
+
+**51 scenarios passed their latest run. Five still fail**, all on timeouts, and were not repeated:
+
+| Scenario | Timeouts | When |
+|---|---|---|
+| `quorum-rolling-restart` | 119 of 240,000 | In two leadership transfers of 60 and 95 ms, with a deadline of 100 ms |
+| `partition-leader-inbound` | 2 | In the second of the fault. Fix 5 did not remove them. |
+| `pause-leader` | 19 | In the first second of load, as three clusters started. None at the fault. |
+| `quorum-partition-leader`, `quorum-pause-leader` | 21, 44 | While the old leader caught up, with no election. Six of eight such runs show this. The cause is unknown; the nodes share cores. |
+
+4. A quorum gateway never repeated the receipts that it had sent to the previous leader. It now sends them to the next.
+5. The fallback to a runner-up left twice the average sync time before the cutoff, which on a fast disk is less than
+   the timer's delay. It now leaves at least 5% of the deadline. With both fixes, in one run each, the rolling restart's
+   timeouts fell from 1 to 0, and under quorum durability from 864 to 119. Each fix has a simulator test that fails
+   without it.
+6. Since the move to `tmpfs`, the suite's wipe left empty subdirectories. A wiped replica therefore found a Raft
+   directory without a cluster id, and refused to start. The wipe now deletes everything.
+
+### Review of four earlier test changes
+
+| Change | Verdict |
+|---|---|
+| Repeated receipts are judged by bid id. | Sound. Both offers of a hedged request may be presumed. Tests show that a repeated offer and a second confirmed receipt still fail. |
+| Quorum leader faults need not have zero failed requests. | The reason is right, but the replacement allowed any number at any time, and hid the timeouts during catch-up. `failed_outside_election` now allows none outside the 2 s after the fault. |
+| Data is on `tmpfs`. | Equally strict for safety, because SIGKILL keeps the page cache on any file system. Easier for timing: a sync costs nothing, so the suite's figures say nothing about disks. It also caused defect 6. |
+| The rolling restart's load lasts 120 s. | Sound. Every restart now happens under load, and more requests must succeed. The 90 s were no promised limit. |
+
+### Final promise check on real machines
+
+Commit `0450b8a`, on eleven 4-core virtual machines laid out as above, with round trips of about 2 ms. Two clusters
+shared the machines and the faults: one with the defaults, and one with quorum durability and `--deadline-ms 40`. Each
+had 6 bidders and got 5,000 requests/s on 4,000 campaigns, with edits and budgets that ran out at the faults. Run A took
+430 s and run B 85 s. Clocks differed by at most 8 ms, so `verify` had `--clock-skew-ms 10`. Each record was judged once.
+
+**No check was violated.**
+
+| Promise | Local, A | Local, B | Quorum, A | Quorum, B |
+|---|---|---|---|---|
+| P1: budgets reached, and none exceeded | 98 | 25 | 99 | 28 |
+| P2: answers after the lease expired, and no bid | 6,308 | not exercised | 6,309 | not exercised |
+| P3: faults after which whole budgets were spent | 10 of 11 | 2 of 2 | 11 of 11 | 2 of 2 |
+| P4: reports checked | 202,603 | 31,165 | 198,547 | 31,193 |
+| P5: misses overall, and of the worst campaign | 0.0015%, 0.99% | 0.0088%, 0.71% | 0 | 0.0004%, 0.01% |
+| Received bids, each correct, charged and with a receipt | 1,909,379 | 335,123 | 1,963,658 | 338,333 |
+| Edits acknowledged and binding | 25 | 25 | 25 | 25 |
+| Receipts equal the ledger, cumulative USD | 8,207.031508 | 9,718.854937 | 8,439.232805 | 9,964.851448 |
+| Requests with a bid, outages included | 88.8% | 78.9% | 91.3% | 79.6% |
+| Correct within the deadline, outages included | 71.0% | 59.3% | 91.9% | 79.9% |
+
+Each cell below is local / quorum. Times count from the fault.
+
+| Fault | Seen stranded, s | Spent, s | Reports refused, s | Presumed, micros |
+|---|---|---|---|---|
+| A: gateway disk full; both logs failed after 31 s | 0 / 0 | 9.3 / 8.2 | 0.06 / 0.08 | 26,193 / 423,773 |
+| Kill, bidder machine | 0 / 0 | 2.6 / 0.8 | 0.05 / 0.04 | 0 / 0 |
+| Power loss, gateway | 0 / 0 | 1.7 / 0.2 | 0.06 / 0.04 | 9,109 / 75,591 |
+| Power loss, follower | 0 / 0 | 5.1 / 0.3 | 0.12 / 0.13 | 0 / 0 |
+| 20 s pause, gateway | 0 / 0 | 4.0 / 0.8 | 0.11 / 0.03 | 69,184 / 212,105 |
+| 20 s pause, bidder machine | 0 / 0 | 1.7 / 1.1 | 0.09 / 0.04 | 0 / 0 |
+| Partition, leader | 0 / 0 | 1.4 / 1.0 | 0.36 / 0.42 | 0 / 0 |
+| Partition, a gateway and all bidders, 13.9 s | 14.6 / 0 | not seen / 14.5 | 12.4 / 0.03 | 0 / 102,527 |
+| Partition and power loss everywhere; all listen after 18 s | 20.7 / 0 | 23.3 / 20.1 | 20.3 / 18.1 | 0 / 248,735 |
+| Gateway destroyed, and replaced under load | 0 / 0 | 1.5 / 0.8 | 0.07 / 0.06 | 22,580 / 150,496 |
+| Leader / follower destroyed, and replaced under load | 0 / 0 | 0.8 / 1.0 | 0.42 / 0.12 | 0 / 0 |
+| B: power loss, leader / follower | 0 / 0 | 0.1 / 1.1 | 0.53 / 0.16 | 0 / 0 |
+| Power loss everywhere within 2 s; all listen after 13-14 s | 17.2 / 0 | 18.1 / 17.3 | 18.0 / 15.8 | 58,709 / 387,251 |
+
+- Run A's power loss was meant for the leader and hit a follower, which is why run B exists. **The quorum cluster's
+  leader lost power only together with every other node.**
+- P5 has no margin at 10 ms on this network: one campaign missed 0.99%. Fault windows exclude most of run A.
+- In run B, local reports were current about 5 s after the last node listened, which is the documented limit.
+- `verify` judges P3 by the lease plus 30 s. The limits of 3 s and 5 s are enforced only by the local suite.
+- These runs do not measure speed. The busiest machines used 80% of their CPU, and in 40 healthy seconds the local
+  cluster answered 84.7% correctly within 10 ms. After six of its 13 faults, goodput did not return to 95% of its earlier
+  level before the next fault or the end.
+- Rolling restarts and token changes were checked only by the local suite.
