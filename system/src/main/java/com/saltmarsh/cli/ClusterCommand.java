@@ -80,36 +80,16 @@ final class ClusterCommand {
     }
 
     abstract static class SizingSubcommand extends Subcommand {
-        @Option(names = "--gateways", paramLabel = "N", description = "The number of gateways; 2 in a new cluster.")
+        @Option(
+                names = "--gateways",
+                paramLabel = "N",
+                description = "The number of gateways; 2 in a new cluster. At most one runs for each bidder.")
         @Nullable
         Integer gatewayCount;
 
         @Option(names = "--bidders", paramLabel = "N", description = "The number of bidders; 4 in a new cluster.")
         @Nullable
         Integer bidderCount;
-
-        /** Adds bidders before gateways and removes them after, so that every gateway keeps a bidder. */
-        void scaleCluster(LocalCluster cluster) throws IOException, InterruptedException {
-            int currentBidderCount =
-                    cluster.readManifest().getNodes(NodeRole.BIDDER).size();
-            if (bidderCount != null && bidderCount >= currentBidderCount) {
-                cluster.scale(NodeRole.BIDDER, bidderCount);
-            }
-            if (gatewayCount != null) {
-                cluster.scale(NodeRole.GATEWAY, gatewayCount);
-            }
-            if (bidderCount != null && bidderCount < currentBidderCount) {
-                cluster.scale(NodeRole.BIDDER, bidderCount);
-            }
-            ClusterManifest manifest = cluster.readManifest();
-            int finalBidderCount = manifest.getNodes(NodeRole.BIDDER).size();
-            int finalGatewayCount = manifest.getNodes(NodeRole.GATEWAY).size();
-            if (finalBidderCount < finalGatewayCount) {
-                System.err.printf(
-                        "warning: --bidders=%d is below --gateways=%d; a gateway without a bidder is not ready and does not bid%n",
-                        finalBidderCount, finalGatewayCount);
-            }
-        }
     }
 
     @Command(
@@ -156,7 +136,7 @@ final class ClusterCommand {
             warnIfIgnored(
                     "--base-port", basePort, URI.create(walletUrls.getFirst()).getPort());
             cluster.start(optionsByRole);
-            scaleCluster(cluster);
+            cluster.scale(gatewayCount, bidderCount);
             printStatus(cluster);
             return 0;
         }
@@ -215,7 +195,7 @@ final class ClusterCommand {
                 throw new IllegalArgumentException("--bidders or --gateways is required");
             }
             LocalCluster cluster = openCluster();
-            scaleCluster(cluster);
+            cluster.scale(gatewayCount, bidderCount);
             printStatus(cluster);
             return 0;
         }

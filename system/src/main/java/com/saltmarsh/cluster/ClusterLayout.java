@@ -28,6 +28,7 @@ final class ClusterLayout {
     private final Path directory;
     private final Map<NodeRole, List<String>> nodeOptions = new EnumMap<>(NodeRole.class);
     private final Map<String, ClusterNode> nodesByName = new LinkedHashMap<>();
+    private int requestedGatewayCount;
 
     ClusterLayout(Path directory) {
         this.directory = directory;
@@ -39,6 +40,7 @@ final class ClusterLayout {
         var layout = new ClusterLayout(directory);
         layout.nodeOptions.putAll(manifest.nodeOptions());
         manifest.nodes().forEach(layout::putNode);
+        layout.requestedGatewayCount = manifest.getNodes(NodeRole.GATEWAY).size() + manifest.standbyGatewayCount();
         layout.rebuildCommands();
         return layout;
     }
@@ -53,6 +55,7 @@ final class ClusterLayout {
                         findSecret(tokens, Scope.ADMIN),
                         findSecret(tokens, Scope.BID),
                         nodeOptions,
+                        getStandbyGatewayCount(),
                         getNodes())
                 .write(directory);
     }
@@ -82,6 +85,23 @@ final class ClusterLayout {
         return getNodes(NodeRole.WALLET).stream()
                 .map(wallet -> HOST + ":" + getPort.applyAsInt(wallet))
                 .toList();
+    }
+
+    int getRequestedGatewayCount() {
+        return requestedGatewayCount;
+    }
+
+    int getStandbyGatewayCount() {
+        return Math.max(0, requestedGatewayCount - getNodes(NodeRole.GATEWAY).size());
+    }
+
+    /**
+     * Records {@code gatewayCount}, and returns how many gateways should run. A bidder serves one gateway, so further
+     * gateways could not bid. Without any bidder none can, and all of them run to answer no-bid.
+     */
+    int requestGateways(int gatewayCount, int bidderCount) {
+        requestedGatewayCount = gatewayCount;
+        return bidderCount == 0 ? gatewayCount : Math.min(gatewayCount, bidderCount);
     }
 
     void putNode(ClusterNode node) {

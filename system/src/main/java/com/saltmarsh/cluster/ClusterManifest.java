@@ -1,10 +1,12 @@
 package com.saltmarsh.cluster;
 
+import com.alibaba.fastjson2.JSON;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.saltmarsh.campaign.JsonErrors;
 import com.saltmarsh.security.PrivateFiles;
 import java.io.IOException;
@@ -17,12 +19,14 @@ import java.util.Map;
  * The content of {@code cluster.json}.
  *
  * @param nodeOptions further options of each role: {@code --name=value} for the node, or {@code -X...} for its JVM
+ * @param standbyGatewayCount the requested gateways that are not in {@code nodes}, because they would have no bidder
  */
 public record ClusterManifest(
         int version,
         String adminToken,
         String bidToken,
         Map<NodeRole, List<String>> nodeOptions,
+        int standbyGatewayCount,
         List<ClusterNode> nodes) {
     static final int VERSION = 1;
     static final String FILE_NAME = "cluster.json";
@@ -43,7 +47,9 @@ public record ClusterManifest(
                     .formatted(file, clusterDirectory));
         }
         try {
-            ClusterManifest manifest = JSON.readValue(file.toFile(), ClusterManifest.class);
+            ObjectNode content = JSON.readValue(file.toFile(), ObjectNode.class);
+            content.putIfAbsent("standby_gateway_count", content.numberNode(0));
+            ClusterManifest manifest = JSON.treeToValue(content, ClusterManifest.class);
             if (manifest.version != VERSION) {
                 throw new IOException("%s has version=%d, expected %d".formatted(file, manifest.version, VERSION));
             }

@@ -11,9 +11,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A cluster of one process per node on loopback. All its state is in its directory, so the nodes outlive this object
@@ -50,7 +52,7 @@ public final class LocalCluster {
         requireAtLeast("--base-port", basePort, 1);
         var layout = new ClusterLayout(Files.createDirectories(directory).toRealPath());
         layout.addNodes(NodeRole.WALLET, walletCount, basePort, _ -> true);
-        layout.addNodes(NodeRole.GATEWAY, gatewayCount, basePort, _ -> true);
+        layout.addNodes(NodeRole.GATEWAY, layout.requestGateways(gatewayCount, bidderCount), basePort, _ -> true);
         layout.addNodes(NodeRole.BIDDER, bidderCount, basePort, _ -> true);
         for (ClusterNode node : layout.getNodes()) {
             if (Files.exists(Path.of(node.dataDir()))) {
@@ -106,14 +108,13 @@ public final class LocalCluster {
     }
 
     /**
-     * Starts or drains gateways or bidders until {@code nodeCount} of them run. A scale-in removes stopped nodes first,
-     * then the newest, and keeps their data directories.
+     * Starts or drains nodes until the given numbers run, but no more gateways than bidders. A null count keeps the last
+     * request. A scale-in removes stopped nodes first, then the newest, and keeps their data directories.
      */
-    public synchronized void scale(NodeRole role, int nodeCount) throws IOException, InterruptedException {
-        if (role == NodeRole.WALLET) {
-            throw new IllegalArgumentException("role=wallet cannot be scaled; it needs a Raft membership change");
-        }
-        requireAtLeast("--" + role.getLabel() + "s", nodeCount, role == NodeRole.GATEWAY ? 1 : 0);
+    public synchronized void scale(@Nullable Integer gatewayCount, @Nullable Integer bidderCount)
+            throws IOException, InterruptedException {
+        requireAtLeast("--gateways", gatewayCount, 1);
+        requireAtLeast("--bidders", bidderCount, 0);
         try (FileChannel _ = lockDirectory()) {
             ClusterLayout layout = ClusterLayout.load(directory);
             List<ClusterNode> wallets = layout.getNodes(NodeRole.WALLET);
@@ -121,10 +122,25 @@ public final class LocalCluster {
                 throw new IOException(
                         "the cluster is not running; start it with: saltmarsh cluster up --data-dir " + directory);
             }
-            removeSurplusNodes(layout, role, nodeCount);
-            int basePort = wallets.getFirst().getHttpPort();
-            layout.addNodes(role, nodeCount - layout.getNodes(role).size(), basePort, NodeProcesses::isPortFree);
-            startNodes(layout, selectStoppedNodes(layout.getNodes(role)));
+            int newBidderCount = Objects.requireNonNullElse(
+                    bidderCount, layout.getNodes(NodeRole.BIDDER).size());
+            int newGatewayCount = layout.requestGateways(
+                    Objects.requireNonNullElse(gatewayCount, layout.getRequestedGatewayCount()), newBidderCount);
+            // Gateways leave first, so that each keeps a bidder. They also return first, to the ports that they had.
+            List<ClusterNode> nodes = new ArrayList<>();
+            if (gatewayCount != null
+                    || newGatewayCount != layout.getNodes(NodeRole.GATEWAY).size()) {
+                nodes.addAll(resizeRole(layout, NodeRole.GATEWAY, newGatewayCount));
+            }
+            if (bidderCount != null) {
+                nodes.addAll(resizeRole(layout, NodeRole.BIDDER, newBidderCount));
+            }
+            startNodes(layout, nodes);
+            if (layout.getStandbyGatewayCount() > 0) {
+                progress.accept(
+                        "Running %d of %d gateways, because each needs a bidder. The others start with: saltmarsh cluster scale --bidders %2$d"
+                                .formatted(newGatewayCount, layout.getRequestedGatewayCount()));
+            }
         }
     }
 
@@ -151,6 +167,17 @@ public final class LocalCluster {
                                 NodeProcesses.isReady(node) ? NodeState.READY : NodeState.NOT_READY))
                         .orElseGet(() -> new NodeStatus(node.withPid(0), NodeState.STOPPED)))
                 .toList();
+    }
+
+    /** Drains the surplus nodes of {@code role} or adds the missing ones, and returns those to start. */
+    private List<ClusterNode> resizeRole(ClusterLayout layout, NodeRole role, int nodeCount)
+            throws IOException, InterruptedException {
+        if (layout.getNodes(role).size() > nodeCount) {
+            removeSurplusNodes(layout, role, nodeCount);
+        }
+        int basePort = layout.getNodes().getFirst().getHttpPort();
+        layout.addNodes(role, nodeCount - layout.getNodes(role).size(), basePort, NodeProcesses::isPortFree);
+        return selectStoppedNodes(layout.getNodes(role));
     }
 
     private void removeSurplusNodes(ClusterLayout layout, NodeRole role, int nodeCount)
@@ -219,8 +246,8 @@ public final class LocalCluster {
         return nodes.stream().filter(node -> node.findProcess().isEmpty()).toList();
     }
 
-    private static void requireAtLeast(String option, int value, int minimum) {
-        if (value < minimum) {
+    private static void requireAtLeast(String option, @Nullable Integer value, int minimum) {
+        if (value != null && value < minimum) {
             throw new IllegalArgumentException("%s=%d must be at least %d".formatted(option, value, minimum));
         }
     }

@@ -214,6 +214,7 @@ class ClusterIT {
     @Test
     @Order(6)
     void scalesAndFindsNodeThatWasRestartedByHand() throws Exception {
+        List<String> gatewayUrls = readManifest().getHttpUrls(NodeRole.GATEWAY);
         runCommand("cluster scale --bidders 5").expectSuccess();
         ClusterNode bidder = readManifest().nodes().getLast();
         bidder.findProcess().orElseThrow().destroyForcibly();
@@ -225,13 +226,18 @@ class ClusterIT {
         awaitResult(bidder::findProcess, process -> process.isPresent());
         assertThat(runCommand("cluster up --json").expectSuccess()).contains("\"pid\":" + restarted.pid());
 
-        runCommand("cluster scale --bidders 2 --gateways 1").expectSuccess();
+        runCommand("cluster scale --bidders 1").expectSuccess();
 
         assertThat(restarted.waitFor()).isZero();
         assertThat(readManifest().nodes())
                 .map(ClusterNode::name)
-                .containsExactly("wallet-0", "wallet-1", "wallet-2", "gateway-0", "bidder-0", "bidder-1");
+                .containsExactly("wallet-0", "wallet-1", "wallet-2", "gateway-0", "bidder-0");
         awaitBid("refusals.example");
+
+        runCommand("cluster scale --bidders 2").expectSuccess();
+
+        assertThat(readManifest().getHttpUrls(NodeRole.GATEWAY)).isEqualTo(gatewayUrls);
+        awaitBidFromEachGateway("refusals.example");
     }
 
     @Test
