@@ -401,7 +401,13 @@ components:
     Status: {name: status, in: query, schema: {enum: [active, paused]}}
     PageSize: {name: page_size, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
     PageToken: {name: page_token, in: query, schema: {type: string}, description: An earlier next_page_token}
-    AllowStale: {name: allow_stale, in: query, schema: {type: boolean, default: false}}
+    AllowStale:
+      name: allow_stale
+      in: query
+      schema: {enum: ["false", "true", monotonic], default: "false"}
+      description: >-
+        Return the last known figures of a stale report. Without a quorum, true returns this replica's figures, which can
+        be below another replica's earlier report, and monotonic returns 503.
     DryRun: {name: dry_run, in: query, schema: {type: boolean, default: false}}
     AllowIncomplete:
       {name: allow_incomplete, in: query, schema: {type: boolean, default: false}, description: Accept missing receipts}

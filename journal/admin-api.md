@@ -14,9 +14,17 @@ to 40,000 campaigns at once, and must not delay it.
 ## Stale reports without a quorum
 
 `allow_stale=true` promises the last known figures, and `spent_micros` promises never to be below an earlier report of
-any replica. A replica in a minority cannot keep both: the majority may have reported more. The first sketch served the
-local ledger, marked stale. That lets a caller who polls several replicas see spend decrease, so every report now needs
-a read barrier, and `allow_stale` covers only cells that have not reported.
+any replica. A replica in a minority cannot keep both: the majority may have reported more.
+
+| Option | Result |
+|---|---|
+| Serve the local ledger, marked stale | The first sketch. A restarted replica has only its snapshot until it finds a leader, so it would go back by up to 30 s on its own reports, or to zero on an empty disk |
+| Require a read barrier for every report | Built first. It is monotonic, but `allow_stale` then fails in the outage for which an operator needs it |
+| Return a current report only when every replica has it | Not built: one dead replica would stop all current reports |
+| Serve the local ledger only if this process has caught up once, always marked stale | Chosen. The figures are committed, monotonic on each replica, and complete up to `as_of` |
+
+`saltmarsh verify` holds stale reports to the cross-replica rule too. To keep that check as strict, the second option
+stays as `allow_stale=monotonic`, which `saltmarsh load` uses.
 
 ## Acknowledging a pause or a lower budget
 

@@ -25,7 +25,7 @@ public final class AdminApi {
         campaigns = new CampaignEndpoints(ledgerClient, campaignWriter);
         imports = new ImportEndpoints(ledgerClient, campaignWriter);
         audit = new AuditEndpoints(ledgerClient);
-        spend = new SpendEndpoints(ledgerClient, clock);
+        spend = new SpendEndpoints(wallet, clock);
         explain = new ExplainEndpoint(wallet, clock);
         cluster = new ClusterEndpoints(wallet, timeouts);
     }

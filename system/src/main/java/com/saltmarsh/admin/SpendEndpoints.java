@@ -1,5 +1,6 @@
 package com.saltmarsh.admin;
 
+import com.alibaba.fastjson2.JSON;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -13,11 +14,13 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Spend reports. Even {@code allow_stale} reads behind a barrier: a replica without a quorum could otherwise report less
- * spend than another replica already has.
+ * Spend reports. A read barrier keeps a report from being below an earlier one of any replica. Without a quorum a
+ * replica has only its own committed figures, which it marks as stale whatever their age.
  */
 final class SpendEndpoints {
     private static final JsonFactory JSON =
@@ -25,23 +28,57 @@ final class SpendEndpoints {
     /** A longer barrier could only produce a stale report. */
     private static final Duration BARRIER_TIMEOUT = Duration.ofMillis(SpendReport.MAX_AGE_MILLIS);
 
+    /** The values of {@code allow_stale}. */
+    private enum AllowStale {
+        FALSE,
+        TRUE,
+        /** Allows stale figures only behind a read barrier. */
+        MONOTONIC
+    }
+
+    /**
+     * The outcome of a read barrier.
+     *
+     * @param completeUntilMillis the local ledger has every entry that was committed before this time
+     * @param failure null if a quorum answered
+     */
+    private record Barrier(
+            long completeUntilMillis, @Nullable HttpProblem failure) {
+        boolean isStale(SpendReport report, long nowMillis) {
+            return failure != null || report.isStale(nowMillis);
+        }
+
+        void requireQuorum() {
+            if (failure != null) {
+                throw failure;
+            }
+        }
+    }
+
+    private final WalletAccess wallet;
     private final LedgerClient ledgerClient;
     private final Clock clock;
 
-    SpendEndpoints(LedgerClient ledgerClient, Clock clock) {
-        this.ledgerClient = ledgerClient;
+    SpendEndpoints(WalletAccess wallet, Clock clock) {
+        this.wallet = wallet;
+        this.ledgerClient = new LedgerClient(wallet);
         this.clock = clock;
     }
 
     void getReport(HttpExchange exchange) throws IOException {
-        boolean allowStale = Exchanges.getBoolean(exchange, "allow_stale");
-        long readStartMillis = clock.getEpochMillis();
-        ledgerClient.awaitReadBarrier(BARRIER_TIMEOUT);
-        int index = ledgerClient.requireLocalCampaignIndex(exchange.getPathParameter("id"));
-        SpendReport report = ledgerClient.readLocalLedger(ledger -> ledger.getSpendReport(index, readStartMillis));
-        boolean isStale = report.isStale(clock.getEpochMillis());
+        AllowStale allowStale = parseAllowStale(exchange);
+        String campaignId = exchange.getPathParameter("id");
+        Barrier barrier = awaitBarrier(allowStale);
+        if (allowStale == AllowStale.FALSE
+                || ledgerClient.readLocalLedger(ledger -> ledger.getCampaigns().findIndex(campaignId)) < 0) {
+            barrier.requireQuorum();
+        }
+        int index = ledgerClient.requireLocalCampaignIndex(campaignId);
+        SpendReport report =
+                ledgerClient.readLocalLedger(ledger -> ledger.getSpendReport(index, barrier.completeUntilMillis()));
+        boolean isStale = barrier.isStale(report, clock.getEpochMillis());
         String asOf = formatTime(report.asOfMillis());
-        if (isStale && !allowStale) {
+        if (isStale && allowStale == AllowStale.FALSE) {
             throw new HttpProblem(
                     503,
                     "the report is stale: a cell that may hold money of campaign %s has not reported since %s; allow_stale=true returns the last known figures"
@@ -55,27 +92,59 @@ final class SpendEndpoints {
     }
 
     void listReports(HttpExchange exchange) throws IOException {
-        boolean allowStale = Exchanges.getBoolean(exchange, "allow_stale");
-        long readStartMillis = clock.getEpochMillis();
-        ledgerClient.awaitReadBarrier(BARRIER_TIMEOUT);
+        AllowStale allowStale = parseAllowStale(exchange);
+        Barrier barrier = awaitBarrier(allowStale);
         var ledger = new Ledger(ledgerClient.readLocalLedger(Ledger::captureSnapshot));
+        if (ledger.getCampaigns().size() == 0) {
+            // An empty list has no line to mark as stale.
+            barrier.requireQuorum();
+        }
         long nowMillis = clock.getEpochMillis();
         Map<Long, String> formattedTimes = new HashMap<>();
         try (JsonGenerator output = JSON.createGenerator(exchange.openResponseStream(200, Exchanges.NDJSON))) {
             for (int index = 0; index < ledger.getCampaigns().size(); index++) {
-                SpendReport report = ledger.getSpendReport(index, readStartMillis);
+                SpendReport report = ledger.getSpendReport(index, barrier.completeUntilMillis());
                 String asOf = formattedTimes.computeIfAbsent(report.asOfMillis(), SpendEndpoints::formatTime);
-                writeReport(report, asOf, report.isStale(nowMillis), allowStale, output);
+                writeReport(report, asOf, barrier.isStale(report, nowMillis), allowStale, output);
             }
         }
     }
 
+    private static AllowStale parseAllowStale(HttpExchange exchange) {
+        return AllowStale.valueOf(Exchanges.getChoice(exchange, "allow_stale", "false", "true", "false", "monotonic")
+                .toUpperCase(Locale.ROOT));
+    }
+
+    private Barrier awaitBarrier(AllowStale allowStale) {
+        long startMillis = clock.getEpochMillis();
+        try {
+            ledgerClient.awaitReadBarrier(BARRIER_TIMEOUT);
+            return new Barrier(startMillis, null);
+        } catch (HttpProblem failure) {
+            long lastQuorumMillis = wallet.getLastQuorumMillis();
+            // A replica that has not caught up since its start can be behind its own earlier reports.
+            if (allowStale == AllowStale.MONOTONIC || lastQuorumMillis == 0) {
+                throw failure;
+            }
+            long lastReportMillis = ledgerClient.readLocalLedger(SpendEndpoints::findLastReportMillis);
+            return new Barrier(Math.max(lastQuorumMillis, lastReportMillis), failure);
+        }
+    }
+
+    /** Returns the latest leader timestamp in the ledger. Its entry follows all that were committed before that time. */
+    private static long findLastReportMillis(Ledger ledger) {
+        return ledger.getLeaseTable().getLeases().stream()
+                .mapToLong(lease -> lease.getProgress().asOfMillis())
+                .max()
+                .orElse(0);
+    }
+
     private static void writeReport(
-            SpendReport report, String asOf, boolean isStale, boolean allowStale, JsonGenerator output)
+            SpendReport report, String asOf, boolean isStale, AllowStale allowStale, JsonGenerator output)
             throws IOException {
         output.writeStartObject();
         output.writeStringField("campaign_id", report.campaignId());
-        if (!isStale || allowStale) {
+        if (!isStale || allowStale != AllowStale.FALSE) {
             output.writeNumberField("budget_micros", report.budgetMicros());
             output.writeNumberField("spent_micros", report.spentMicros());
             output.writeNumberField("leased_micros", report.leasedMicros());

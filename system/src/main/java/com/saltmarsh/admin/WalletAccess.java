@@ -17,6 +17,12 @@ public interface WalletAccess {
     /** Completes once this replica has applied every command that was committed before the call. */
     CompletableFuture<Void> requestReadBarrier(Duration timeout);
 
+    /**
+     * Returns the start time, in epoch milliseconds, of the latest barrier or proposal that completed in this process.
+     * It is 0 until the replica has caught up after its start.
+     */
+    long getLastQuorumMillis();
+
     /** Runs {@code reader} on the thread that owns this replica's ledger, without a barrier. */
     <T> CompletableFuture<T> readLedger(Function<Ledger, T> reader);
 

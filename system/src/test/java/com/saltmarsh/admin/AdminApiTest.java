@@ -25,6 +25,7 @@ import com.saltmarsh.transport.Address;
 import com.saltmarsh.transport.EventLoops;
 import io.netty.channel.EventLoopGroup;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -179,7 +180,34 @@ class AdminApiTest {
         wallet.hasQuorum = false;
         putBudget(2_000_000).expectStatus(503);
         reader.sendGet("/v1/campaigns/sale").expectStatus(503);
+        reader.sendGet("/v1/campaigns/sale/spend").expectStatus(503);
+        reader.sendGet("/v1/campaigns/unknown/spend?allow_stale=true").expectStatus(503);
+        reader.sendGet("/v1/spend?allow_stale=monotonic").expectStatus(503);
+    }
+
+    @Test
+    void marksEvenRecentFiguresAsStaleWithoutQuorum() {
+        wallet.openCell(40_000);
+        long reportMillis = wallet.epochMillis + 500;
+        wallet.epochMillis = reportMillis;
+        wallet.applyReport(5_000, 0, 0);
+        String asOf = Instant.ofEpochMilli(reportMillis).toString();
+        wallet.hasQuorum = false;
+        wallet.epochMillis = reportMillis + 100;
+
+        assertThat(reader.sendGet("/v1/spend").getBody()).isEqualTo("{\"campaign_id\":\"sale\",\"stale\":true}\n");
+        for (String path : List.of("/v1/spend", "/v1/campaigns/sale/spend")) {
+            assertThat(reader.sendGet(path + "?allow_stale=true").getBody())
+                    .contains("\"spent_micros\":5000,", asOf, "\"stale\":true");
+        }
+    }
+
+    @Test
+    void refusesStaleFiguresUntilReplicaHasCaughtUp() {
+        wallet.hasQuorum = false;
+        wallet.lastQuorumMillis = 0;
         reader.sendGet("/v1/spend?allow_stale=true").expectStatus(503);
+        reader.sendGet("/v1/campaigns/sale/spend?allow_stale=true").expectStatus(503);
     }
 
     @Test

@@ -23,6 +23,7 @@ final class InMemoryWallet implements WalletAccess, Clock {
     final List<byte[]> requestSamples = new ArrayList<>();
     volatile long epochMillis = 1_800_000_000_000L;
     volatile boolean hasQuorum = true;
+    volatile long lastQuorumMillis;
     /** Runs once, after the next admin command is applied. */
     volatile Runnable afterNextProposal = () -> {};
 
@@ -87,9 +88,16 @@ final class InMemoryWallet implements WalletAccess, Clock {
 
     @Override
     public CompletableFuture<Void> requestReadBarrier(Duration timeout) {
-        return hasQuorum
-                ? CompletableFuture.completedFuture(null)
-                : CompletableFuture.failedFuture(new IllegalStateException("no quorum"));
+        if (!hasQuorum) {
+            return CompletableFuture.failedFuture(new IllegalStateException("no quorum"));
+        }
+        lastQuorumMillis = epochMillis;
+        return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public long getLastQuorumMillis() {
+        return lastQuorumMillis;
     }
 
     @Override

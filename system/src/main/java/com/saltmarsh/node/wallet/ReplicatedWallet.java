@@ -33,8 +33,10 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * A {@link WalletReplica} on the Raft log. The replica is confined to one event loop, which has no sockets and does no
@@ -44,6 +46,8 @@ final class ReplicatedWallet implements WalletAccess {
     private final EventLoop loop = EventLoops.createLoop("wallet");
     private final SecureRandom random = new SecureRandom();
     private final Map<Long, CompletableFuture<CommandResult>> pendingProposals = new ConcurrentHashMap<>();
+    private final AtomicLong lastQuorumMillis = new AtomicLong();
+    private final Clock clock;
     private final WalletReplica replica;
     private final RaftLog log;
     private final ProtocolDriver driver;
@@ -51,6 +55,7 @@ final class ReplicatedWallet implements WalletAccess {
 
     ReplicatedWallet(
             RaftConfig config, RaftTransport transport, Timeouts timeouts, Clock clock, PrometheusRegistry registry) {
+        this.clock = clock;
         replica = new WalletReplica(
                 timeouts, clock, new GrantDeferringLog(this::appendCommand, loop), new EventRecorder(registry));
         driver = new ProtocolDriver(loop, replica);
@@ -77,13 +82,18 @@ final class ReplicatedWallet implements WalletAccess {
         byte[] entry = StorageFormat.ENTRY_CODEC.encode(new LogEntry(proposalId, command));
         var result = new CompletableFuture<CommandResult>();
         pendingProposals.put(proposalId, result);
-        return log.proposeEntry(entry, result, timeout)
+        return trackQuorum(() -> log.proposeEntry(entry, result, timeout))
                 .whenComplete((_, _) -> pendingProposals.remove(proposalId, result));
     }
 
     @Override
     public CompletableFuture<Void> requestReadBarrier(Duration timeout) {
-        return log.requestReadBarrier(timeout);
+        return trackQuorum(() -> log.requestReadBarrier(timeout));
+    }
+
+    @Override
+    public long getLastQuorumMillis() {
+        return lastQuorumMillis.get();
     }
 
     @Override
@@ -101,6 +111,14 @@ final class ReplicatedWallet implements WalletAccess {
     @Override
     public Optional<String> findLeaderName() {
         return log.findLeader().map(ReplicaStatus::name);
+    }
+
+    private <T> CompletableFuture<T> trackQuorum(Supplier<CompletableFuture<T>> request) {
+        long startMillis = clock.getEpochMillis();
+        return request.get().thenApply(result -> {
+            lastQuorumMillis.accumulateAndGet(startMillis, Math::max);
+            return result;
+        });
     }
 
     private void appendCommand(long term, LeaderCommand command) {
