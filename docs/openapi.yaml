@@ -263,6 +263,91 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Cluster"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/replicas:
+    get:
+      operationId: listReplicas
+      tags: [replicas]
+      summary: Get each wallet replica's state. This needs no quorum.
+      responses:
+        "200": {$ref: "#/components/responses/Replicas"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/replicas:change:
+    post:
+      operationId: changeReplicas
+      tags: [replicas]
+      summary: Add and remove replicas in one step. The response follows the commit.
+      security: [{adminToken: []}]
+      parameters:
+        - {name: add, in: query, schema: {type: array, items: {$ref: "#/components/schemas/RaftAddress"}}}
+        - {name: remove, in: query, schema: {type: array, items: {$ref: "#/components/schemas/RaftAddress"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Replicas"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/replicas:transfer-leadership:
+    post:
+      operationId: transferLeadership
+      tags: [replicas]
+      summary: Make the given replica, or any live follower, the leader
+      security: [{adminToken: []}]
+      parameters:
+        - {name: to, in: query, schema: {$ref: "#/components/schemas/RaftAddress"}}
+      responses:
+        "200": {$ref: "#/components/responses/Replicas"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/replicas:override-vote-filter:
+    post:
+      operationId: overrideVoteFilter
+      tags: [replicas]
+      summary: Let a restarted replica vote without its peers. With an emptied or restored disk, this can overspend.
+      security: [{adminToken: []}]
+      parameters:
+        - {name: replica, in: query, required: true, schema: {$ref: "#/components/schemas/RaftAddress"}}
+      responses:
+        "200": {$ref: "#/components/responses/Replicas"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/tokens:
+    get:
+      operationId: listTokens
+      tags: [tokens]
+      summary: List the tokens of all wallet replicas and gateways, without secrets
+      security: [{adminToken: []}]
+      responses:
+        "200":
+          description: Every token that any answering node has
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/TokenList"}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: addToken
+      tags: [tokens]
+      summary: Create a token on every wallet replica and gateway
+      security: [{adminToken: []}]
+      parameters:
+        - {name: name, in: query, required: true, schema: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._@-]{0,63}$"}}
+        - {name: scope, in: query, required: true, schema: {$ref: "#/components/schemas/Scope"}}
+      responses:
+        "201":
+          description: Every node accepts the token. No other call returns its secret.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/NewToken"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/tokens/{name}:
+    delete:
+      operationId: revokeToken
+      tags: [tokens]
+      summary: Revoke a token other than the caller's. After a 503, the listed nodes may still accept it.
+      security: [{adminToken: []}]
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: No node accepts the token
+          content:
+            application/json:
+              schema: {type: object, required: [revoked], properties: {revoked: {type: string}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/receipts:
     get:
       operationId: exportReceipts
@@ -429,6 +514,15 @@ components:
       content:
         application/json:
           schema: {$ref: "#/components/schemas/Cluster"}
+    Replicas:
+      description: The members of the group, and other replicas that answer
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [replicas]
+            properties:
+              replicas: {type: array, items: {$ref: "#/components/schemas/Replica"}}
     RefusedBid:
       description: The request is malformed (400), unauthenticated (401), too large (413) or not JSON (415)
       headers:
@@ -436,8 +530,8 @@ components:
           schema: {type: string, minLength: 1}
     Problem:
       description: >-
-        400 invalid input; 401 no valid token; 403 read-only token; 404 not found; 409 budget below spend, or lease in
-        another state; 412 failed precondition; 413 body too large; 415 wrong media type; 503 no quorum, stale report,
+        400 invalid input; 401 no valid token; 403 read-only token; 404 not found; 409 budget below spend, or another
+        conflict with the state; 412 failed precondition; 413 body too large; 415 wrong media type; 503 no quorum, stale report,
         or change still pending.
       content:
         application/problem+json:
@@ -596,6 +690,36 @@ components:
               catalog_version: {type: integer}
               as_of: {$ref: "#/components/schemas/Time"}
               bidders: {type: array, items: {type: string}}
+    RaftAddress: {type: string, description: "HOST:PORT of a replica's Raft port"}
+    Replica:
+      type: object
+      required: [address, name, state, term, last_log_index, awaited_peers]
+      properties:
+        address: {$ref: "#/components/schemas/RaftAddress"}
+        name: {type: string}
+        state: {enum: [leader, follower, waiting, unreachable, not-a-member, other-cluster, no-cluster-id]}
+        term: {type: integer}
+        last_log_index: {type: integer}
+        awaited_peers: {type: array, items: {$ref: "#/components/schemas/RaftAddress"}}
+    Scope: {enum: [bid, read-only, admin]}
+    NewToken:
+      type: object
+      required: [name, scope, secret]
+      properties: {name: {type: string}, scope: {$ref: "#/components/schemas/Scope"}, secret: {type: string}}
+    TokenList:
+      type: object
+      required: [tokens, node_errors]
+      properties:
+        tokens:
+          type: array
+          items:
+            type: object
+            required: [name, scope, missing_on]
+            properties:
+              name: {type: string}
+              scope: {$ref: "#/components/schemas/Scope"}
+              missing_on: {type: array, items: {type: string}, description: The answering nodes that lack the token}
+        node_errors: {type: array, items: {type: string}, description: The nodes whose tokens are unknown}
     BidResponse:
       type: object
       required: [id, seatbid]

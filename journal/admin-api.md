@@ -41,6 +41,16 @@ campaign whose change was refused, so the previous values are restored before th
 | Let bidders trace one campaign on request | Not built: it needs messages at two levels, and a second match per request while it runs |
 | Replay the gateways' latest requests on a wallet replica | Chosen: the bid path only retains request bodies. A sample can miss rare matches, so the response gives its size |
 
+## Tokens through the API
+
+Each node reads its own token file, so a rotation meant copying that file to every machine.
+
+| Option | Result |
+|---|---|
+| Edit only the file of the replica that got the call | Not built: a 200 for a revocation would leave the token valid on every gateway |
+| Keep tokens in the ledger, and send them to gateways with the catalog | Not built: a stopped node would catch up by itself, but a restored backup would revive revoked tokens, and a replica without a quorum could not authenticate the calls that repair it |
+| Edit every node's file through its peer port | Chosen. The file stays the only source. A node that is down misses a revocation, so the call fails and names it |
+
 ## CSV
 
 One row per campaign would need JSON in a cell for creatives, which nobody can edit in a spreadsheet. One row per

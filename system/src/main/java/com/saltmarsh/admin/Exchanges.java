@@ -6,6 +6,7 @@ import com.saltmarsh.http.HttpProblem;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Supplier;
 
 /** The conventions that all admin endpoints share for query parameters and JSON responses. */
 final class Exchanges {
@@ -38,6 +39,23 @@ final class Exchanges {
             throw new HttpProblem(400, "%s=%s must be one of %s".formatted(name, value, List.of(choices)));
         }
         return value.toLowerCase(Locale.ROOT);
+    }
+
+    static String requireParameter(HttpExchange exchange, String name) {
+        String value = exchange.getQueryParameter(name);
+        if (value == null) {
+            throw new HttpProblem(400, "query parameter %s is required".formatted(name));
+        }
+        return value;
+    }
+
+    /** Runs {@code parser}, and turns its {@link IllegalArgumentException} into status 400. */
+    static <T> T parseInput(Supplier<T> parser) {
+        try {
+            return parser.get();
+        } catch (IllegalArgumentException exception) {
+            throw new HttpProblem(400, String.valueOf(exception.getMessage()));
+        }
     }
 
     static boolean getBoolean(HttpExchange exchange, String name) {

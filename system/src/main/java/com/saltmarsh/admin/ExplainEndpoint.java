@@ -3,9 +3,8 @@ package com.saltmarsh.admin;
 import static com.saltmarsh.campaign.Dollars.CPM;
 import static com.saltmarsh.campaign.Dollars.TOTAL;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.saltmarsh.campaign.Campaign;
+import com.saltmarsh.http.ApiJson;
 import com.saltmarsh.http.HttpExchange;
 import com.saltmarsh.protocol.Clock;
 import com.saltmarsh.protocol.ledger.Ledger;
@@ -17,8 +16,6 @@ import java.util.Objects;
 
 /** Says why a campaign is not spending, from the ledger and from a replay of recent requests on this replica. */
 final class ExplainEndpoint {
-    private static final ObjectMapper JSON =
-            new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
 
     record Reason(String code, String message) {}
 
@@ -65,7 +62,7 @@ final class ExplainEndpoint {
                 report.inDoubtMicros(),
                 isStale,
                 sample);
-        Exchanges.sendJson(exchange, 200, JSON.valueToTree(explanation));
+        Exchanges.sendJson(exchange, 200, ApiJson.MAPPER.valueToTree(explanation));
     }
 
     private static void addScheduleReasons(Campaign campaign, Instant now, List<Reason> reasons) {

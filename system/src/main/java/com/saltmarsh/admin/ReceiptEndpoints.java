@@ -1,10 +1,9 @@
 package com.saltmarsh.admin;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.saltmarsh.admin.format.ReceiptWriter;
 import com.saltmarsh.admin.format.TimeParser;
+import com.saltmarsh.http.ApiJson;
 import com.saltmarsh.http.HttpExchange;
 import com.saltmarsh.http.HttpProblem;
 import com.saltmarsh.protocol.Clock;
@@ -28,8 +27,6 @@ import org.slf4j.LoggerFactory;
 /** Exports, reconciles and prunes receipts. */
 final class ReceiptEndpoints {
     private static final Logger LOG = LoggerFactory.getLogger(ReceiptEndpoints.class);
-    private static final ObjectMapper JSON =
-            new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
 
     private final LedgerClient ledgerClient;
     private final ReceiptScans scans;
@@ -87,13 +84,15 @@ final class ReceiptEndpoints {
         Exchanges.requireKnownParameters(exchange);
         Ledger ledger = ledgerClient.copyLedger();
         scans.sendResult(
-                exchange, context -> JSON.valueToTree(ReplicationStatus.fetchStatus(ledger, context.clients())));
+                exchange,
+                context -> ApiJson.MAPPER.valueToTree(ReplicationStatus.fetchStatus(ledger, context.clients())));
     }
 
     void reconcileReceipts(HttpExchange exchange) throws IOException {
         Exchanges.requireKnownParameters(exchange, "progress");
         Ledger ledger = copyCompleteLedger();
-        scans.sendResult(exchange, context -> JSON.valueToTree(Reconciliation.reconcileReceipts(ledger, context)));
+        scans.sendResult(
+                exchange, context -> ApiJson.MAPPER.valueToTree(Reconciliation.reconcileReceipts(ledger, context)));
     }
 
     void pruneReceipts(HttpExchange exchange) throws IOException {
@@ -121,7 +120,8 @@ final class ReceiptEndpoints {
                                         reconciliation.mismatches().size(),
                                         reconciliation.missingExtents().size()));
             }
-            ObjectNode result = JSON.createObjectNode()
+            ObjectNode result = ApiJson.MAPPER
+                    .createObjectNode()
                     .put("before", Instant.ofEpochMilli(beforeMillis).toString())
                     .put("dry_run", isDryRun)
                     .put("pruned_count", plan.receiptCount());

@@ -9,6 +9,7 @@ import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -33,8 +34,17 @@ abstract class AdminApiCommand implements Callable<Integer> {
 
     abstract void runCommand(AdminClient client) throws IOException;
 
+    /** Returns whether the command ran without the admin API, which its options can request. */
+    boolean tryRunWithoutApi() throws IOException, InterruptedException {
+        return false;
+    }
+
+    boolean hasAddressOption() {
+        return clientOptions.hasAddressOption();
+    }
+
     @Override
-    public final Integer call() throws IOException {
+    public final Integer call() throws IOException, InterruptedException {
         // The JVM decodes arguments in the locale's encoding, and silently replaces what does not fit.
         if (spec.commandLine().getParseResult().originalArgs().stream()
                 .anyMatch(argument -> argument.contains("\uFFFD"))) {
@@ -42,8 +52,12 @@ abstract class AdminApiCommand implements Callable<Integer> {
                     "an argument is not valid in the locale's encoding=%s; set LC_ALL=C.UTF-8"
                             .formatted(System.getProperty("native.encoding")));
         }
-        try (AdminClient client = clientOptions.createClient()) {
-            runCommand(client);
+        try {
+            if (!tryRunWithoutApi()) {
+                try (AdminClient client = clientOptions.createClient()) {
+                    runCommand(client);
+                }
+            }
         } catch (AdminApiException exception) {
             if (isJson) {
                 output.println(exception.getProblem());
@@ -57,6 +71,10 @@ abstract class AdminApiCommand implements Callable<Integer> {
 
     static String formatCampaignPath(String campaignId) {
         return "/v1/campaigns/" + AdminClient.encodeComponent(campaignId);
+    }
+
+    static String joinValues(JsonNode array) {
+        return array.valueStream().map(JsonNode::asText).collect(Collectors.joining(","));
     }
 
     /** Returns {@code &name=value}, or nothing if {@code value} is null. */

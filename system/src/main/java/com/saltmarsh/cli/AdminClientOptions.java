@@ -39,6 +39,10 @@ final class AdminClientOptions {
     @Mixin
     private TrustOptions trustOptions;
 
+    boolean hasAddressOption() {
+        return walletUrls != null || clusterDirectory != null;
+    }
+
     AdminClient createClient() throws IOException {
         if (walletUrls != null && clusterDirectory != null) {
             throw new IllegalArgumentException("--wallet-url and --data-dir are mutually exclusive");

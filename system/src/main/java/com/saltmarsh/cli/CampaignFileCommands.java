@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.saltmarsh.admin.client.AdminApiException;
 import com.saltmarsh.admin.client.AdminClient;
 import com.saltmarsh.admin.format.CampaignBatch;
+import com.saltmarsh.http.ApiJson;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -158,7 +159,7 @@ final class CampaignFileCommands {
                 Files.write(Path.of(file), content);
                 output.println(
                         isJson
-                                ? JsonOutput.formatJson(Map.of("file", file, "bytes", content.length))
+                                ? ApiJson.MAPPER.writeValueAsString(Map.of("file", file, "bytes", content.length))
                                 : "Wrote %,d bytes to %s".formatted(content.length, file));
             }
         }

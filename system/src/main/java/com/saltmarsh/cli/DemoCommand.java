@@ -3,6 +3,7 @@ package com.saltmarsh.cli;
 import com.saltmarsh.cluster.ClusterNode;
 import com.saltmarsh.cluster.LocalCluster;
 import com.saltmarsh.cluster.NodeRole;
+import com.saltmarsh.http.ApiJson;
 import com.saltmarsh.load.LoadGenerator;
 import com.saltmarsh.load.LoadListener;
 import com.saltmarsh.load.LoadOptions;
@@ -97,7 +98,7 @@ final class DemoCommand implements Callable<Integer> {
             var _ = Thread.interrupted();
             cluster.kill();
         }
-        System.out.println(isJson ? JsonOutput.formatJson(report) : "\n" + report.formatText());
+        System.out.println(isJson ? ApiJson.MAPPER.writeValueAsString(report) : "\n" + report.formatText());
         if (report.isValid()) {
             PathUtils.deleteDirectory(directory);
         }

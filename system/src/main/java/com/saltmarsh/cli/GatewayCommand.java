@@ -1,5 +1,6 @@
 package com.saltmarsh.cli;
 
+import com.saltmarsh.admin.TokenService;
 import com.saltmarsh.node.NodeContext;
 import com.saltmarsh.node.NodeOptions;
 import com.saltmarsh.node.NodeProcess;
@@ -89,6 +90,7 @@ final class GatewayCommand implements Callable<Integer> {
                 ReceiptNode.open(nodeOptions.getDataDirectory(), process.getTls(), process.getRegistry());
         var cell = new CellNode(context, config, receipts::startLog);
         var gateway = new GatewayNode(context, cell, process.getHttpBinding(), process.getTokens());
+        var tokenService = new TokenService(nodeOptions.getSecretsDirectory(), process.getTokens());
         context.transport()
                 .listen(
                         nodeOptions.getPeerListenAddress(),
@@ -96,7 +98,9 @@ final class GatewayCommand implements Callable<Integer> {
                                 StreamConnection.SERVICE,
                                 cell::createStreamListener,
                                 ReceiptNode.SERVICE,
-                                receipts::createListener));
+                                receipts::createListener,
+                                TokenService.SERVICE,
+                                () -> tokenService));
         cell.joinCluster();
         process.runUntilSigterm(() -> {
             try (receipts) {

@@ -1,5 +1,6 @@
 package com.saltmarsh.cli;
 
+import com.saltmarsh.http.ApiJson;
 import com.saltmarsh.load.LoadGenerator;
 import com.saltmarsh.load.LoadOptions;
 import com.saltmarsh.load.LoadSummary;
@@ -115,7 +116,7 @@ final class LoadCommand implements Callable<Integer> {
         Workload workload =
                 new Workload(workloadOptions.createSpec(Objects.requireNonNullElseGet(startTime, Instant::now)));
         LoadSummary summary = new LoadGenerator(workload, target, options, System.err::println).runLoad(recordFile);
-        System.out.println(isJson ? JsonOutput.formatJson(summary) : summary.formatLine());
+        System.out.println(isJson ? ApiJson.MAPPER.writeValueAsString(summary) : summary.formatLine());
         return 0;
     }
 }

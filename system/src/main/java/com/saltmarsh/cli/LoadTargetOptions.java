@@ -66,10 +66,7 @@ final class LoadTargetOptions {
             return value.strip();
         }
         List<Token> tokens = secretsDirectory == null ? List.of() : new TokenFile(secretsDirectory).readTokens();
-        return tokens.stream()
-                .filter(token -> token.scope() == scope)
-                .map(Token::secret)
-                .findFirst()
+        return Token.findSecret(tokens, scope)
                 .orElseThrow(() -> new IllegalArgumentException(
                         "no %s token; set %s, or give --secrets-dir".formatted(scope.getLabel(), variable)));
     }

@@ -1,21 +1,18 @@
 package com.saltmarsh.cli;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.saltmarsh.admin.ReplicaAdministrator;
+import com.saltmarsh.admin.client.AdminClient;
 import com.saltmarsh.node.DataDirectory;
 import com.saltmarsh.raft.ClusterIdentity;
-import com.saltmarsh.raft.RaftClient;
 import com.saltmarsh.raft.RaftTransport;
-import com.saltmarsh.raft.ReplicaStatus;
 import com.saltmarsh.security.ClusterTls;
 import com.saltmarsh.transport.Address;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -23,19 +20,9 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** The subcommands of {@code saltmarsh wallet}. They use the Raft ports, which answer without a quorum. */
+/** The subcommands of {@code saltmarsh wallet} that create and administer the group of replicas. */
 final class ReplicaCommands {
-    private static final long TIMEOUT_MILLIS = 5_000;
-
     private ReplicaCommands() {}
-
-    private static RaftClient createClient(SecretsDirectoryOption secrets) throws IOException {
-        return new RaftClient(new RaftTransport(ClusterTls.load(secrets.getPath())), TIMEOUT_MILLIS);
-    }
-
-    private static List<String> formatAddresses(List<Address> addresses) {
-        return addresses.stream().map(Address::toString).toList();
-    }
 
     static final class ReplicasOption {
         @Option(
@@ -48,7 +35,7 @@ final class ReplicaCommands {
         private List<Address> addresses;
 
         List<String> listAddresses() {
-            return formatAddresses(addresses);
+            return addresses.stream().map(Address::toString).toList();
         }
     }
 
@@ -58,7 +45,8 @@ final class ReplicaCommands {
                 "Create a new cluster with an empty ledger.",
                 "Run it once, on one replica, before its first start. The other replicas copy the cluster id from it, "
                         + "as does a replica that has lost its disk."
-            })
+            },
+            footer = {"", "Example:", "  saltmarsh wallet format --data-dir wallet-0 --replicas 127.0.0.1:7402"})
     static final class Format implements Callable<Integer> {
         @Mixin
         private ReplicasOption replicas;
@@ -81,75 +69,90 @@ final class ReplicaCommands {
         }
     }
 
-    @Command(name = "status", description = "Show each replica's state. Exits with 1 if there is no leader.")
-    static final class Status implements Callable<Integer> {
-        record Row(
-                String address, String name, String state, long term, long lastLogIndex, List<String> awaitedPeers) {}
+    /** Runs one operation, through the admin API or the Raft ports, and prints the state of each replica after it. */
+    abstract static class GroupCommand extends AdminApiCommand {
+        @Option(
+                names = "--replicas",
+                split = ",",
+                paramLabel = "HOST:PORT",
+                defaultValue = "${env:SALTMARSH_REPLICAS}",
+                description =
+                        "Use these Raft ports, which need no token, unless --wallet-url or --data-dir is given. Default: $SALTMARSH_REPLICAS.")
+        private List<String> raftAddresses = new ArrayList<>();
 
-        @Mixin
-        private ReplicasOption replicas;
+        @Option(
+                names = "--secrets-dir",
+                paramLabel = "DIR",
+                defaultValue = "${env:SALTMARSH_SECRETS_DIR}",
+                description = "The certificates for --replicas. Default: $SALTMARSH_SECRETS_DIR.")
+        private @Nullable Path secretsDirectory;
 
-        @Mixin
-        private SecretsDirectoryOption secrets;
+        abstract JsonNode callApi(AdminClient client) throws IOException;
 
-        @Option(names = "--json", description = "Print JSON.")
-        private boolean isJson;
+        abstract void callRaftPorts(ReplicaAdministrator administrator) throws InterruptedException;
 
         @Override
-        public Integer call() throws IOException {
-            List<ReplicaStatus> statuses = createClient(secrets).probeReplicas(replicas.listAddresses());
-            ReplicaStatus newest = statuses.stream()
-                    .max(Comparator.comparing(ReplicaStatus::lastLogId)
-                            .thenComparing(status -> status.identity() != null))
-                    .orElseThrow(
-                            () -> new IOException("none of replicas=%s answers".formatted(replicas.listAddresses())));
-            Map<String, Row> rows = new TreeMap<>();
-            newest.members()
-                    .forEach(address -> rows.put(address, new Row(address, "", "unreachable", 0, 0, List.of())));
-            for (ReplicaStatus status : statuses) {
-                rows.put(
-                        status.address(),
-                        new Row(
-                                status.address(),
-                                status.name(),
-                                describeState(status, newest),
-                                status.term(),
-                                status.lastLogId().index(),
-                                status.awaitedPeers()));
-            }
-            if (isJson) {
-                System.out.println(new ObjectMapper()
-                        .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-                        .writeValueAsString(rows.values()));
-            } else {
-                var table = new TextTable("ADDRESS", "NAME", "STATE", "TERM", "LAST INDEX", "WAITS FOR");
-                rows.values()
-                        .forEach(row -> table.addRow(
-                                row.address(),
-                                row.name(),
-                                row.state(),
-                                row.term(),
-                                row.lastLogIndex(),
-                                String.join(",", row.awaitedPeers())));
-                System.out.print(table);
-            }
-            return statuses.stream().anyMatch(ReplicaStatus::isLeader) ? 0 : 1;
+        void runCommand(AdminClient client) throws IOException {
+            printReplicas(callApi(client));
         }
 
-        private static String describeState(ReplicaStatus status, ReplicaStatus newest) {
-            if (status.identity() == null) {
-                return "no-cluster-id";
+        @Override
+        boolean tryRunWithoutApi() throws IOException, InterruptedException {
+            if (raftAddresses.isEmpty() || hasAddressOption()) {
+                return false;
             }
-            if (!status.identity().equals(newest.identity())) {
-                return "other-cluster";
+            if (secretsDirectory == null) {
+                throw new IllegalArgumentException("--replicas needs --secrets-dir; or give --wallet-url");
             }
-            if (!newest.members().contains(status.address())) {
-                return "not-a-member";
+            var administrator =
+                    new ReplicaAdministrator(new RaftTransport(ClusterTls.load(secretsDirectory)), raftAddresses);
+            callRaftPorts(administrator);
+            printReplicas(administrator.describeReplicas());
+            return true;
+        }
+
+        void printReplicas(JsonNode group) throws IOException {
+            if (isJson) {
+                group.path("replicas").forEach(output::println);
+                return;
             }
-            if (!status.awaitedPeers().isEmpty()) {
-                return "waiting";
+            var table = new TextTable("ADDRESS", "NAME", "STATE", "TERM", "LAST INDEX", "WAITS FOR");
+            for (JsonNode replica : group.path("replicas")) {
+                table.addRow(
+                        replica.path("address").asText(),
+                        replica.path("name").asText(),
+                        replica.path("state").asText(),
+                        replica.path("term").asLong(),
+                        replica.path("last_log_index").asLong(),
+                        joinValues(replica.path("awaited_peers")));
             }
-            return status.isLeader() ? "leader" : "follower";
+            output.print(table);
+        }
+
+        static JsonNode postChange(AdminClient client, String verb, String parameters) throws IOException {
+            return client.sendJson("POST", "/v1/replicas:" + verb + "?" + parameters, Map.of());
+        }
+    }
+
+    @Command(
+            name = "status",
+            description = "Show each replica's state. Exits with 1 if there is no leader.",
+            footer = {"", "Example:", "  saltmarsh wallet status --json"})
+    static final class Status extends GroupCommand {
+        @Override
+        JsonNode callApi(AdminClient client) throws IOException {
+            return client.getJson("/v1/replicas");
+        }
+
+        @Override
+        void callRaftPorts(ReplicaAdministrator administrator) {}
+
+        @Override
+        void printReplicas(JsonNode group) throws IOException {
+            super.printReplicas(group);
+            if (!group.findValuesAsText("state").contains("leader")) {
+                throw new IOException("the wallet has no leader");
+            }
         }
     }
 
@@ -162,12 +165,7 @@ final class ReplicaCommands {
             },
             footerHeading = "%nExample:%n",
             footer = "  saltmarsh wallet change-replicas --add host-d:7402 --remove host-a:7402")
-    static final class ChangeReplicas implements Callable<Integer> {
-        @Mixin
-        private ReplicasOption replicas;
-
-        @Mixin
-        private SecretsDirectoryOption secrets;
+    static final class ChangeReplicas extends GroupCommand {
 
         @Option(names = "--add", split = ",", paramLabel = "HOST:PORT", description = "Raft addresses to add.")
         private List<Address> added = new ArrayList<>();
@@ -176,37 +174,45 @@ final class ReplicaCommands {
         private List<Address> removed = new ArrayList<>();
 
         @Override
-        public Integer call() throws IOException, InterruptedException {
-            if (added.isEmpty() && removed.isEmpty()) {
-                throw new IllegalArgumentException("--add or --remove is required");
-            }
-            createClient(secrets)
-                    .changeMembers(replicas.listAddresses(), formatAddresses(added), formatAddresses(removed));
-            System.out.printf("Committed: added %s, removed %s.%n", added, removed);
+        JsonNode callApi(AdminClient client) throws IOException {
+            var parameters = new StringBuilder();
+            added.forEach(address -> parameters.append(formatParameter("add", address.toString())));
+            removed.forEach(address -> parameters.append(formatParameter("remove", address.toString())));
+            return postChange(client, "change", parameters.toString());
+        }
+
+        @Override
+        void callRaftPorts(ReplicaAdministrator administrator) throws InterruptedException {
+            administrator.changeReplicas(added, removed);
+        }
+
+        @Override
+        void printReplicas(JsonNode group) throws IOException {
+            super.printReplicas(group);
             if (!removed.isEmpty()) {
-                System.out.println("Stop each removed replica, and unregister it with 'saltmarsh node remove NAME'.");
+                System.err.println("Stop each removed replica, and unregister it with 'saltmarsh node remove NAME'.");
             }
-            return 0;
         }
     }
 
-    @Command(name = "transfer-leadership", description = "Make another replica the leader.")
-    static final class TransferLeadership implements Callable<Integer> {
-        @Mixin
-        private ReplicasOption replicas;
-
-        @Mixin
-        private SecretsDirectoryOption secrets;
+    @Command(
+            name = "transfer-leadership",
+            description = "Make another replica the leader.",
+            footer = {"", "Example:", "  saltmarsh wallet transfer-leadership --to host-b:7402"})
+    static final class TransferLeadership extends GroupCommand {
 
         @Option(names = "--to", paramLabel = "HOST:PORT", description = "The new leader. Default: any live follower.")
         private @Nullable Address target;
 
         @Override
-        public Integer call() throws IOException, InterruptedException {
-            ReplicaStatus leader = createClient(secrets)
-                    .transferLeadership(replicas.listAddresses(), target == null ? "" : target.toString());
-            System.out.printf("%s at %s leads term %d.%n", leader.name(), leader.address(), leader.term());
-            return 0;
+        JsonNode callApi(AdminClient client) throws IOException {
+            return postChange(
+                    client, "transfer-leadership", formatParameter("to", target == null ? null : target.toString()));
+        }
+
+        @Override
+        void callRaftPorts(ReplicaAdministrator administrator) throws InterruptedException {
+            administrator.transferLeadership(target);
         }
     }
 
@@ -216,19 +222,21 @@ final class ReplicaCommands {
                 "Let a restarted replica vote although a peer does not answer.",
                 "This is safe if the replica's disk is the one that it last ran on. If that disk was emptied or "
                         + "restored, commits that only the silent peers hold are lost, and budgets can be overspent."
-            })
-    static final class OverrideVoteFilter implements Callable<Integer> {
-        @Mixin
-        private SecretsDirectoryOption secrets;
+            },
+            footer = {"", "Example:", "  saltmarsh wallet override-vote-filter host-b:7402"})
+    static final class OverrideVoteFilter extends GroupCommand {
 
         @Parameters(paramLabel = "HOST:PORT", description = "The Raft address of the waiting replica.")
         private Address address;
 
         @Override
-        public Integer call() throws IOException {
-            createClient(secrets).overrideVoteFilter(address.toString());
-            System.out.printf("%s participates until its next restart.%n", address);
-            return 0;
+        JsonNode callApi(AdminClient client) throws IOException {
+            return postChange(client, "override-vote-filter", formatParameter("replica", address.toString()));
+        }
+
+        @Override
+        void callRaftPorts(ReplicaAdministrator administrator) {
+            administrator.overrideVoteFilter(address);
         }
     }
 }

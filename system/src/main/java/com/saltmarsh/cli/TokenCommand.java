@@ -1,70 +1,156 @@
 package com.saltmarsh.cli;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.saltmarsh.admin.TokenApi;
+import com.saltmarsh.admin.client.AdminClient;
 import com.saltmarsh.security.Scope;
 import com.saltmarsh.security.Token;
 import com.saltmarsh.security.TokenFile;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.ScopeType;
 
 /** {@code saltmarsh token}. */
 @Command(
         name = "token",
-        description = {
-            "Add, list and revoke bearer tokens.",
-            "A node applies a change to its token file within 1 s. Copy the file to the other machines."
-        },
+        description = "Add, list and revoke bearer tokens on every wallet replica and gateway.",
+        subcommands = {TokenCommand.Add.class, TokenCommand.ListAll.class, TokenCommand.Revoke.class},
         footer = {
             "",
             "Example, a rotation without downtime:",
-            "  saltmarsh token add exchange-2 --scope bid --secrets-dir /etc/saltmarsh",
+            "  saltmarsh token add exchange-2 --scope bid",
             "  # Once every caller uses the new token:",
-            "  saltmarsh token revoke bid --secrets-dir /etc/saltmarsh"
+            "  saltmarsh token revoke bid"
         })
 final class TokenCommand {
-    @Option(names = "--json", scope = ScopeType.INHERIT, description = "Print one JSON object per token.")
-    private boolean isJson;
+    private TokenCommand() {}
 
-    @Command(name = "add", description = "Create a token and print its secret.")
-    void addToken(
-            @Parameters(paramLabel = "NAME", description = "The name shown in the audit log.") String name,
-            @Option(names = "--scope", required = true, paramLabel = "SCOPE", description = "bid, read-only or admin.")
-                    String scope,
-            @Mixin SecretsDirectoryOption secretsDirectory)
-            throws IOException {
-        Token token = new TokenFile(secretsDirectory.getPath()).addToken(name, Scope.parse(scope));
-        System.out.println(isJson ? toJson(token).put("secret", token.secret()) : token.secret());
-    }
+    abstract static class Subcommand extends AdminApiCommand {
+        @Option(
+                names = "--secrets-dir",
+                paramLabel = "DIR",
+                description = "Use only the token file in DIR, which needs neither a token nor a running cluster.")
+        private @Nullable Path secretsDirectory;
 
-    @Command(name = "list", description = "List the tokens' names and scopes, without their secrets.")
-    void listTokens(@Mixin SecretsDirectoryOption secretsDirectory) throws IOException {
-        for (Token token : new TokenFile(secretsDirectory.getPath()).readTokens()) {
-            System.out.println(
-                    isJson
-                            ? toJson(token)
-                            : "%-24s %s".formatted(token.name(), token.scope().getLabel()));
+        abstract JsonNode callApi(AdminClient client) throws IOException;
+
+        /** Returns the same form as {@link #callApi}. */
+        abstract JsonNode applyToFile(TokenFile file) throws IOException;
+
+        abstract void printResult(JsonNode result);
+
+        @Override
+        void runCommand(AdminClient client) throws IOException {
+            printResult(callApi(client));
+        }
+
+        @Override
+        boolean tryRunWithoutApi() throws IOException {
+            if (secretsDirectory == null) {
+                return false;
+            }
+            if (hasAddressOption()) {
+                throw new IllegalArgumentException("--secrets-dir excludes --wallet-url and --data-dir");
+            }
+            printResult(applyToFile(new TokenFile(secretsDirectory)));
+            return true;
         }
     }
 
-    @Command(name = "revoke", description = "Delete a token.")
-    void revokeToken(
-            @Parameters(paramLabel = "NAME", description = "The token's name.") String name,
-            @Mixin SecretsDirectoryOption secretsDirectory)
-            throws IOException {
-        new TokenFile(secretsDirectory.getPath()).revokeToken(name);
-        System.out.println(
-                isJson ? JsonNodeFactory.instance.objectNode().put("revoked", name) : "Revoked token " + name);
+    @Command(
+            name = "add",
+            description = "Create a token and print its secret.",
+            footer = {"", "Example:", "  saltmarsh token add dashboard --scope read-only"})
+    static final class Add extends Subcommand {
+        @Parameters(paramLabel = "NAME", description = "The name shown in the audit log.")
+        private String name;
+
+        @Option(names = "--scope", required = true, paramLabel = "SCOPE", description = "bid, read-only or admin.")
+        private String scope;
+
+        @Override
+        JsonNode callApi(AdminClient client) throws IOException {
+            return client.sendJson(
+                    "POST", "/v1/tokens?" + formatParameter("name", name) + formatParameter("scope", scope), Map.of());
+        }
+
+        @Override
+        JsonNode applyToFile(TokenFile file) throws IOException {
+            Token token = file.addToken(name, Scope.parse(scope));
+            return TokenApi.describeToken(name, token.scope()).put("secret", token.secret());
+        }
+
+        @Override
+        void printResult(JsonNode result) {
+            output.println(isJson ? result : result.path("secret").asText());
+        }
     }
 
-    private static ObjectNode toJson(Token token) {
-        return JsonNodeFactory.instance
-                .objectNode()
-                .put("name", token.name())
-                .put("scope", token.scope().getLabel());
+    @Command(
+            name = "list",
+            description = "List the tokens' names and scopes, and the nodes that lack each.",
+            footer = {"", "Example:", "  saltmarsh token list --json"})
+    static final class ListAll extends Subcommand {
+        @Override
+        JsonNode callApi(AdminClient client) throws IOException {
+            return client.getJson("/v1/tokens");
+        }
+
+        @Override
+        JsonNode applyToFile(TokenFile file) throws IOException {
+            ObjectNode result = JsonNodeFactory.instance.objectNode();
+            ArrayNode tokens = result.putArray("tokens");
+            file.readTokens().forEach(token -> tokens.add(TokenApi.describeToken(token.name(), token.scope())));
+            return result;
+        }
+
+        @Override
+        void printResult(JsonNode result) {
+            result.path("node_errors").forEach(error -> System.err.println("warning: " + error.asText()));
+            if (isJson) {
+                result.path("tokens").forEach(output::println);
+                return;
+            }
+            var table = new TextTable("NAME", "SCOPE", "MISSING ON");
+            for (JsonNode token : result.path("tokens")) {
+                table.addRow(
+                        token.path("name").asText(),
+                        token.path("scope").asText(),
+                        joinValues(token.path("missing_on")));
+            }
+            output.print(table);
+        }
+    }
+
+    @Command(
+            name = "revoke",
+            description = "Delete a token.",
+            footer = {"", "Example:", "  saltmarsh token revoke dashboard"})
+    static final class Revoke extends Subcommand {
+        @Parameters(paramLabel = "NAME", description = "The token's name.")
+        private String name;
+
+        @Override
+        JsonNode callApi(AdminClient client) throws IOException {
+            return client.sendJson("DELETE", "/v1/tokens/" + AdminClient.encodeComponent(name), Map.of());
+        }
+
+        @Override
+        JsonNode applyToFile(TokenFile file) throws IOException {
+            file.revokeToken(name);
+            return JsonNodeFactory.instance.objectNode().put("revoked", name);
+        }
+
+        @Override
+        void printResult(JsonNode result) {
+            output.println(isJson ? result : "Revoked token " + name);
+        }
     }
 }

@@ -1,5 +1,6 @@
 package com.saltmarsh.cli;
 
+import com.saltmarsh.http.ApiJson;
 import com.saltmarsh.verify.FaultEvent;
 import com.saltmarsh.verify.VerificationReport;
 import com.saltmarsh.verify.Verifier;
@@ -91,7 +92,7 @@ final class VerifyCommand implements Callable<Integer> {
                 Duration.ofMillis(latencyLimitMillis));
         System.err.println("Judging " + recordFiles);
         VerificationReport report = Verifier.verifyRecords(recordFiles, options);
-        System.out.println(isJson ? JsonOutput.formatJson(report) : report.formatText());
+        System.out.println(isJson ? ApiJson.MAPPER.writeValueAsString(report) : report.formatText());
         if (timelineFile != null) {
             try (Writer writer = Files.newBufferedWriter(timelineFile)) {
                 report.timeline().writeCsv(writer);

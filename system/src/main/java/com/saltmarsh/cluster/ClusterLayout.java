@@ -5,9 +5,6 @@ import static java.util.stream.Collectors.toSet;
 
 import com.saltmarsh.admin.client.AdminClient;
 import com.saltmarsh.node.JvmCommand;
-import com.saltmarsh.security.Scope;
-import com.saltmarsh.security.Token;
-import com.saltmarsh.security.TokenFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -49,25 +46,18 @@ final class ClusterLayout {
     void save() throws IOException {
         nodesByName.replaceAll((_, node) ->
                 node.findProcess().map(process -> node.withPid(process.pid())).orElse(node));
-        List<Token> tokens = new TokenFile(getSecretsDirectory()).readTokens();
-        new ClusterManifest(
-                        ClusterManifest.VERSION,
-                        findSecret(tokens, Scope.ADMIN),
-                        findSecret(tokens, Scope.BID),
-                        nodeOptions,
-                        getStandbyGatewayCount(),
-                        getNodes())
+        new ClusterManifest(ClusterManifest.VERSION, "", "", nodeOptions, getStandbyGatewayCount(), getNodes())
+                .withCurrentTokens(directory)
                 .write(directory);
     }
 
     AdminClient createAdminClient() throws IOException {
-        return new AdminClient(
-                getNodes(NodeRole.WALLET).stream().map(ClusterNode::httpUrl).toList(),
-                findSecret(new TokenFile(getSecretsDirectory()).readTokens(), Scope.ADMIN));
+        ClusterManifest manifest = ClusterManifest.read(directory);
+        return new AdminClient(manifest.getHttpUrls(NodeRole.WALLET), manifest.adminToken());
     }
 
     Path getSecretsDirectory() {
-        return directory.resolve("secrets");
+        return directory.resolve(ClusterManifest.SECRETS_DIRECTORY_NAME);
     }
 
     /** Returns all nodes in start order. */
@@ -183,13 +173,5 @@ final class ClusterLayout {
 
     private static String getOptionName(String option) {
         return option.split("=", 2)[0];
-    }
-
-    private static String findSecret(List<Token> tokens, Scope scope) {
-        return tokens.stream()
-                .filter(token -> token.scope() == scope)
-                .map(Token::secret)
-                .findFirst()
-                .orElse("");
     }
 }

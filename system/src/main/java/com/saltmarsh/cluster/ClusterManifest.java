@@ -9,6 +9,9 @@ import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.saltmarsh.campaign.JsonErrors;
 import com.saltmarsh.security.PrivateFiles;
+import com.saltmarsh.security.Scope;
+import com.saltmarsh.security.Token;
+import com.saltmarsh.security.TokenFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,6 +33,7 @@ public record ClusterManifest(
         List<ClusterNode> nodes) {
     static final int VERSION = 1;
     static final String FILE_NAME = "cluster.json";
+    static final String SECRETS_DIRECTORY_NAME = "secrets";
     private static final ObjectMapper JSON = new ObjectMapper()
             .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
@@ -53,7 +57,9 @@ public record ClusterManifest(
             if (manifest.version != VERSION) {
                 throw new IOException("%s has version=%d, expected %d".formatted(file, manifest.version, VERSION));
             }
-            return manifest;
+            return Files.isDirectory(clusterDirectory.resolve(SECRETS_DIRECTORY_NAME))
+                    ? manifest.withCurrentTokens(clusterDirectory)
+                    : manifest;
         } catch (JsonProcessingException exception) {
             throw new IOException(
                     "%s is malformed: %s".formatted(file, JsonErrors.describeError(exception)), exception);
@@ -72,6 +78,18 @@ public record ClusterManifest(
     @Override
     public String toString() {
         return "ClusterManifest" + nodes;
+    }
+
+    /** Takes the tokens from the token file, which a rotation changes without {@code cluster.json}. */
+    ClusterManifest withCurrentTokens(Path clusterDirectory) throws IOException {
+        List<Token> tokens = new TokenFile(clusterDirectory.resolve(SECRETS_DIRECTORY_NAME)).readTokens();
+        return new ClusterManifest(
+                version,
+                Token.findSecret(tokens, Scope.ADMIN).orElse(""),
+                Token.findSecret(tokens, Scope.BID).orElse(""),
+                nodeOptions,
+                standbyGatewayCount,
+                nodes);
     }
 
     void write(Path clusterDirectory) throws IOException {

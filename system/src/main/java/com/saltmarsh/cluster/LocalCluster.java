@@ -190,8 +190,9 @@ public final class LocalCluster {
         if (role == NodeRole.GATEWAY) {
             // Two gateways can hold the only two copies of a receipt, so they leave one at a time.
             for (ClusterNode gateway : surplusNodes) {
-                awaitReceiptReplication(layout);
-                stopNodes(List.of(gateway));
+                try (AdminClient client = layout.createAdminClient()) {
+                    retireGateway(gateway, client);
+                }
             }
         } else {
             stopNodes(surplusNodes);
@@ -200,16 +201,26 @@ public final class LocalCluster {
         layout.save();
     }
 
-    private void awaitReceiptReplication(ClusterLayout layout) throws IOException, InterruptedException {
-        try (AdminClient client = layout.createAdminClient()) {
-            long recordCount;
-            while ((recordCount = client.getJson("/v1/receipts:status")
-                            .path("under_replicated_records")
-                            .asLong())
-                    > 0) {
-                progress.accept("Waiting for the second copy of %,d receipt records".formatted(recordCount));
-                Thread.sleep(Duration.ofSeconds(1));
-            }
+    private void retireGateway(ClusterNode gateway, AdminClient client) throws IOException, InterruptedException {
+        awaitReceiptReplication(client);
+        stopNodes(List.of(gateway));
+        try {
+            awaitReceiptReplication(client);
+            var _ = client.sendJson("DELETE", "/v1/nodes/" + gateway.name(), Map.of());
+        } catch (IOException exception) {
+            progress.accept(
+                    "%s is stopped, but was not unregistered: %s".formatted(gateway.name(), exception.getMessage()));
+        }
+    }
+
+    private void awaitReceiptReplication(AdminClient client) throws IOException, InterruptedException {
+        long recordCount;
+        while ((recordCount = client.getJson("/v1/receipts:status")
+                        .path("under_replicated_records")
+                        .asLong())
+                > 0) {
+            progress.accept("Waiting for the second copy of %,d receipt records".formatted(recordCount));
+            Thread.sleep(Duration.ofSeconds(1));
         }
     }
 

@@ -102,7 +102,7 @@ public final class HttpExchange {
         return responseStream;
     }
 
-    String getRawPath() {
+    public String getRawPath() {
         return uri.rawPath();
     }
 

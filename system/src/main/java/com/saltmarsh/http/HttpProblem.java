@@ -1,8 +1,6 @@
 package com.saltmarsh.http;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.UncheckedIOException;
 import java.util.LinkedHashMap;
@@ -11,8 +9,6 @@ import java.util.Map;
 /** A refusal that a handler throws, and that the server sends as an RFC 9457 problem body. */
 public final class HttpProblem extends RuntimeException {
     public static final String CONTENT_TYPE = "application/problem+json";
-    private static final ObjectMapper JSON =
-            new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
 
     private final int status;
     private final String detail;
@@ -42,7 +38,7 @@ public final class HttpProblem extends RuntimeException {
         members.put("detail", detail);
         members.putAll(extensions);
         try {
-            return JSON.writeValueAsBytes(members);
+            return ApiJson.MAPPER.writeValueAsBytes(members);
         } catch (JsonProcessingException exception) {
             throw new UncheckedIOException(exception);
         }

@@ -31,6 +31,11 @@ public final class RaftRequestException extends RuntimeException {
         return new RaftRequestException(RaftError.EAGAIN, "the wallet has no reachable leader");
     }
 
+    /** Returns whether the request conflicts with the state of the group, and had no effect. */
+    public boolean isInvalidRequest() {
+        return error == RaftError.EINVAL;
+    }
+
     boolean isRetryable() {
         return error == RaftError.EAGAIN || error == RaftError.EHOSTDOWN;
     }

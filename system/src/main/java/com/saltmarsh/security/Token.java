@@ -1,7 +1,18 @@
 package com.saltmarsh.security;
 
+import java.util.List;
+import java.util.Optional;
+
 /** A bearer token. Its name identifies the caller in the audit log. */
 public record Token(String name, Scope scope, String secret) {
+    /** Returns the secret of the first token that has exactly {@code scope}. */
+    public static Optional<String> findSecret(List<Token> tokens, Scope scope) {
+        return tokens.stream()
+                .filter(token -> token.scope() == scope)
+                .map(Token::secret)
+                .findFirst();
+    }
+
     /** Omits {@code secret}, so that it cannot reach a log. */
     @Override
     public String toString() {

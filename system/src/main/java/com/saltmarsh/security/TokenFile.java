@@ -10,7 +10,7 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -51,28 +51,39 @@ public final class TokenFile {
 
     /** Adds a token with a new random secret, and returns it. */
     public Token addToken(String name, Scope scope) throws IOException {
-        if (!NAME.matcher(name).matches()) {
-            throw new IllegalArgumentException("token name='%s' must match %s".formatted(name, NAME));
-        }
         Token token = generateToken(name, scope);
-        updateTokens(tokens -> {
-            if (tokens.stream().anyMatch(other -> other.name().equals(name))) {
-                throw new IllegalArgumentException("a token with name=%s already exists".formatted(name));
-            }
-            tokens.add(token);
-        });
+        storeToken(token);
         return token;
     }
 
-    public void revokeToken(String name) throws IOException {
+    /** Adds {@code token} unless the file has it. */
+    public void storeToken(Token token) throws IOException {
         updateTokens(tokens -> {
-            if (!tokens.removeIf(token -> token.name().equals(name))) {
-                throw new IllegalArgumentException("no token has name=" + name);
+            if (tokens.contains(token)) {
+                return false;
             }
+            if (tokens.stream().anyMatch(other -> other.name().equals(token.name()))) {
+                throw new IllegalArgumentException("a token with name=%s already exists".formatted(token.name()));
+            }
+            return tokens.add(token);
         });
     }
 
-    static Token generateToken(String name, Scope scope) {
+    public void revokeToken(String name) throws IOException {
+        if (!removeTokens(token -> token.name().equals(name))) {
+            throw new IllegalArgumentException("no token has name=" + name);
+        }
+    }
+
+    /** Returns whether any token matched {@code filter}. */
+    public boolean removeTokens(Predicate<Token> filter) throws IOException {
+        return updateTokens(tokens -> tokens.removeIf(filter));
+    }
+
+    public static Token generateToken(String name, Scope scope) {
+        if (!NAME.matcher(name).matches()) {
+            throw new IllegalArgumentException("token name='%s' must match %s".formatted(name, NAME));
+        }
         byte[] secret = new byte[SECRET_BYTES];
         new SecureRandom().nextBytes(secret);
         return new Token(name, scope, HexFormat.of().formatHex(secret));
@@ -88,13 +99,16 @@ public final class TokenFile {
     }
 
     /** Concurrent updates lock a file that is never replaced, so that an addition cannot undo a revocation. */
-    private void updateTokens(Consumer<List<Token>> update) throws IOException {
+    private synchronized boolean updateTokens(Predicate<List<Token>> update) throws IOException {
         Path lockFile = SecretsDirectory.requireFile(secretsDirectory, SecretsDirectory.AUTHORITY_CERTIFICATE);
         try (FileChannel channel = FileChannel.open(lockFile, StandardOpenOption.WRITE);
                 FileLock _ = channel.lock()) {
             List<Token> tokens = new ArrayList<>(readTokens());
-            update.accept(tokens);
-            writeTokens(tokens);
+            boolean isChanged = update.test(tokens);
+            if (isChanged) {
+                writeTokens(tokens);
+            }
+            return isChanged;
         }
     }
 }

@@ -48,6 +48,15 @@ public final class TokenStore implements AutoCloseable {
         return null;
     }
 
+    /** Applies the content of {@code file} now, without waiting for the next periodic reload. */
+    public synchronized void reloadTokens(TokenFile file) throws IOException {
+        List<Token> newTokens = file.readTokens();
+        if (!newTokens.equals(List.of(tokens))) {
+            tokens = newTokens.toArray(Token[]::new);
+            LOG.info("Reloaded tokens={}", newTokens);
+        }
+    }
+
     @Override
     public void close() {
         isClosed = true;
@@ -69,12 +78,8 @@ public final class TokenStore implements AutoCloseable {
         while (!isClosed) {
             try {
                 Thread.sleep(RELOAD_INTERVAL);
-                List<Token> newTokens = file.readTokens();
+                reloadTokens(file);
                 isFailureLogged = false;
-                if (!newTokens.equals(List.of(tokens))) {
-                    tokens = newTokens.toArray(Token[]::new);
-                    LOG.info("Reloaded tokens={}", newTokens);
-                }
             } catch (IOException exception) {
                 if (!isFailureLogged && !isClosed) {
                     LOG.warn("Cannot reload tokens, so the previous ones stay valid: {}", exception.getMessage());

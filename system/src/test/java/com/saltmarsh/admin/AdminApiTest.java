@@ -67,13 +67,7 @@ class AdminApiTest {
 
     @Test
     void describesEveryRouteAndItsScopeInOpenApi() {
-        List<String> describedRoutes = OpenApiDescription.INSTANCE.getOperations().entrySet().stream()
-                .filter(operation -> operation.getValue().at("/tags/0").asText().matches("campaigns|spend|cluster"))
-                .map(operation -> operation.getKey() + (operation.getValue().has("security") ? " ADMIN" : " READ_ONLY"))
-                .toList();
-        assertThat(router.getRoutes())
-                .map(route -> route.method() + " " + route.pathTemplate() + " " + route.scope())
-                .containsExactlyInAnyOrderElementsOf(describedRoutes);
+        OpenApiDescription.INSTANCE.checkRoutes(router, "campaigns|spend|cluster");
     }
 
     @Test

@@ -2,6 +2,7 @@ package com.saltmarsh.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.alibaba.fastjson2.JSON;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -10,12 +11,14 @@ import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import com.networknt.schema.Schema;
 import com.networknt.schema.SchemaRegistry;
 import com.networknt.schema.SpecificationVersion;
+import com.saltmarsh.http.Router;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -48,6 +51,17 @@ public final class OpenApiDescription {
     /** Returns the operations by "METHOD /path/{template}". */
     public Map<String, JsonNode> getOperations() {
         return operations;
+    }
+
+    /** Asserts that the operations whose tag matches {@code tagPattern} are the routes of {@code router}, with their scopes. */
+    void checkRoutes(Router router, String tagPattern) {
+        List<String> describedRoutes = operations.entrySet().stream()
+                .filter(operation -> operation.getValue().at("/tags/0").asText().matches(tagPattern))
+                .map(operation -> operation.getKey() + (operation.getValue().has("security") ? " ADMIN" : " READ_ONLY"))
+                .toList();
+        assertThat(router.getRoutes())
+                .map(route -> route.method() + " " + route.pathTemplate() + " " + route.scope())
+                .containsExactlyInAnyOrderElementsOf(describedRoutes);
     }
 
     public void checkResponse(HttpResponse<String> response) throws IOException {

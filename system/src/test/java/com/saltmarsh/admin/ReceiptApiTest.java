@@ -191,14 +191,7 @@ class ReceiptApiTest {
     void describesEveryRouteAndItsScopeInOpenApi() {
         var router = new Router();
         new ReceiptApi(wallet, wallet, backup.node::createClients).addRoutes(router);
-        assertThat(router.getRoutes())
-                .map(route -> route.method() + " " + route.pathTemplate() + " " + route.scope())
-                .containsExactlyInAnyOrderElementsOf(OpenApiDescription.INSTANCE.getOperations().entrySet().stream()
-                        .filter(operation ->
-                                operation.getValue().at("/tags/0").asText().equals("receipts"))
-                        .map(operation ->
-                                operation.getKey() + (operation.getValue().has("security") ? " ADMIN" : " READ_ONLY"))
-                        .toList());
+        OpenApiDescription.INSTANCE.checkRoutes(router, "receipts");
     }
 
     @Test

@@ -242,6 +242,34 @@ class ClusterIT {
 
     @Test
     @Order(7)
+    void administersReplicasThroughHttp() throws Exception {
+        var admin = new ApiCaller(
+                readManifest().getHttpUrls(NodeRole.WALLET).getFirst(),
+                readManifest().adminToken());
+        List<String> addresses = admin.getJson("/v1/replicas").findValuesAsText("address");
+        for (int index : List.of(1, 0)) {
+            JsonNode group = admin.sendRequest(
+                            "POST", "/v1/replicas:transfer-leadership?to=" + addresses.get(index), "")
+                    .expectStatus(200);
+            assertThat(group.findValuesAsText("state").get(index)).isEqualTo("leader");
+        }
+        admin.sendRequest("POST", "/v1/replicas:change", "").expectStatus(400);
+        admin.sendRequest("POST", "/v1/replicas:change?remove=" + String.join(",", addresses), "")
+                .expectStatus(409);
+
+        assertThat(runCommand("wallet change-replicas --remove", addresses.get(2))
+                        .expectSuccess())
+                .contains("not-a-member");
+
+        assertThat(admin.sendRequest("POST", "/v1/replicas:change?add=" + addresses.get(2), "")
+                        .expectStatus(200)
+                        .findValuesAsText("state"))
+                .hasSize(3)
+                .doesNotContain("not-a-member");
+    }
+
+    @Test
+    @Order(8)
     void namesTheCauseOfFailedStartAndLeavesNoProcess(@TempDir Path otherDirectory) throws Exception {
         assertThat(runCommand("cluster up --base-port", basePort, "--data-dir", otherDirectory)
                         .expectFailure())

@@ -51,7 +51,11 @@ class DeploymentIT {
         environment.put("SALTMARSH_WALLETS", "127.0.0.1:" + (port + 1));
         environment.put("SALTMARSH_REPLICAS", "127.0.0.1:" + (port + 2));
         runCommand("init").expectSuccess();
-        environment.put("SALTMARSH_ADMIN_TOKEN", addToken("operator", "admin"));
+        environment.put(
+                "SALTMARSH_ADMIN_TOKEN",
+                runCommand("token add operator --scope admin", "--secrets-dir=" + directory + "/secrets")
+                        .expectSuccess()
+                        .strip());
         runCommand("wallet format", "--data-dir=" + directory + "/wallet").expectSuccess();
         startNode("wallet", port, "--raft-port=" + (port + 2));
         startNode("gateway", port + 3, "--warm-up-ms=0 --deadline-ms=2000");
@@ -79,7 +83,8 @@ class DeploymentIT {
 
         runCommand("token revoke exchange-1").expectSuccess();
 
-        waitUntil(() -> sendBidRequest(newToken) == 200 && sendBidRequest(oldToken) == 401);
+        assertThat(sendBidRequest(oldToken)).isEqualTo(401);
+        waitUntil(() -> sendBidRequest(newToken) == 200);
         for (String logName : List.of("wallet.log", "gateway.log", "bidder.log", "bidder/bidder-0.log")) {
             assertThat(directory.resolve(logName)).content().doesNotContain(secrets);
         }
@@ -90,6 +95,12 @@ class DeploymentIT {
                         .toString())
                 .contains("--name=bidder-0")
                 .doesNotContain(secrets);
+    }
+
+    @Test
+    void showsReplicasThroughRaftPortWithoutToken() throws IOException {
+        assertThat(runCommand("wallet status --token-file=absent").expectSuccess())
+                .contains("leader");
     }
 
     @Test

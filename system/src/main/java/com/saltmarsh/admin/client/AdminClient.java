@@ -1,8 +1,7 @@
 package com.saltmarsh.admin.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.saltmarsh.http.ApiJson;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ConnectException;
@@ -28,8 +27,7 @@ import org.jspecify.annotations.Nullable;
  * request, because a change whose response was lost may have been applied. Thread-safe.
  */
 public final class AdminClient implements AutoCloseable {
-    private static final ObjectMapper JSON =
-            new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration RESPONSE_TIMEOUT = Duration.ofMinutes(5);
 
@@ -61,7 +59,7 @@ public final class AdminClient implements AutoCloseable {
 
     public static JsonNode readJson(HttpResponse<InputStream> response) throws IOException {
         try (InputStream body = response.body()) {
-            return JSON.readTree(body);
+            return ApiJson.MAPPER.readTree(body);
         }
     }
 
@@ -80,7 +78,7 @@ public final class AdminClient implements AutoCloseable {
                 method,
                 target,
                 Map.of("Content-Type", "application/json"),
-                BodyPublishers.ofByteArray(JSON.writeValueAsBytes(body))));
+                BodyPublishers.ofByteArray(ApiJson.MAPPER.writeValueAsBytes(body))));
     }
 
     /**
@@ -113,7 +111,8 @@ public final class AdminClient implements AutoCloseable {
         try (InputStream problem = response.body()) {
             boolean isJson =
                     response.headers().firstValue("Content-Type").orElse("").contains("json");
-            throw new AdminApiException(response.statusCode(), isJson ? JSON.readTree(problem) : JSON.missingNode());
+            throw new AdminApiException(
+                    response.statusCode(), isJson ? ApiJson.MAPPER.readTree(problem) : ApiJson.MAPPER.missingNode());
         }
     }
 

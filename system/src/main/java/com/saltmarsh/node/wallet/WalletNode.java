@@ -2,6 +2,10 @@ package com.saltmarsh.node.wallet;
 
 import com.saltmarsh.admin.AdminApi;
 import com.saltmarsh.admin.ReceiptApi;
+import com.saltmarsh.admin.ReplicaAdministrator;
+import com.saltmarsh.admin.ReplicaApi;
+import com.saltmarsh.admin.TokenApi;
+import com.saltmarsh.admin.TokenService;
 import com.saltmarsh.http.HealthEndpoints;
 import com.saltmarsh.http.HttpServer;
 import com.saltmarsh.http.Router;
@@ -57,8 +61,8 @@ public final class WalletNode {
     public static WalletNode start(NodeProcess process, RaftConfig raftConfig, Timeouts timeouts) throws IOException {
         NodeOptions options = process.getOptions();
         var clock = new SystemClock();
-        var wallet = new ReplicatedWallet(
-                raftConfig, new RaftTransport(process.getTls()), timeouts, clock, process.getRegistry());
+        var raftTransport = new RaftTransport(process.getTls());
+        var wallet = new ReplicatedWallet(raftConfig, raftTransport, timeouts, clock, process.getRegistry());
         var receipts = ReceiptNode.open(options.getDataDirectory(), process.getTls(), process.getRegistry());
         var node = new WalletNode(wallet, receipts);
 
@@ -67,19 +71,24 @@ public final class WalletNode {
                 .start(new Address(
                         peerAddress.host(), Address.parse(raftConfig.address()).port()));
         int peerThreadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 3, 1, 4);
-        new Transport(EventLoops.createGroup("peer-io", peerThreadCount), process.getTls())
-                .listen(
-                        peerAddress,
-                        Map.of(
-                                WalletConnection.SERVICE,
-                                wallet::createPeerListener,
-                                ReceiptNode.SERVICE,
-                                receipts::createListener));
+        var transport = new Transport(EventLoops.createGroup("peer-io", peerThreadCount), process.getTls());
+        var tokenService = new TokenService(options.getSecretsDirectory(), process.getTokens());
+        transport.listen(
+                peerAddress,
+                Map.of(
+                        WalletConnection.SERVICE,
+                        wallet::createPeerListener,
+                        ReceiptNode.SERVICE,
+                        receipts::createListener,
+                        TokenService.SERVICE,
+                        () -> tokenService));
 
         var router = new Router();
         new HealthEndpoints(process.getRegistry(), node::isReady).addRoutes(router);
         new AdminApi(wallet, clock, timeouts).addRoutes(router);
         new ReceiptApi(wallet, clock, receipts::createClients).addRoutes(router);
+        new TokenApi(wallet, transport).addRoutes(router);
+        new ReplicaApi(new ReplicaAdministrator(raftTransport, raftConfig.replicas())).addRoutes(router);
         HttpServer.start(EventLoops.createGroup("http", 1), process.getHttpBinding(), router, process.getTokens());
 
         receipts.startRepair(() -> wallet.findLeaderName()

@@ -1,0 +1,90 @@
+package com.saltmarsh.admin;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.saltmarsh.http.ApiJson;
+import com.saltmarsh.raft.RaftClient;
+import com.saltmarsh.raft.RaftTransport;
+import com.saltmarsh.raft.ReplicaStatus;
+import com.saltmarsh.transport.Address;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Administers the wallet replicas through their Raft ports, for both the HTTP API and the command line. */
+public final class ReplicaAdministrator {
+    private static final long TIMEOUT_MILLIS = 5_000;
+
+    record ReplicaRow(
+            String address, String name, String state, long term, long lastLogIndex, List<String> awaitedPeers) {}
+
+    private final RaftClient client;
+    private final List<String> knownAddresses;
+
+    /** Creates an administrator that finds the current members from the replicas at {@code knownAddresses}. */
+    public ReplicaAdministrator(RaftTransport transport, List<String> knownAddresses) {
+        this.client = new RaftClient(transport, TIMEOUT_MILLIS);
+        this.knownAddresses = knownAddresses;
+    }
+
+    /** Returns the state of every replica. This needs no quorum. */
+    public JsonNode describeReplicas() throws IOException {
+        List<ReplicaStatus> statuses = client.probeReplicas(knownAddresses);
+        ReplicaStatus newest = statuses.stream()
+                .max(Comparator.comparing(ReplicaStatus::lastLogId).thenComparing(status -> status.identity() != null))
+                .orElseThrow(() -> new IOException("none of replicas=%s answers".formatted(knownAddresses)));
+        Map<String, ReplicaRow> rows = new TreeMap<>();
+        newest.members()
+                .forEach(address -> rows.put(address, new ReplicaRow(address, "", "unreachable", 0, 0, List.of())));
+        for (ReplicaStatus status : statuses) {
+            rows.put(
+                    status.address(),
+                    new ReplicaRow(
+                            status.address(),
+                            status.name(),
+                            describeState(status, newest),
+                            status.term(),
+                            status.lastLogId().index(),
+                            status.awaitedPeers()));
+        }
+        return ApiJson.MAPPER.valueToTree(Map.of("replicas", rows.values()));
+    }
+
+    public void changeReplicas(List<Address> added, List<Address> removed) throws InterruptedException {
+        if (added.isEmpty() && removed.isEmpty()) {
+            throw new IllegalArgumentException("at least one replica to add or remove is required");
+        }
+        client.changeMembers(
+                knownAddresses,
+                added.stream().map(Address::toString).toList(),
+                removed.stream().map(Address::toString).toList());
+    }
+
+    /** Returns once {@code target}, or any follower if it is null, is the leader. */
+    public void transferLeadership(@Nullable Address target) throws InterruptedException {
+        var _ = client.transferLeadership(knownAddresses, Objects.toString(target, ""));
+    }
+
+    public void overrideVoteFilter(Address replica) {
+        client.overrideVoteFilter(replica.toString());
+    }
+
+    private static String describeState(ReplicaStatus status, ReplicaStatus newest) {
+        if (status.identity() == null) {
+            return "no-cluster-id";
+        }
+        if (!status.identity().equals(newest.identity())) {
+            return "other-cluster";
+        }
+        if (!newest.members().contains(status.address())) {
+            return "not-a-member";
+        }
+        if (!status.awaitedPeers().isEmpty()) {
+            return "waiting";
+        }
+        return status.isLeader() ? "leader" : "follower";
+    }
+}

@@ -1,0 +1,84 @@
+package com.saltmarsh.admin;
+
+import static com.saltmarsh.security.Scope.ADMIN;
+import static com.saltmarsh.security.Scope.READ_ONLY;
+
+import com.saltmarsh.http.HttpExchange;
+import com.saltmarsh.http.HttpHandler;
+import com.saltmarsh.http.HttpProblem;
+import com.saltmarsh.http.Router;
+import com.saltmarsh.raft.RaftRequestException;
+import com.saltmarsh.transport.Address;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The HTTP API of the group of wallet replicas. Every call responds with the state of the group after it. */
+public final class ReplicaApi {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicaApi.class);
+
+    private final ReplicaAdministrator administrator;
+
+    public ReplicaApi(ReplicaAdministrator administrator) {
+        this.administrator = administrator;
+    }
+
+    public void addRoutes(Router router) {
+        router.addRoute("GET", "/v1/replicas", READ_ONLY, this::sendReplicas)
+                .addRoute("POST", "/v1/replicas:change", ADMIN, createHandler(this::changeReplicas))
+                .addRoute("POST", "/v1/replicas:transfer-leadership", ADMIN, createHandler(this::transferLeadership))
+                .addRoute("POST", "/v1/replicas:override-vote-filter", ADMIN, createHandler(this::overrideVoteFilter));
+    }
+
+    private void sendReplicas(HttpExchange exchange) {
+        try {
+            Exchanges.sendJson(exchange, 200, administrator.describeReplicas());
+        } catch (IOException exception) {
+            throw new HttpProblem(503, String.valueOf(exception.getMessage()));
+        }
+    }
+
+    private void changeReplicas(HttpExchange exchange) throws InterruptedException {
+        Exchanges.requireKnownParameters(exchange, "add", "remove");
+        administrator.changeReplicas(parseAddresses(exchange, "add"), parseAddresses(exchange, "remove"));
+    }
+
+    private void transferLeadership(HttpExchange exchange) throws InterruptedException {
+        Exchanges.requireKnownParameters(exchange, "to");
+        String target = exchange.getQueryParameter("to");
+        administrator.transferLeadership(target == null ? null : Address.parse(target));
+    }
+
+    private void overrideVoteFilter(HttpExchange exchange) {
+        Exchanges.requireKnownParameters(exchange, "replica");
+        administrator.overrideVoteFilter(Address.parse(Exchanges.requireParameter(exchange, "replica")));
+    }
+
+    private HttpHandler createHandler(HttpHandler change) {
+        return exchange -> {
+            try {
+                change.handle(exchange);
+            } catch (IllegalArgumentException exception) {
+                throw new HttpProblem(400, String.valueOf(exception.getMessage()));
+            } catch (RaftRequestException exception) {
+                throw new HttpProblem(exception.isInvalidRequest() ? 409 : 503, String.valueOf(exception.getMessage()));
+            }
+            LOG.warn(
+                    "Applied path={} parameters={} token_name={}",
+                    exchange.getRawPath(),
+                    exchange.getQueryParameters(),
+                    exchange.getTokenName());
+            sendReplicas(exchange);
+        };
+    }
+
+    /** Accepts both a comma-separated list and a repeated parameter. */
+    private static List<Address> parseAddresses(HttpExchange exchange, String name) {
+        return exchange.getQueryParameters().getOrDefault(name, List.of()).stream()
+                .flatMap(value -> Stream.of(value.split(",", -1)))
+                .map(Address::parse)
+                .toList();
+    }
+}
