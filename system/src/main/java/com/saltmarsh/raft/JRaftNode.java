@@ -30,6 +30,9 @@ import org.rocksdb.NativeLibraryLoader;
 final class JRaftNode {
     static final String DIRECTORY_NAME = "raft";
     static final String GROUP_ID = "wallet";
+    /** The size of a batch of entries or of a piece of a snapshot. It occupies a link of 4 MB/s for 4 ms. */
+    private static final int MAX_REQUEST_BYTES = 16 << 10;
+
     // The vote filter needs the term, configuration and last log id, for which JRaft 1.4.1 has no public accessor.
     private static final Field READ_LOCK = findField("readLock");
     private static final Field CURRENT_TERM = findField("currTerm");
@@ -101,6 +104,11 @@ final class JRaftNode {
         raftOptions.setMaxAppendBufferSize(4 << 20);
         raftOptions.setMaxLogsInMemoryBytes(256L << 20);
         raftOptions.setOpenStatistics(false);
+        // JRaft reads a follower's whole window, by default 128 MB, under a lock for which reads and then commits wait.
+        raftOptions.setMaxReplicatorInflightMsgs(64);
+        raftOptions.setMaxEntriesSize(CatchUpPacer.MAX_ENTRIES_PER_REQUEST);
+        raftOptions.setMaxBodySize(MAX_REQUEST_BYTES);
+        raftOptions.setMaxByteCountPerRpc(MAX_REQUEST_BYTES);
     }
 
     NodeImpl implementation() {

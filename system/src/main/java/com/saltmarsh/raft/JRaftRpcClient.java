@@ -12,9 +12,13 @@ import com.alipay.sofa.jraft.util.Endpoint;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
+import com.saltmarsh.raft.RaftTransport.TrafficClass;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Sends JRaft's outbound requests through the vote filter and the transport. */
@@ -34,6 +38,7 @@ final class JRaftRpcClient implements RpcClient {
 
     private record Method(RequestType type, Parser<? extends Message> responseParser) {}
 
+    private final Map<String, CatchUpPacer> pacersByAddress = new ConcurrentHashMap<>();
     private volatile @Nullable Options nodeOptions;
 
     @Override
@@ -49,13 +54,32 @@ final class JRaftRpcClient implements RpcClient {
         Message message = (Message) request;
         Method method = findMethod(message);
         CompletableFuture<byte[]> response = JRaftRequestHandler.passesFilter(options.voteFilter, message)
-                ? options.transport.sendRequest(
-                        endpoint.toString(), method.type(), options.clusterId, message.toByteArray(), timeoutMillis)
+                ? sendRequest(options, endpoint.toString(), method.type(), message, timeoutMillis)
                 : CompletableFuture.failedFuture(
                         new RaftRequestException(RaftError.EPERM, "the local vote filter refused the request"));
         var _ = response.<Message>thenApply(body -> parseMessage(method.responseParser(), body))
                 .exceptionally(JRaftRpcClient::createErrorResponse)
                 .thenAcceptAsync(result -> callback.complete(result, null), callback.executor());
+    }
+
+    private CompletableFuture<byte[]> sendRequest(
+            Options options, String address, RequestType type, Message message, long timeoutMillis) {
+        byte[] body = message.toByteArray();
+        // JRaft marks a probe, which must stay in order with the entries, with empty data. A heartbeat has none.
+        boolean isReplication = message instanceof RpcRequests.AppendEntriesRequest append
+                && (append.hasData() || append.getEntriesCount() > 0);
+        TrafficClass trafficClass =
+                isReplication || type == RequestType.GET_FILE ? TrafficClass.DATA : TrafficClass.CONTROL;
+        Supplier<CompletableFuture<byte[]>> sender = () ->
+                options.transport.sendRequest(address, trafficClass, type, options.clusterId, body, timeoutMillis);
+        if (message instanceof RpcRequests.AppendEntriesRequest append) {
+            CatchUpPacer pacer = pacersByAddress.computeIfAbsent(address, _ -> new CatchUpPacer(System::nanoTime));
+            pacersByAddress.values().forEach(each -> each.recordCommittedIndex(append.getCommittedIndex()));
+            if (isReplication) {
+                return pacer.submitRequest(append, sender);
+            }
+        }
+        return sender.get();
     }
 
     static <M extends Message> M parseMessage(Parser<M> parser, byte[] body) {

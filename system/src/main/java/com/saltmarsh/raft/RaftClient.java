@@ -1,6 +1,7 @@
 package com.saltmarsh.raft;
 
 import com.alipay.sofa.jraft.error.RaftError;
+import com.saltmarsh.raft.RaftTransport.TrafficClass;
 import com.saltmarsh.wire.WireWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -118,7 +119,7 @@ public final class RaftClient {
 
     private CompletableFuture<ReplicaStatus> requestStatus(String address) {
         return transport
-                .sendRequest(address, RequestType.GET_STATUS, 0, new byte[0], timeoutMillis)
+                .sendRequest(address, TrafficClass.CONTROL, RequestType.GET_STATUS, 0, new byte[0], timeoutMillis)
                 .thenApply(ReplicaStatus::decode);
     }
 
@@ -128,8 +129,8 @@ public final class RaftClient {
             throw new RaftRequestException(
                     RaftError.EINVAL, "replica=%s belongs to no cluster yet".formatted(receiver.address()));
         }
-        var _ = joinResponse(
-                transport.sendRequest(receiver.address(), type, identity.clusterId(), body, commandTimeoutMillis));
+        var _ = joinResponse(transport.sendRequest(
+                receiver.address(), TrafficClass.CONTROL, type, identity.clusterId(), body, commandTimeoutMillis));
     }
 
     private static <T> T joinResponse(CompletableFuture<T> response) {

@@ -1,6 +1,7 @@
 package com.saltmarsh.raft;
 
 import com.alipay.sofa.jraft.error.RaftError;
+import com.saltmarsh.raft.RaftTransport.TrafficClass;
 import com.saltmarsh.transport.Address;
 import com.saltmarsh.wire.WireReader;
 import com.saltmarsh.wire.WireWriter;
@@ -207,6 +208,7 @@ public final class RaftLog implements AutoCloseable {
         request.writeBytes(entry);
         return transport.sendRequest(
                 leader.address(),
+                TrafficClass.DATA,
                 RequestType.PROPOSE,
                 replica.getClusterId(),
                 request.toByteArray(),

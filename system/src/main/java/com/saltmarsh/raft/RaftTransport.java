@@ -40,11 +40,19 @@ public final class RaftTransport implements AutoCloseable {
         CompletableFuture<byte[]> handleRequest(RequestType type, long clusterId, byte[] body);
     }
 
+    /** Each peer has one connection for each class, so that heartbeats and votes do not wait behind log entries. */
+    enum TrafficClass {
+        CONTROL,
+        DATA
+    }
+
+    private record Route(String address, TrafficClass trafficClass) {}
+
     private record PendingRequest(WireWriter frame, CompletableFuture<byte[]> response, Future<?> timeoutTask) {}
 
     private final EventLoop loop = EventLoops.createLoop("raft-io");
     private final Transport transport;
-    private final Map<String, PeerConnection> connections = new HashMap<>();
+    private final Map<Route, PeerConnection> connections = new HashMap<>();
 
     public RaftTransport(ClusterTls tls) {
         transport = new Transport(loop, tls);
@@ -56,13 +64,17 @@ public final class RaftTransport implements AutoCloseable {
         transport.listen(address, Map.of(SERVICE, () -> listener));
     }
 
-    /** Sends a request, in order with this thread's earlier requests to {@code address}. */
+    /** Sends a request, in order with this thread's earlier requests of {@code trafficClass} to {@code address}. */
     CompletableFuture<byte[]> sendRequest(
-            String address, RequestType type, long clusterId, byte[] body, long timeoutMillis) {
+            String address,
+            TrafficClass trafficClass,
+            RequestType type,
+            long clusterId,
+            byte[] body,
+            long timeoutMillis) {
         var response = new CompletableFuture<byte[]>();
         try {
-            loop.execute(() -> connections
-                    .computeIfAbsent(address, PeerConnection::new)
+            loop.execute(() -> openConnection(new Route(address, trafficClass))
                     .sendRequest(type, clusterId, body, timeoutMillis, response));
         } catch (RejectedExecutionException closed) {
             response.completeExceptionally(closed);
@@ -74,6 +86,22 @@ public final class RaftTransport implements AutoCloseable {
     @Override
     public void close() {
         var _ = loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+
+    private PeerConnection openConnection(Route route) {
+        // A follower sends only probes. Its data connection must be open before it becomes the leader.
+        connections.computeIfAbsent(new Route(route.address(), TrafficClass.DATA), PeerConnection::new);
+        return connections.computeIfAbsent(route, PeerConnection::new);
+    }
+
+    /** Closes both connections, because an idle one would not detect that its peer was restarted or partitioned. */
+    private void closeConnections(String address) {
+        for (TrafficClass trafficClass : TrafficClass.values()) {
+            PeerConnection peer = connections.remove(new Route(address, trafficClass));
+            if (peer != null) {
+                peer.connection.close();
+            }
+        }
     }
 
     private static void serveRequest(Connection connection, WireReader request, RequestHandler handler) {
@@ -106,8 +134,8 @@ public final class RaftTransport implements AutoCloseable {
         private boolean isSilent;
         private long silenceStartNanos;
 
-        PeerConnection(String address) {
-            this.address = address;
+        PeerConnection(Route route) {
+            this.address = route.address();
             this.connection = transport.connect(Address.parse(address), SERVICE, this);
         }
 
@@ -161,7 +189,7 @@ public final class RaftTransport implements AutoCloseable {
 
         @Override
         public void onClose(Connection closed) {
-            connections.remove(address, this);
+            discardConnections();
             var failure = isOpen
                     ? new RaftRequestException(RaftError.ECANCELED, "lost the connection to replica=" + address)
                     : new RaftRequestException(RaftError.EHOSTDOWN, "cannot connect to replica=" + address);
@@ -176,8 +204,13 @@ public final class RaftTransport implements AutoCloseable {
                             "replica=%s did not answer within timeoutMillis=%d".formatted(address, timeoutMillis)));
             // Before the connection opens, the transport's connect and handshake timeouts apply.
             if (isOpen && isSilent && System.nanoTime() - silenceStartNanos > MAX_SILENCE_NANOS) {
-                connections.remove(address, this);
-                connection.close();
+                discardConnections();
+            }
+        }
+
+        private void discardConnections() {
+            if (connections.containsValue(this)) {
+                closeConnections(address);
             }
         }
 
