@@ -13,7 +13,9 @@ import com.saltmarsh.protocol.model.NodeInfo.Role;
 import com.saltmarsh.simulator.check.LeaseChecker;
 import com.saltmarsh.simulator.check.MoneyChecker;
 import com.saltmarsh.simulator.check.ReceiptChecker;
+import com.saltmarsh.simulator.cluster.BidderProcess;
 import com.saltmarsh.simulator.cluster.ClusterConfig;
+import com.saltmarsh.simulator.cluster.GatewayProcess;
 import com.saltmarsh.simulator.cluster.Latencies;
 import com.saltmarsh.simulator.cluster.MessageCounter;
 import com.saltmarsh.simulator.cluster.Scheduler;
@@ -122,6 +124,40 @@ class ClusterScenarioTest {
         heal.run();
         scheduler.runUntil("no money is in doubt", TIMEOUT, () -> getSpend().inDoubtMicros() == 0);
         assertThat(getSpend().spentMicros()).isEqualTo(PRICE);
+    }
+
+    @Test
+    void restartedCellSettlesItsOldLeaseDuringTheWarmUpAndBidsOnlyAfterIt() {
+        startCluster(Durability.LOCAL, GrantMode.MEMORY, LARGE_CAMPAIGN);
+        assertThat(sendRequest().awaitText()).isEqualTo("bid");
+        long oldLeaseId = ((GatewayProcess) gateway.getProcess())
+                .getProtocol()
+                .getStatus()
+                .leaseId();
+        List.of(gateway, bidder).forEach(node -> node.getProcess().cutPower());
+        List.of(gateway, bidder).forEach(cluster::startNode);
+        var newCell = ((GatewayProcess) gateway.getProcess()).getProtocol();
+        var newBidder = ((BidderProcess) bidder.getProcess()).getProtocol();
+        newCell.setWarmingUp(true);
+        newBidder.setWarmingUp(true);
+
+        scheduler.runFor(Duration.ofSeconds(1));
+        assertThat(cluster.getLedger().getLeaseTable().findLease(oldLeaseId)).isNull();
+        assertThat(getSpend().spentMicros()).isEqualTo(PRICE);
+
+        newBidder.setWarmingUp(false);
+        scheduler.runFor(Duration.ofSeconds(1));
+        assertThat(sendRequest().awaitText()).isEqualTo("unavailable");
+
+        newBidder.setWarmingUp(true);
+        scheduler.runFor(Duration.ofSeconds(1));
+        newCell.setWarmingUp(false);
+        scheduler.runFor(Duration.ofSeconds(1));
+        assertThat(sendRequest().awaitText()).isEqualTo("unavailable");
+
+        newBidder.setWarmingUp(false);
+        scheduler.runFor(Duration.ofSeconds(1));
+        assertThat(sendRequest().awaitText()).isEqualTo("bid");
     }
 
     @Test

@@ -73,8 +73,10 @@ final class BidderCommand implements Callable<Integer> {
         var router = new Router();
         new HealthEndpoints(process.getRegistry(), bidder::isReady).addRoutes(router);
         HttpServer.start(EventLoops.createLoop("http"), process.getHttpBinding(), router, process.getTokens());
-        new WarmUp(context, warmUpLimit).warmBidder();
+        bidder.setWarmingUp(true);
         bidder.joinCluster();
+        new WarmUp(context, warmUpLimit).warmBidder();
+        bidder.setWarmingUp(false);
         process.runUntilSigterm(() -> bidder.drain(drainTimeout));
         return 0;
     }

@@ -24,7 +24,7 @@ final class CellMemberOptions {
             paramLabel = "MS",
             defaultValue = "2000",
             description =
-                    "How long synthetic requests compile the bid path before the node joins; 0 skips them. A node that joins near saturation needs about 15000. Default: ${DEFAULT-VALUE}.")
+                    "How long synthetic requests compile the bid path before the node takes requests; 0 skips them. A node that joins near saturation needs about 15000. Default: ${DEFAULT-VALUE}.")
     private long warmUpMillis;
 
     @Option(

@@ -81,15 +81,14 @@ final class GatewayCommand implements Callable<Integer> {
                 CellMemberOptions.toDuration("--deadline-ms", deadlineMillis, 1),
                 timeoutOptions.toTimeouts());
         Duration drainGrace = CellMemberOptions.toDuration("--drain-grace-ms", drainGraceMillis, 0);
+        Duration warmUpLimit = memberOptions.getWarmUpLimit();
         Duration drainTimeout = memberOptions.getDrainTimeout();
         NodeProcess process = NodeProcess.start(nodeOptions);
         NodeContext context = NodeContext.create(process, "gateway", memberOptions.getWalletAddresses());
-        new WarmUp(context, memberOptions.getWarmUpLimit()).warmGateway(process, durability);
 
         ReceiptNode receipts =
                 ReceiptNode.open(nodeOptions.getDataDirectory(), process.getTls(), process.getRegistry());
         var cell = new CellNode(context, config, receipts::startLog);
-        var gateway = new GatewayNode(context, cell, process.getHttpBinding(), process.getTokens());
         var tokenService = new TokenService(nodeOptions.getSecretsDirectory(), process.getTokens());
         context.transport()
                 .listen(
@@ -101,7 +100,11 @@ final class GatewayCommand implements Callable<Integer> {
                                 receipts::createListener,
                                 TokenService.SERVICE,
                                 () -> tokenService));
+        cell.setWarmingUp(true);
         cell.joinCluster();
+        new WarmUp(context, warmUpLimit).warmGateway(process, durability);
+        var gateway = new GatewayNode(context, cell, process.getHttpBinding(), process.getTokens());
+        cell.setWarmingUp(false);
         process.runUntilSigterm(() -> {
             try (receipts) {
                 gateway.drain(drainGrace, drainTimeout);

@@ -55,6 +55,11 @@ public final class BidderNode implements AutoCloseable {
         walletDialer.startDialing();
     }
 
+    /** See {@link Bidder#setWarmingUp}. */
+    public void setWarmingUp(boolean warmingUp) {
+        driver.execute(() -> bidder.setWarmingUp(warmingUp));
+    }
+
     public boolean isReady() {
         return driver.readState(bidder::isReady);
     }

@@ -44,6 +44,11 @@ public final class CellNode implements AutoCloseable {
         walletDialer.startDialing();
     }
 
+    /** See {@link Cell#setWarmingUp}. */
+    public void setWarmingUp(boolean warmingUp) {
+        driver.execute(() -> cell.setWarmingUp(warmingUp));
+    }
+
     /** Starts an auction. Only the event loop may call this. */
     public void submitRequest(byte[] body, long arrivalNanos, Caller caller) {
         try {

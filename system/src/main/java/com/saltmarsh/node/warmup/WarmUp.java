@@ -25,7 +25,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Loads and compiles the bid path before a node joins its cluster, by sending requests through a {@link
+ * Loads and compiles the bid path before a node takes requests, by sending requests through a {@link
  * WarmUpCluster}. It uses the production classes and real sockets, because the JIT compiler specializes on the types
  * that it has seen. See journal/threading-and-transport.md.
  */

@@ -51,6 +51,7 @@ public final class Bidder implements ProtocolNode {
     private long lastStatusNanos;
     private long drainStartNanos;
     private boolean draining;
+    private boolean warmingUp;
     /** The drain began without a stream, so the wallet may be committing one that only this process can report. */
     private boolean assignmentExpected;
 
@@ -149,6 +150,12 @@ public final class Bidder implements ProtocolNode {
         return ticker.getNanosUntilTick();
     }
 
+    /** While set, the wallet assigns no stream, but learns that this bidder's predecessor can no longer report. */
+    public void setWarmingUp(boolean warmingUp) {
+        this.warmingUp = warmingUp;
+        sendStatus();
+    }
+
     /** Leaves the cell after {@link #DRAIN_DELAY} and the requests then in flight, and accepts no new stream. */
     public void startDrain() {
         draining = true;
@@ -206,12 +213,21 @@ public final class Bidder implements ProtocolNode {
                 .createRecoveryReport(streamId, node.incarnation()));
     }
 
+    private BidderPhase getPhase() {
+        if (draining) {
+            return BidderPhase.DRAINING;
+        }
+        if (warmingUp) {
+            return BidderPhase.WARMING_UP;
+        }
+        return isReady() ? BidderPhase.READY : BidderPhase.STARTING;
+    }
+
     private void sendStatus() {
         lastStatusNanos = ticker.getRunningNanos();
-        BidderPhase phase = draining ? BidderPhase.DRAINING : isReady() ? BidderPhase.READY : BidderPhase.STARTING;
         wallet.send(new BidderStatus(
                 node,
-                phase,
+                getPhase(),
                 getActiveStreamId(),
                 highestStreamId,
                 List.copyOf(endedStreams.keySet()),

@@ -89,7 +89,7 @@ final class ActiveLease {
         }
     }
 
-    long poll() {
+    long poll(boolean warmingUp) {
         long nowNanos = clock.getNanos();
         boolean ticked = ticker.tryTick();
         long delayNanos = pipeline.runTimers(nowNanos);
@@ -104,7 +104,8 @@ final class ActiveLease {
         log.requestSync(ticked);
         delayNanos = Math.min(
                 delayNanos, streamTable.sendUpdates(catalog, catalog.getVersion() >= requiredCatalogVersion, nowNanos));
-        delayNanos = Math.min(delayNanos, reporter.sendReportIfDue(phase, catalog.getVersion(), nowNanos));
+        CellPhase reportedPhase = warmingUp && isServing() ? CellPhase.WARMING_UP : phase;
+        delayNanos = Math.min(delayNanos, reporter.sendReportIfDue(reportedPhase, catalog.getVersion(), nowNanos));
         return Math.min(delayNanos, ticker.getNanosUntilTick());
     }
 }

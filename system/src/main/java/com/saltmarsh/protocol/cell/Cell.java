@@ -42,6 +42,7 @@ public final class Cell implements ProtocolNode {
     private @Nullable ActiveLease lease;
     private long highestCommitIndex;
     private boolean draining;
+    private boolean warmingUp;
     /** The disk failed or the wallet lost commits. The gateway takes no further lease until it is restarted. */
     private boolean stopped;
 
@@ -164,7 +165,7 @@ public final class Cell implements ProtocolNode {
 
     @Override
     public long poll() {
-        return lease == null ? Timeouts.TICK_NANOS : lease.poll();
+        return lease == null ? Timeouts.TICK_NANOS : lease.poll(warmingUp);
     }
 
     public void onLogSynced(long leaseId, long position) {
@@ -189,6 +190,11 @@ public final class Cell implements ProtocolNode {
     /** Stops bidding and reporting. The wallet then fences the lease, and the bidders close its streams. */
     public void onLogFailed() {
         stopBidding("the receipt log failed");
+    }
+
+    /** While set, the wallet assigns no bidder, but can request the logs of this gateway's earlier leases. */
+    public void setWarmingUp(boolean warmingUp) {
+        this.warmingUp = warmingUp;
     }
 
     public void startDrain() {

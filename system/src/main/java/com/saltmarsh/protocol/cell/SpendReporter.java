@@ -131,7 +131,7 @@ final class SpendReporter {
         }
         boolean urgent = earlyReportRequested
                 || wallet.isReportUrgent()
-                || phase != CellPhase.SERVING
+                || phase == CellPhase.DRAINING
                 || catalogVersion != progress.catalogVersion()
                 || getCurrentGrantTerm() != grantTerm;
         return urgent ? MIN_INTERVAL_NANOS : Timeouts.HEARTBEAT_NANOS;

@@ -6,11 +6,15 @@ import java.util.List;
 
 /** Messages between a bidder and the wallet leader. */
 public sealed interface BidderMessage extends Message {
-    /** STARTING until the bidder's stream gets requests, READY while it does, DRAINING before an exit. */
+    /**
+     * WARMING_UP while the bidder takes no stream yet, STARTING until its stream gets requests, READY while it does, and
+     * DRAINING before an exit.
+     */
     enum BidderPhase {
         STARTING,
         READY,
-        DRAINING
+        DRAINING,
+        WARMING_UP
     }
 
     /**

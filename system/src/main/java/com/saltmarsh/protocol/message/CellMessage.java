@@ -48,11 +48,15 @@ public sealed interface CellMessage extends Message {
             long replayPosition,
             long backupPosition) {}
 
-    /** Whether a cell takes new streams (SERVING), is ending its streams (DRAINING) or has ended them all (FINISHED). */
+    /**
+     * Whether a cell takes no streams yet (WARMING_UP), takes new streams (SERVING), is ending its streams (DRAINING) or
+     * has ended them all (FINISHED).
+     */
     enum CellPhase {
         SERVING,
         DRAINING,
-        FINISHED
+        FINISHED,
+        WARMING_UP
     }
 
     /**

@@ -149,6 +149,7 @@ final class BidderService {
         List<BidderSession> liveBidders = byIncarnation.values().stream()
                 .filter(session -> session.connection != null
                         && session.status.phase() != BidderPhase.DRAINING
+                        && session.status.phase() != BidderPhase.WARMING_UP
                         && !ticker.hasElapsed(session.lastContactNanos, timeouts.streamTimeout()))
                 .toList();
         var placement = new Placement(servingCells, liveBidders);

@@ -12,7 +12,6 @@ import com.saltmarsh.protocol.ledger.LedgerStream;
 import com.saltmarsh.protocol.message.CellMessage;
 import com.saltmarsh.protocol.message.CellMessage.BackupAssignment;
 import com.saltmarsh.protocol.message.CellMessage.CellHello;
-import com.saltmarsh.protocol.message.CellMessage.CellPhase;
 import com.saltmarsh.protocol.message.CellMessage.CellReport;
 import com.saltmarsh.protocol.message.CellMessage.GrantBatch;
 import com.saltmarsh.protocol.message.CellMessage.LeaseOpened;
@@ -162,7 +161,7 @@ final class CellService {
     private void onReport(CellSession session, @Nullable CellLease lease, Connection connection, CellReport report) {
         var limits = new Amounts();
         Amounts refills = lease == null ? new Amounts() : reviewer.reserveRefills(session, lease, report, limits);
-        session.serving = report.phase() == CellPhase.SERVING;
+        session.phase = report.phase();
         session.uncommittedReportCount++;
         allocator.appendReserved(new LeaderCommand.ApplyReport(report, refills), refills, result -> {
             session.uncommittedReportCount--;
@@ -193,26 +192,26 @@ final class CellService {
 
     /** Each gateway backs up to its successors in lease order, and then to the wallet replicas. */
     void assignBackups() {
-        List<CellSession> serving = sessions.listServingSessions();
+        List<CellSession> liveCells = sessions.listLiveSessions();
         List<NodeInfo> replicas = ledger.getNodes().stream()
                 .filter(node -> node.role() == NodeInfo.Role.WALLET)
                 .toList();
         List<NodeInfo> candidates = new ArrayList<>(replicas);
-        serving.forEach(session -> candidates.add(session.terms.gateway()));
+        liveCells.forEach(session -> candidates.add(session.terms.gateway()));
         boolean changed = !candidates.equals(backupCandidates);
         backupCandidates = candidates;
         for (CellSession session : sessions.getAll()) {
             if (changed || session.backupStores.isEmpty()) {
-                assignBackup(session, serving, replicas);
+                assignBackup(session, liveCells, replicas);
             }
         }
     }
 
-    private static void assignBackup(CellSession session, List<CellSession> serving, List<NodeInfo> replicas) {
+    private static void assignBackup(CellSession session, List<CellSession> liveCells, List<NodeInfo> replicas) {
         NodeInfo gateway = session.terms.gateway();
         Comparator<NodeInfo> otherHostFirst =
                 Comparator.comparing(node -> node.hostId().equals(gateway.hostId()));
-        List<NodeInfo> stores = new ArrayList<>(serving.stream()
+        List<NodeInfo> stores = new ArrayList<>(liveCells.stream()
                 .sorted(Comparator.comparing(other -> other.leaseId < session.leaseId))
                 .map(other -> other.terms.gateway())
                 .filter(other -> !other.name().equals(gateway.name()))

@@ -2,6 +2,7 @@ package com.saltmarsh.protocol.wallet;
 
 import com.saltmarsh.protocol.Connection;
 import com.saltmarsh.protocol.message.CellMessage.BudgetNotice;
+import com.saltmarsh.protocol.message.CellMessage.CellPhase;
 import com.saltmarsh.protocol.message.Message;
 import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.LeaseTerms;
@@ -27,7 +28,10 @@ final class CellSession {
     /** The latest report whose refills were sized. */
     long sizedReportSequence;
 
-    boolean serving;
+    /** The phase of the latest report. */
+    @Nullable
+    CellPhase phase;
+
     boolean fenceAppended;
     boolean inDoubtAppended;
     /** When the lease was last seen open. */

@@ -5,6 +5,7 @@ import com.saltmarsh.protocol.Ticker;
 import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.ledger.CellLease;
 import com.saltmarsh.protocol.ledger.LeaseTable;
+import com.saltmarsh.protocol.message.CellMessage.CellPhase;
 import com.saltmarsh.protocol.model.LeaseTerms;
 import java.time.Duration;
 import java.util.Collection;
@@ -80,10 +81,17 @@ final class CellSessions {
         return session.fenceAppended ? null : leases.findOpenLease(session.leaseId);
     }
 
-    /** Returns the cells that can take a bidder or a backup, in lease order. */
+    /** Returns the cells that can take a bidder, in lease order. */
     List<CellSession> listServingSessions() {
+        return listLiveSessions().stream()
+                .filter(session -> session.phase == CellPhase.SERVING)
+                .toList();
+    }
+
+    /** Returns the cells that can store a backup, in lease order. */
+    List<CellSession> listLiveSessions() {
         return getAll().stream()
-                .filter(session -> session.serving
+                .filter(session -> (session.phase == CellPhase.SERVING || session.phase == CellPhase.WARMING_UP)
                         && session.connection != null
                         && findGrantableLease(session) != null
                         && !isSilent(session, RESPONSIVE_WINDOW))
