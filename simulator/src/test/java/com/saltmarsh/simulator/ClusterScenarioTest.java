@@ -200,6 +200,17 @@ class ClusterScenarioTest {
     }
 
     @Test
+    void runnerUpBidsAfterALostGrantAlthoughItsSyncTakesAFifthOfALongDeadline() {
+        startCluster(Durability.LOCAL, GrantMode.MEMORY, LARGE_CAMPAIGN);
+        cluster.putCampaigns(List.of(SyntheticMatcher.createCampaign(1, 10 * PRICE, 2 * PRICE, 2 * PRICE)));
+        scheduler.runFor(Duration.ofMillis(500));
+        cluster.getNetwork().isolateNodes(List.of(cluster.getConsensus().getLeaderNode()));
+        syncDelay = DEADLINE.dividedBy(5);
+
+        assertThat(sendRequest().awaitText()).isEqualTo("bid");
+    }
+
+    @Test
     void rule4BidderKeepsAChargedOfferUntilItsReceiptIsOnTwoDisks() {
         startCluster(Durability.LOCAL, GrantMode.COMMITTED, LARGE_CAMPAIGN);
         SimulatedNode backup = cluster.addNode(Role.GATEWAY, "backup-host");

@@ -30,6 +30,9 @@ final class RequestPipeline {
     private static final int MAX_RESPONSES_PER_POLL = 32;
     /** The part of a deadline that is kept for timer delay and for writing the answer, at most a tenth. */
     private static final long MAX_MARGIN_NANOS = 1_000_000;
+    /** A later grant is probably lost, so the rest of a long deadline is better spent on storing a runner-up's bid. */
+    private static final long GRANT_TIMEOUT_NANOS = 50_000_000;
+
     /** One request in this many may be hedged, so that hedging cannot add much to an overload. */
     private static final int REQUESTS_PER_HEDGE = 20;
 
@@ -296,7 +299,10 @@ final class RequestPipeline {
         delayNanos = Math.min(delayNanos, expireRequests(earlyCutoffQueue, nowNanos));
         delayNanos = Math.min(delayNanos, hedgeRequests(nowNanos));
         // The lower bound covers this timer's own delay, which on a fast disk exceeds the time of a sync.
-        long storeNanos = Math.clamp(2 * averageStoreNanos, deadlineNanos / 20, deadlineNanos / 4);
+        long storeNanos = Math.clamp(
+                Math.max(2 * averageStoreNanos, deadlineNanos - GRANT_TIMEOUT_NANOS),
+                deadlineNanos / 20,
+                deadlineNanos / 4);
         delayNanos = Math.min(delayNanos, funder.fundOverdueOffers(nowNanos + storeNanos, this::recordReceipts));
         router.endBatch();
         return Math.min(delayNanos, Math.min(funder.sendBatchIfDue(nowNanos), pendingBatcher.sendBatchIfDue(nowNanos)));
