@@ -163,6 +163,10 @@ final class JRaftNode {
 
     /** Ends {@code term}, unless it is over, with a vote request for the next term that cannot be granted. */
     void stepDown(long term) {
+        // JRaft refuses entries during a leadership transfer, and a higher term would abort that transfer.
+        if (!node.isLeader(true)) {
+            return;
+        }
         String peerId = node.getServerId().toString();
         node.handleRequestVoteRequest(RequestVoteRequest.newBuilder()
                 .setGroupId(GROUP_ID)

@@ -64,12 +64,24 @@ public final class RaftLog implements AutoCloseable {
             StateMachine<?, ?> stateMachine,
             Executor executor,
             Consumer<Throwable> failureHandler) {
+        this(config, transport, stateMachine, executor, failureHandler, LOG);
+    }
+
+    /** {@code eventLogger} receives the changes of leader, members and reachable peers. */
+    RaftLog(
+            RaftConfig config,
+            RaftTransport transport,
+            StateMachine<?, ?> stateMachine,
+            Executor executor,
+            Consumer<Throwable> failureHandler,
+            Logger eventLogger) {
         this.config = config;
         this.transport = transport;
         this.executor = executor;
         this.failureHandler = failureHandler;
-        var adapter = new StateMachineAdapter<>(stateMachine, executor, blockingExecutor, new LeadershipListener());
-        this.replica = new Replica(config, transport, adapter, blockingExecutor);
+        var adapter = new StateMachineAdapter<>(
+                stateMachine, executor, blockingExecutor, new LeadershipListener(), eventLogger);
+        this.replica = new Replica(config, transport, adapter, blockingExecutor, eventLogger);
     }
 
     /** Opens the storage and the Raft port. The replica joins its group in the background. */

@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 
 /**
  * Requests and responses between Raft ports, over mutual TLS. It has its own event loop, so that heartbeats do not
@@ -55,7 +56,16 @@ public final class RaftTransport implements AutoCloseable {
     private final Map<Route, PeerConnection> connections = new HashMap<>();
 
     public RaftTransport(ClusterTls tls) {
-        transport = new Transport(loop, tls);
+        this(tls, UnaryOperator.identity());
+    }
+
+    private RaftTransport(ClusterTls tls, UnaryOperator<Transport> decorator) {
+        transport = decorator.apply(new Transport(loop, tls));
+    }
+
+    /** Returns a transport that connects only to its own ports. */
+    static RaftTransport createIsolated(ClusterTls tls) {
+        return new RaftTransport(tls, Transport::createIsolatedTransport);
     }
 
     void listen(Address address, RequestHandler handler) throws IOException {

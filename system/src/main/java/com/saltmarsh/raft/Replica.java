@@ -17,7 +17,6 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * This process's membership in the group, and the server behind its Raft port.
@@ -26,7 +25,6 @@ import org.slf4j.LoggerFactory;
  * JRaft node, which the vote filter isolates until the peers have answered.
  */
 final class Replica {
-    private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
     private static final long PROBE_TIMEOUT_MILLIS = 1_000;
     private static final long STARTUP_PROBE_INTERVAL_MILLIS = 50;
     private static final long PROBE_INTERVAL_MILLIS = 1_000;
@@ -39,6 +37,7 @@ final class Replica {
     private final RaftClient client;
     private final StateMachineAdapter<?, ?> stateMachine;
     private final Executor blockingExecutor;
+    private final Logger logger;
     private final VoteFilter voteFilter;
     private final Map<String, ReplicaStatus> lastStatusByAddress = new ConcurrentHashMap<>();
     private volatile List<ReplicaStatus> reachableReplicas = List.of();
@@ -48,12 +47,14 @@ final class Replica {
             RaftConfig config,
             RaftTransport transport,
             StateMachineAdapter<?, ?> stateMachine,
-            Executor blockingExecutor) {
+            Executor blockingExecutor,
+            Logger logger) {
         this.config = config;
         this.transport = transport;
         this.client = new RaftClient(transport, PROBE_TIMEOUT_MILLIS);
         this.stateMachine = stateMachine;
         this.blockingExecutor = blockingExecutor;
+        this.logger = logger;
         this.voteFilter = new VoteFilter(config.listPeers());
     }
 
@@ -151,7 +152,7 @@ final class Replica {
         } else if (type == RequestType.TRANSFER_LEADERSHIP) {
             node.transferLeadership(new String(body, StandardCharsets.UTF_8));
         } else {
-            LOG.warn("An operator overrode the vote filter, which had awaitedPeers={}", voteFilter.awaitedPeers());
+            logger.warn("An operator overrode the vote filter, which had awaitedPeers={}", voteFilter.awaitedPeers());
             voteFilter.override(readStatus(), probePeers());
         }
     }
@@ -184,7 +185,7 @@ final class Replica {
             long presentCount =
                     reply.members().stream().filter(presentReplicas::contains).count();
             if (identity != null && presentCount * 2 > reply.members().size()) {
-                LOG.info("Copying clusterId={} from replica={}", identity.clusterId(), reply.address());
+                logger.info("Copying clusterId={} from replica={}", identity.clusterId(), reply.address());
                 identity.store(config.dataDirectory());
                 startNode(identity);
                 return;
@@ -224,6 +225,11 @@ final class Replica {
     }
 
     private void publishStatuses(ReplicaStatus local, List<ReplicaStatus> replies) {
+        reachableReplicas.stream()
+                .map(ReplicaStatus::address)
+                .filter(address -> !address.equals(local.address())
+                        && replies.stream().noneMatch(reply -> reply.address().equals(address)))
+                .forEach(address -> logger.warn("Lost contact with replica={}", address));
         reachableReplicas = Stream.concat(Stream.of(local), replies.stream())
                 .filter(status -> status.identity() == null || status.identity().equals(local.identity()))
                 .toList();
@@ -232,19 +238,19 @@ final class Replica {
 
     private void logWarnings(ReplicaStatus local, List<ReplicaStatus> replies) {
         if (local.identity() == null) {
-            LOG.warn(
+            logger.warn(
                     "Waiting to copy the cluster id from peers={}. If this is a new cluster, stop one replica and run "
                             + "'saltmarsh wallet format' on it",
                     config.listPeers());
         } else if (!voteFilter.isOpen()) {
-            LOG.warn(
+            logger.warn(
                     "Waiting for peers={}, because this replica's disk may be old. If they are lost for good, run "
                             + "'saltmarsh wallet override-vote-filter'",
                     local.awaitedPeers());
         }
         for (ReplicaStatus reply : replies) {
             if (reply.identity() != null && !reply.identity().equals(local.identity())) {
-                LOG.warn(
+                logger.warn(
                         "Ignoring replica={}: it has {}, expected {}",
                         reply.address(),
                         reply.identity(),

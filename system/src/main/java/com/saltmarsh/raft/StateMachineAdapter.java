@@ -17,11 +17,9 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Receives JRaft's callbacks on its state machine thread, and passes them in order to the application's executor. */
 final class StateMachineAdapter<E, S> implements com.alipay.sofa.jraft.StateMachine {
-    private static final Logger LOG = LoggerFactory.getLogger(StateMachineAdapter.class);
     private static final int SNAPSHOT_VERSION = 1;
     private static final String STATE_FILE = "state";
     /** Backpressure: JRaft's thread waits while this many callbacks are queued on the executor. */
@@ -46,6 +44,7 @@ final class StateMachineAdapter<E, S> implements com.alipay.sofa.jraft.StateMach
     private final Executor executor;
     private final Executor blockingExecutor;
     private final Listener listener;
+    private final Logger logger;
     private final Semaphore callbackPermits = new Semaphore(MAX_QUEUED_CALLBACKS);
     private EntrySequence sequence = new EntrySequence();
     private boolean isLeading;
@@ -53,11 +52,16 @@ final class StateMachineAdapter<E, S> implements com.alipay.sofa.jraft.StateMach
     private boolean hasFailed;
 
     StateMachineAdapter(
-            StateMachine<E, S> stateMachine, Executor executor, Executor blockingExecutor, Listener listener) {
+            StateMachine<E, S> stateMachine,
+            Executor executor,
+            Executor blockingExecutor,
+            Listener listener,
+            Logger logger) {
         this.stateMachine = stateMachine;
         this.executor = executor;
         this.blockingExecutor = blockingExecutor;
         this.listener = listener;
+        this.logger = logger;
     }
 
     @Override
@@ -122,7 +126,7 @@ final class StateMachineAdapter<E, S> implements com.alipay.sofa.jraft.StateMach
     @Override
     public void onLeaderStart(long term) {
         if (listener.handleLeaderStart(term)) {
-            LOG.info("This replica is the leader of term={}", term);
+            logger.info("This replica is the leader of term={}", term);
             isLeading = true;
             queueCallback(() -> stateMachine.startLeading(term));
         }
@@ -132,7 +136,7 @@ final class StateMachineAdapter<E, S> implements com.alipay.sofa.jraft.StateMach
     public void onLeaderStop(Status status) {
         // JRaft also reports the end of a term whose first entry never committed.
         if (isLeading) {
-            LOG.info("This replica is no longer the leader: {}", status.getErrorMsg());
+            logger.info("This replica is no longer the leader: {}", status.getErrorMsg());
             isLeading = false;
             listener.handleLeaderStop();
             queueCallback(stateMachine::stopLeading);
@@ -141,7 +145,7 @@ final class StateMachineAdapter<E, S> implements com.alipay.sofa.jraft.StateMach
 
     @Override
     public void onStartFollowing(LeaderChangeContext context) {
-        LOG.info("Following leader={} in term={}", context.getLeaderId(), context.getTerm());
+        logger.info("Following leader={} in term={}", context.getLeaderId(), context.getTerm());
         listener.handleLeaderChange(
                 new RaftLog.Leadership(context.getLeaderId().getEndpoint().toString(), context.getTerm()));
     }
@@ -153,7 +157,7 @@ final class StateMachineAdapter<E, S> implements com.alipay.sofa.jraft.StateMach
 
     @Override
     public void onConfigurationCommitted(Configuration configuration) {
-        LOG.info("The group has members={}", configuration);
+        logger.info("The group has members={}", configuration);
     }
 
     @Override

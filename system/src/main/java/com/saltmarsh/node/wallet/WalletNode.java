@@ -23,6 +23,7 @@ import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.raft.RaftBootstrap;
 import com.saltmarsh.raft.RaftConfig;
 import com.saltmarsh.raft.RaftTransport;
+import com.saltmarsh.raft.RaftWarmUp;
 import com.saltmarsh.receipt.ReceiptNode;
 import com.saltmarsh.receipt.finance.WalletBackup;
 import com.saltmarsh.transport.Address;
@@ -58,7 +59,8 @@ public final class WalletNode {
     }
 
     /** Returns once the ports are open. The node is ready later, when it has caught up with a leader. */
-    public static WalletNode start(NodeProcess process, RaftConfig raftConfig, Timeouts timeouts) throws IOException {
+    public static WalletNode start(NodeProcess process, RaftConfig raftConfig, Timeouts timeouts)
+            throws IOException, InterruptedException {
         NodeOptions options = process.getOptions();
         var clock = new SystemClock();
         var raftTransport = new RaftTransport(process.getTls());
@@ -95,6 +97,7 @@ public final class WalletNode {
                 .filter(options.getName()::equals)
                 .map(_ -> new Ledger(wallet.readLedger(Ledger::captureSnapshot).join())));
         WalletWarmUp.warmWallet();
+        RaftWarmUp.warmRaft(process.getTls(), options.getDataDirectory());
         node.registerNode(options.createIdentity(NodeInfo.Role.WALLET));
         return node;
     }

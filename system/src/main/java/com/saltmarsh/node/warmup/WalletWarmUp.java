@@ -12,6 +12,8 @@ import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.CommandResult.Opened;
 import com.saltmarsh.protocol.ledger.LeaderCommand.OpenLease;
 import com.saltmarsh.protocol.ledger.LeaderCommand.OpenStream;
+import com.saltmarsh.protocol.message.BidderMessage.BidderPhase;
+import com.saltmarsh.protocol.message.BidderMessage.BidderStatus;
 import com.saltmarsh.protocol.message.CellMessage.CellHello;
 import com.saltmarsh.protocol.message.CellMessage.CellPhase;
 import com.saltmarsh.protocol.message.CellMessage.CellProgress;
@@ -27,6 +29,7 @@ import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.LeaseTerms;
 import com.saltmarsh.protocol.model.LeaseTerms.Durability;
 import com.saltmarsh.protocol.model.LeaseTerms.GrantMode;
+import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.NodeInfo.Role;
 import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.protocol.wallet.WalletReplica;
@@ -70,12 +73,12 @@ public final class WalletWarmUp implements Connection {
                 Durability.QUORUM,
                 GrantMode.MEMORY);
         long leaseId = ((Opened) applyCommand(new OpenLease(terms, 0))).id();
-        long streamId = ((Opened) applyCommand(new OpenStream(
-                        leaseId, WarmUpCluster.createIdentity(Role.BIDDER, WarmUpCluster.ANY_LOOPBACK_PORT))))
-                .id();
+        NodeInfo bidder = WarmUpCluster.createIdentity(Role.BIDDER, WarmUpCluster.ANY_LOOPBACK_PORT);
+        long streamId = ((Opened) applyCommand(new OpenStream(leaseId, bidder))).id();
         replica.onLeaderStart(TERM);
         deliverMessage(new CellHello(TERM, terms, leaseId));
         for (int index = 0; index < GRANT_COUNT; index++) {
+            deliverMessage(new BidderStatus(bidder, BidderPhase.READY, streamId, streamId, List.of(), 0));
             exhaustCampaign(leaseId, streamId, index);
         }
         return receivedGrantCount;
