@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs one generator's part of a workload against the public HTTP interface, open loop, and records it. */
 public final class LoadGenerator {
-    private static final int REQUESTS_PER_SECOND_PER_THREAD = 20_000;
+    private static final int REQUESTS_PER_SECOND_PER_THREAD = 15_000;
 
     private final Workload workload;
     private final WorkloadSpec spec;

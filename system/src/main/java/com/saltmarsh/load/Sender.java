@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** Sends every {@code senderCount}th request when it is due, whatever became of earlier ones. Runs on one event loop. */
 final class Sender {
     /** Requests that are due within one tick share a timer wake-up. The delay counts as latency. */
-    private static final long TICK_NANOS = MICROSECONDS.toNanos(200);
+    private static final long TICK_NANOS = MICROSECONDS.toNanos(400);
     /** A request that could not be sent for this long is dropped, as its auction would be over. */
     private static final long SEND_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
 

@@ -38,6 +38,11 @@ public final class StreamConnection implements com.saltmarsh.protocol.Connection
     }
 
     @Override
+    public void flush() {
+        Objects.requireNonNull(socket).flush();
+    }
+
+    @Override
     public void close() {
         Objects.requireNonNull(socket).close();
     }

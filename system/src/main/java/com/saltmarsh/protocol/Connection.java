@@ -7,6 +7,9 @@ public interface Connection {
     /** Queues a message, or drops it if the connection is closed. */
     void send(Message message);
 
+    /** Sends the queued messages now. Otherwise they leave after the node's next poll. */
+    default void flush() {}
+
     /** Closes the connection after an attempt to send the queued messages. */
     void close();
 }

@@ -21,7 +21,7 @@ public final class Connection {
 
     private final Channel channel;
     private final String peerDescription;
-    private final Runnable flushTask = this::flush;
+    private final Runnable flushTask = this::runScheduledFlush;
     private int maxPendingBytes = BATCH_BYTES;
     private @Nullable ByteBuf batch;
     private long pendingBytes;
@@ -57,6 +57,13 @@ public final class Connection {
         }
     }
 
+    /** On the event loop, writes the queued frames without waiting for the end of the iteration. */
+    public void flush() {
+        if (loop.inEventLoop() && batch != null) {
+            flushChannel();
+        }
+    }
+
     /** Stops delivering frames, writes the queued frames that the socket can take, and closes it. */
     public void close() {
         if (isClosed) {
@@ -68,7 +75,7 @@ public final class Connection {
         }
         isClosed = true;
         loop.execute(() -> {
-            flush();
+            flushChannel();
             channel.close();
         });
     }
@@ -145,8 +152,12 @@ public final class Connection {
         }
     }
 
-    private void flush() {
+    private void runScheduledFlush() {
         isFlushScheduled = false;
+        flush();
+    }
+
+    private void flushChannel() {
         writeBatch();
         // Before the socket is connected, the TLS handler keeps the writes, and sends them after its handshake.
         if (channel.isActive()) {

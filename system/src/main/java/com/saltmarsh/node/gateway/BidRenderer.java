@@ -4,18 +4,17 @@ import com.saltmarsh.campaign.Campaign;
 import com.saltmarsh.openrtb.BidResponseWriter;
 import com.saltmarsh.openrtb.CreativeTemplate;
 import com.saltmarsh.protocol.cell.Caller.Bid;
-import com.saltmarsh.protocol.model.CatalogEntry;
 import com.saltmarsh.protocol.model.Receipt;
 import java.util.Arrays;
 import java.util.List;
 
 /** Renders bid responses from creatives that are encoded at their first bid. Confined to the event loop. */
 final class BidRenderer {
-    /** The templates of one campaign revision. An element is null until its creative has won. */
-    private record CampaignTemplates(int revision, CreativeTemplate[] creatives) {}
-
     private final BidResponseWriter writer = new BidResponseWriter();
-    private CampaignTemplates[] templatesByCampaign = new CampaignTemplates[0];
+    private int[] revisions = {};
+
+    /** By campaign and creative, for the revision in {@link #revisions}. Null until that creative has won. */
+    private CreativeTemplate[][] templates = {};
 
     void sendBids(String requestId, List<Bid> bids, BidExchange exchange) {
         writer.begin(requestId);
@@ -26,30 +25,30 @@ final class BidRenderer {
                     receipt.impressionId(),
                     receipt.priceMicros(),
                     bid.candidate().dealId(),
-                    getTemplate(bid.campaign(), bid.candidate().creativeIndex()));
+                    getTemplate(bid));
         }
         writer.end();
         exchange.sendBidResponse(writer.array(), writer.size());
     }
 
-    private CreativeTemplate getTemplate(CatalogEntry entry, int creativeIndex) {
-        int campaignIndex = entry.campaignIndex();
-        if (campaignIndex >= templatesByCampaign.length) {
-            templatesByCampaign = Arrays.copyOf(templatesByCampaign, 2 * campaignIndex + 1);
+    /** Reads the catalog entry only for a new template, because each object of a campaign is a cache miss. */
+    private CreativeTemplate getTemplate(Bid bid) {
+        int campaignIndex = bid.candidate().campaignIndex();
+        int creativeIndex = bid.candidate().creativeIndex();
+        if (campaignIndex >= revisions.length) {
+            revisions = Arrays.copyOf(revisions, 2 * campaignIndex + 1);
+            templates = Arrays.copyOf(templates, revisions.length);
         }
-        CampaignTemplates templates = templatesByCampaign[campaignIndex];
-        if (templates == null
-                || templates.revision() != entry.revision()
-                || templates.creatives()[creativeIndex] == null) {
-            Campaign campaign = entry.definition().toCampaign(0);
-            if (templates == null || templates.revision() != entry.revision()) {
-                templates = new CampaignTemplates(
-                        entry.revision(),
-                        new CreativeTemplate[campaign.creatives().size()]);
-                templatesByCampaign[campaignIndex] = templates;
+        boolean isCurrent = revisions[campaignIndex] == bid.candidate().revision();
+        if (!isCurrent || templates[campaignIndex][creativeIndex] == null) {
+            Campaign campaign = bid.campaign().definition().toCampaign(0);
+            if (!isCurrent) {
+                revisions[campaignIndex] = bid.campaign().revision();
+                templates[campaignIndex] =
+                        new CreativeTemplate[campaign.creatives().size()];
             }
-            templates.creatives()[creativeIndex] = CreativeTemplate.of(campaign, creativeIndex);
+            templates[campaignIndex][creativeIndex] = CreativeTemplate.of(campaign, creativeIndex);
         }
-        return templates.creatives()[creativeIndex];
+        return templates[campaignIndex][creativeIndex];
     }
 }

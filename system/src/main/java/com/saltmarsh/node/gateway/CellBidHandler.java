@@ -17,7 +17,7 @@ final class CellBidHandler implements BidHandler {
 
     @Override
     public void onBidRequest(byte[] body, BidExchange exchange) {
-        long arrivalNanos = System.nanoTime();
+        long arrivalNanos = cell.getArrivalNanos();
         cell.submitRequest(body, arrivalNanos, new HttpCaller(exchange, arrivalNanos));
     }
 

@@ -93,6 +93,10 @@ final class ActiveLease {
         long nowNanos = clock.getNanos();
         boolean ticked = ticker.tryTick();
         long delayNanos = pipeline.runTimers(nowNanos);
+        // The disk and the bidders work while the responses are written.
+        log.requestSync(ticked);
+        streamTable.flushConnections();
+        delayNanos = Math.min(delayNanos, pipeline.sendResponses());
         if (ticked) {
             streamTable.endInactiveStreams(config.timeouts().streamTimeout(), nowNanos);
             wallet.sweepAccounts();
@@ -101,7 +105,6 @@ final class ActiveLease {
         if (!isServing() && pipeline.getInFlightCount() == 0) {
             streamTable.endAllStreams("the gateway is draining", nowNanos);
         }
-        log.requestSync(ticked);
         delayNanos = Math.min(
                 delayNanos, streamTable.sendUpdates(catalog, catalog.getVersion() >= requiredCatalogVersion, nowNanos));
         CellPhase reportedPhase = warmingUp && isServing() ? CellPhase.WARMING_UP : phase;

@@ -23,11 +23,11 @@ final class RequestPipeline {
     private static final int MAX_IN_FLIGHT_REQUESTS = 8192;
     private static final int MAX_DISPATCH_COUNT = 3;
 
-    /** About a saturated gateway's work for one request. It bounds the requests that can finish within one deadline. */
-    private static final long SERVICE_NANOS = 40_000;
+    /** About the work that a request needs after its dispatch. It bounds the requests that can finish within one deadline. */
+    private static final long SERVICE_NANOS = 20_000;
 
     /** Each response is a system call. Between these many, the event loop serves the bidders and the log. */
-    private static final int MAX_RESPONSES_PER_POLL = 32;
+    private static final int MAX_RESPONSES_PER_POLL = 64;
     /** The part of a deadline that is kept for timer delay and for writing the answer, at most a tenth. */
     private static final long MAX_MARGIN_NANOS = 1_000_000;
     /** A later grant is probably lost, so the rest of a long deadline is better spent on storing a runner-up's bid. */
@@ -37,6 +37,12 @@ final class RequestPipeline {
     private static final int REQUESTS_PER_HEDGE = 20;
 
     private static final int MAX_HEDGE_CREDIT = 128 * REQUESTS_PER_HEDGE;
+
+    /** With fewer requests in flight, a delay would add few requests to a batch. */
+    private static final int MIN_DELAYED_REQUESTS = 12;
+
+    /** A cell whose oldest request is older than this, or than a third of the deadline, has no time for batching. */
+    private static final long MAX_DELAYED_AGE_NANOS = 3_000_000;
 
     private final Clock clock;
     private final long deadlineNanos;
@@ -102,6 +108,15 @@ final class RequestPipeline {
 
     int getInFlightCount() {
         return inFlightCount + shedQueue.size();
+    }
+
+    boolean canDelayEvents() {
+        return inFlightCount >= MIN_DELAYED_REQUESTS
+                && sendQueue.isEmpty()
+                && shedQueue.isEmpty()
+                && earlyCutoffQueue.isEmpty()
+                && clock.getNanos() - cutoffQueue.getFirst().arrivalNanos
+                        < Math.min(MAX_DELAYED_AGE_NANOS, deadlineNanos / 3);
     }
 
     void onRequest(byte[] body, long arrivalNanos, Caller caller) {
@@ -229,7 +244,7 @@ final class RequestPipeline {
     }
 
     /** Sends bids first, and at least one overload no-bid. Returns the delay until the next response is due. */
-    private long sendResponses() {
+    long sendResponses() {
         int remainingCount = MAX_RESPONSES_PER_POLL;
         for (; remainingCount > 1 && !sendQueue.isEmpty(); remainingCount--) {
             answerStoredRequest(sendQueue.remove());
@@ -294,8 +309,7 @@ final class RequestPipeline {
 
     /** Runs the timers, and returns the delay until the next one. */
     long runTimers(long nowNanos) {
-        long delayNanos = sendResponses();
-        delayNanos = Math.min(delayNanos, expireRequests(cutoffQueue, nowNanos));
+        long delayNanos = expireRequests(cutoffQueue, nowNanos);
         delayNanos = Math.min(delayNanos, expireRequests(earlyCutoffQueue, nowNanos));
         delayNanos = Math.min(delayNanos, hedgeRequests(nowNanos));
         // The lower bound covers this timer's own delay, which on a fast disk exceeds the time of a sync.

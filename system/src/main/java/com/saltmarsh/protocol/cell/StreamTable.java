@@ -124,6 +124,14 @@ final class StreamTable {
         streams.forEach(stream -> endStream(stream, cause, nowNanos));
     }
 
+    void flushConnections() {
+        for (BidderStream stream : streams) {
+            if (stream.connection != null) {
+                stream.connection.flush();
+            }
+        }
+    }
+
     /** Sends catalog deltas and due updates, and returns the delay until the next update. */
     long sendUpdates(Catalog catalog, boolean catalogLoaded, long nowNanos) {
         long delayNanos = Long.MAX_VALUE;
