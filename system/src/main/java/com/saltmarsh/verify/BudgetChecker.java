@@ -80,8 +80,8 @@ final class BudgetChecker {
                     incident.exceedsFaultModel() ? incident.computeWindowEndMicros() : 0);
             findStalls(incident).stream()
                     .filter(stall -> stall.endMicros() > deadlineMicros)
-                    .forEach(stall -> violations.addViolation(
-                            "after %s, %s".formatted(incident.describeFaults(), stall.describeStall())));
+                    .forEach(stall -> violations.addViolation("after %s, %s; %s"
+                            .formatted(incident.describeFaults(), stall.describeStall(), diagnoseStall(stall))));
             findPollsInDoubt(incident).stream()
                     .filter(poll -> poll.sentMicros() > deadlineMicros)
                     .forEach(poll -> violations.addViolation("after %s, %d micros were still in doubt at %s"
@@ -126,6 +126,55 @@ final class BudgetChecker {
                         findStalls(incident).stream().mapToLong(Stall::endMicros),
                         findPollsInDoubt(incident).stream().mapToLong(SpendPoll::sentMicros))
                 .reduce(incident.getStartMicros(), Math::max);
+    }
+
+    /**
+     * Returns the time from which reports show that every cell had reported after the fault or had been closed, with no
+     * money in doubt. A lost gateway's money is then back in the wallet. Unlike {@link #findReturnMicros}, this does not
+     * depend on demand, but it trusts the ledger, so no check uses it.
+     */
+    OptionalLong findSettlementMicros(Incident incident, long clockSkewMicros) {
+        long faultMicros = incident.faults().getLast().startMicros() + clockSkewMicros;
+        OptionalLong settlementMicros = OptionalLong.empty();
+        for (SpendPoll poll : history.getPolls()) {
+            if (!schedule.isLatestIncident(incident, poll.receivedMicros())
+                    || schedule.mayHaveClockJump(poll.receivedMicros())) {
+                continue;
+            }
+            if (poll.reports().stream()
+                    .anyMatch(report -> report.asOfMicros() <= faultMicros || report.inDoubtMicros() > 0)) {
+                settlementMicros = OptionalLong.empty();
+            } else if (settlementMicros.isEmpty() && poll.isCurrent()) {
+                settlementMicros = OptionalLong.of(poll.receivedMicros());
+            }
+        }
+        return settlementMicros;
+    }
+
+    /** Says where the ledger had the money. The violation stands either way, because callers could not spend it. */
+    private String diagnoseStall(Stall stall) {
+        for (SpendPoll poll : history.getPolls().reversed()) {
+            if (poll.receivedMicros() > stall.endMicros()) {
+                continue;
+            }
+            for (SpendPoll.Report report : poll.reports()) {
+                if (report.campaignIndex() == stall.campaign().index) {
+                    long heldMicros = report.leasedMicros() + report.inDoubtMicros();
+                    long remainingMicros =
+                            report.budgetMicros() - stall.campaign().getChargedMicros(stall.endMicros());
+                    return "the report at %s has leasedMicros=%d and inDoubtMicros=%d, so %s"
+                            .formatted(
+                                    formatSeconds(poll.receivedMicros()),
+                                    report.leasedMicros(),
+                                    report.inDoubtMicros(),
+                                    remainingMicros - heldMicros
+                                                    >= stall.campaign().campaign.maxBidPriceMicros()
+                                            ? "the wallet had money and did not grant it in time"
+                                            : "cells may hold the rest of the budget");
+                }
+            }
+        }
+        return "the record has no earlier report of this campaign";
     }
 
     private List<Stall> findStalls(Incident incident) {

@@ -53,6 +53,8 @@ public record VerificationReport(
      * @param unansweredCount those of them that were sent and never answered
      * @param moneyStrandedMillis a lower bound on the time until the money returned: when it was last seen unspendable
      * @param moneyReturnedMillis an upper bound; null if the run does not show that the money returned
+     * @param leasesSettledMillis when reports showed a lost gateway's money back in the wallet; null if no gateway
+     *     failed, or the run does not show it
      * @param goodputRecoveredMillis null if goodput was not back to 95% by the end of the window
      */
     public record FaultImpact(
@@ -64,6 +66,7 @@ public record VerificationReport(
             long maxInDoubtMicros,
             long moneyStrandedMillis,
             @Nullable Long moneyReturnedMillis,
+            @Nullable Long leasesSettledMillis,
             long longestReportRefusalMillis,
             @Nullable Long goodputRecoveredMillis) {
 
@@ -71,18 +74,19 @@ public record VerificationReport(
             return """
                     Fault at %s, %s
                         %d bids lost (%d unanswered), %d micros presumed, %d in doubt
-                        money seen stranded for %d ms, and spent to the end %s
+                        money seen stranded for %d ms, and spent to the end %s%s
                         reports refused for %d ms, goodput back to 95%% %s""".formatted(
-                            Violations.formatSeconds(startMillis * 1_000),
-                            description,
-                            lostBidCount,
-                            unansweredCount,
-                            presumedMicros,
-                            maxInDoubtMicros,
-                            moneyStrandedMillis,
-                            formatDelay(moneyReturnedMillis),
-                            longestReportRefusalMillis,
-                            formatDelay(goodputRecoveredMillis));
+                    Violations.formatSeconds(startMillis * 1_000),
+                    description,
+                    lostBidCount,
+                    unansweredCount,
+                    presumedMicros,
+                    maxInDoubtMicros,
+                    moneyStrandedMillis,
+                    formatDelay(moneyReturnedMillis),
+                    leasesSettledMillis == null ? "" : "; cell leases settled " + formatDelay(leasesSettledMillis),
+                    longestReportRefusalMillis,
+                    formatDelay(goodputRecoveredMillis));
         }
 
         private static String formatDelay(@Nullable Long millis) {

@@ -163,6 +163,11 @@ public final class Verifier {
                 maxInDoubtMicros,
                 (budgets.findLastStrandedMicros(incident) - incident.getStartMicros()) / 1_000,
                 computeDelayMillis(incident, budgets.findReturnMicros(incident)),
+                incident.mayLoseGateway()
+                        ? computeDelayMillis(
+                                incident,
+                                budgets.findSettlementMicros(incident, MICROSECONDS.convert(options.clockSkew())))
+                        : null,
                 reports.computeLongestRefusalMicros(incident) / 1_000,
                 computeDelayMillis(incident, timeline.findRecoveryMicros(incident)));
     }

@@ -97,6 +97,29 @@ class VerifierTest {
     }
 
     @Test
+    void attributesAStallToLateGrantsIfTheWalletHadTheMoney() throws Exception {
+        strandMoneyUntil(35);
+        assertViolated(Name.P3, "did not grant it in time");
+    }
+
+    @Test
+    void attributesAStallToCellsIfTheMoneyWasLeased() throws Exception {
+        strandMoneyUntil(35);
+        run.reportFilter = (second, original) -> second < 35
+                ? replaceLease(original, Math.min(10_000, original.availableMicros()), original.asOfMicros())
+                : original;
+        assertViolated(Name.P3, "leasedMicros=10000 and inDoubtMicros=0, so cells may hold");
+    }
+
+    @Test
+    void measuresWhenALostGatewaysLeaseSettlesRegardlessOfDemand() throws Exception {
+        run.addEvent(2, Kind.KILL, "gateway-0");
+        run.reportFilter = (second, original) -> second == 3 ? replaceLease(original, 0, 2_000_000) : original;
+        assertValid();
+        assertThat(report.faults().getFirst().leasesSettledMillis()).isEqualTo(2_000);
+    }
+
+    @Test
     void detectsMoneyThatStaysInDoubt() throws Exception {
         run.addEvent(2, Kind.KILL, "gateway-0");
         run.reportFilter = (second, original) -> second > 2 ? adjustReport(original, 0, 0, 1, 0) : original;
@@ -343,6 +366,19 @@ class VerifierTest {
         run.answerFilter = (second, answer) -> second == 30 && answer.bid() != null && !isReplaced.getAndSet(true)
                 ? new Answer(outcome, replacement.apply(answer.bid()), answer.latencyMicros(), answer.gatewayIndex())
                 : answer;
+    }
+
+    private static Report replaceLease(Report original, long leasedMicros, long asOfMicros) {
+        return new Report(
+                original.campaignIndex(),
+                original.budgetMicros(),
+                original.spentMicros(),
+                leasedMicros,
+                0,
+                original.availableMicros() - leasedMicros,
+                0,
+                asOfMicros,
+                false);
     }
 
     /** Moves money of the first campaign out of {@code available}. */
