@@ -12,6 +12,13 @@ public final class SlicePolicy {
     /** Recent demand is halved at this interval, so it averages three seconds of traffic. */
     public static final long DEMAND_HALF_LIFE_NANOS = 2_000_000_000;
 
+    /** An advance covers this much of a cell's traffic: three intervals between early reports, and a commit. */
+    public static final long ADVANCE_HORIZON_NANOS = 100_000_000;
+    /** A cell returns what is left of an advance after this time. */
+    public static final long ADVANCE_TTL_NANOS = 250_000_000;
+
+    /** The standing slice of a cell whose grants are late. Busier campaigns get advances. */
+    private static final int THROTTLED_CELL_PRICES = 4;
     /** Turns recent demand into about ten seconds of traffic. */
     private static final int DEMAND_MULTIPLIER = 3;
     /** Turns recent demand into under a second of steady traffic. Demand that has just begun is underestimated. */
@@ -39,6 +46,19 @@ public final class SlicePolicy {
     public static long computeShare(long total, int holderCount, long price) {
         long share = total / Math.max(1, holderCount);
         return share - share % price;
+    }
+
+    /** Returns what a cell whose grants are late may hold even above the cap. */
+    public static long computeThrottledLimit(long remaining, int cellCount, long price) {
+        return Math.min(Math.max(computeShare(remaining / 2, cellCount, price), price), THROTTLED_CELL_PRICES * price);
+    }
+
+    /**
+     * Returns the most that one cell may hold with an advance: an equal share, rounded up, if all cells are throttled, and
+     * down to half of that if few are, because an excess then stalls the campaign in all other cells.
+     */
+    public static long computeAdvanceLimit(long remaining, int cellCount, int throttledCount, long price) {
+        return computeShare(remaining / (2L * cellCount) * (cellCount + throttledCount), cellCount, price) + price;
     }
 
     /** Returns the slice that a holder would have if there were no limit. */

@@ -1,5 +1,6 @@
 package com.saltmarsh.simulator.cluster;
 
+import com.saltmarsh.protocol.model.NodeInfo.Role;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,6 +54,9 @@ public final class Network {
 
     long sampleDelayNanos(SimulatedNode source, SimulatedNode destination) {
         long delayNanos = latency.sampleNanos(scheduler.getRandom());
+        if (source.getRole() == Role.WALLET || destination.getRole() == Role.WALLET) {
+            delayNanos += source.extraWalletDelayNanos + destination.extraWalletDelayNanos;
+        }
         for (Congestion congestion : congestions) {
             if (congestion.node().equals(source) || congestion.node().equals(destination)) {
                 delayNanos += scheduler.getRandom().nextLong(congestion.maxDelayNanos());

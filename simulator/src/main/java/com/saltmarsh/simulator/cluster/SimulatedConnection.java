@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedConnection implements Connection {
     static final Duration PING_INTERVAL = Duration.ofMillis(500);
     private static final int MAX_MISSED_PINGS = 4;
+    private static final int CONGESTION_WINDOW_PACKETS = 4;
     private static final long MAX_RETRANSMISSION_DELAY_NANOS = 400_000_000;
 
     private final SimulatedCluster cluster;
@@ -24,6 +25,10 @@ public final class SimulatedConnection implements Connection {
     /** Null before the connection is accepted, and after this end is closed. */
     private @Nullable SimulatedProcess owner;
 
+    /** When each packet that waits in a {@link PacketQueue} leaves it. */
+    private final ArrayDeque<Long> departureNanos = new ArrayDeque<>();
+
+    private long lastFlushNanos;
     private long lastArrivalNanos;
     private int blockedPacketCount;
     private int missedPingCount;
@@ -132,12 +137,28 @@ public final class SimulatedConnection implements Connection {
         packets.add(arrival);
         lastArrivalNanos = Math.max(
                 lastArrivalNanos,
-                scheduler.getNanos() + cluster.getNetwork().sampleDelayNanos(localNode, peer.localNode));
+                computeDepartureNanos(scheduler.getNanos())
+                        + cluster.getNetwork().sampleDelayNanos(localNode, peer.localNode));
         scheduler.scheduleAfter(lastArrivalNanos - scheduler.getNanos(), () -> {
             if (blockedPacketCount++ == 0) {
                 deliverPackets();
             }
         });
+    }
+
+    /** Under a packet rate limit, the messages of one flush share a packet, as do those behind a full window. */
+    private long computeDepartureNanos(long nowNanos) {
+        PacketQueue queue = localNode.packetQueue == null ? peer.localNode.packetQueue : localNode.packetQueue;
+        if (queue == null) {
+            return nowNanos;
+        }
+        departureNanos.removeIf(nanos -> nanos <= nowNanos);
+        if (departureNanos.isEmpty()
+                || (nowNanos > lastFlushNanos && departureNanos.size() < CONGESTION_WINDOW_PACKETS)) {
+            departureNanos.add(nowNanos + queue.enqueuePacket(nowNanos));
+        }
+        lastFlushNanos = nowNanos;
+        return departureNanos.getLast();
     }
 
     private void deliverPackets() {

@@ -2,6 +2,7 @@ package com.saltmarsh.simulator.cluster;
 
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.NodeInfo.Role;
+import java.time.Duration;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,12 @@ public final class SimulatedNode {
 
     @Nullable
     SimulatedProcess process;
+
+    /** Null if the node's packet rate is unlimited. */
+    @Nullable
+    PacketQueue packetQueue;
+
+    long extraWalletDelayNanos;
 
     SimulatedNode(Role role, String name, String hostId) {
         this.role = role;
@@ -31,6 +38,15 @@ public final class SimulatedNode {
 
     public SimulatedDisk getDisk() {
         return disk;
+    }
+
+    public void limitPacketRate(int packetsPerSecond) {
+        packetQueue = new PacketQueue(packetsPerSecond);
+    }
+
+    /** Adds {@code delay} to each packet between this node and a wallet replica. */
+    public void setExtraWalletDelay(Duration delay) {
+        extraWalletDelayNanos = delay.toNanos();
     }
 
     public boolean isUp() {

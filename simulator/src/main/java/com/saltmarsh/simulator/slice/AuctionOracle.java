@@ -7,6 +7,7 @@ import com.saltmarsh.openrtb.BidRequest;
 import com.saltmarsh.protocol.model.Candidate;
 import com.saltmarsh.simulator.cluster.CheckFailure;
 import com.saltmarsh.simulator.cluster.Scheduler;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -101,6 +102,10 @@ final class AuctionOracle {
         if (winner != null) {
             chargeWinner(winner.campaignIndex(), winningMicros);
         }
+    }
+
+    long sumSpentMicros() {
+        return Arrays.stream(spentMicros).sum();
     }
 
     /** Returns the campaigns whose wins and lost impressions so far would have used up their budgets. */

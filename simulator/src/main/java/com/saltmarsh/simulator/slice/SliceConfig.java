@@ -1,8 +1,6 @@
 package com.saltmarsh.simulator.slice;
 
 import com.saltmarsh.protocol.model.LeaseTerms.GrantMode;
-import com.saltmarsh.simulator.cluster.Latencies;
-import com.saltmarsh.simulator.cluster.Latencies.Distribution;
 
 /** The size and the network of a {@link SliceSimulation}. */
 record SliceConfig(
@@ -15,21 +13,4 @@ record SliceConfig(
         int campaignCount,
         long roundTripMicros,
         long commitMicros,
-        boolean constantDelays) {
-    private static final long SYNC_MICROS = 500;
-
-    Latencies createLatencies() {
-        if (constantDelays) {
-            return new Latencies(_ -> roundTripMicros * 500, _ -> 0, _ -> commitMicros * 1000, _ -> 0);
-        }
-        return new Latencies(
-                addJitter(roundTripMicros / 2),
-                addJitter(SYNC_MICROS),
-                addJitter(commitMicros),
-                Latencies.DEFAULT.iteration());
-    }
-
-    private static Distribution addJitter(long meanMicros) {
-        return Distribution.createUniform(meanMicros * 9 / 10, meanMicros * 11 / 10);
-    }
-}
+        NetworkProfile network) {}

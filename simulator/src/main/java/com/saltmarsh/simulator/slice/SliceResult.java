@@ -29,6 +29,7 @@ record SliceResult(
         long requestCount,
         long lostRequestCount,
         Map<FundingSource, Long> bidCounts,
+        long spentMicros,
         long inactiveLeasedMicros,
         WalletLoad walletLoad,
         Layout layout) {
@@ -84,7 +85,7 @@ record SliceResult(
                   misses     at 5%% left %s; net of responses in flight %s
                              with the delay of edits %s; at 1%% left %s
                   exhausted  %d campaigns, at most %.2f prices left; paused or ended campaigns hold %d micros
-                  requests   %d, %d lost, %.2f%% bid; funded by bidder %.2f%%, cell %.2f%%, on demand %.3f%%
+                  requests   %d, %d lost, %.2f%% bid for %d USD; funded by bidder %.2f%%, cell %.2f%%, on demand %.3f%%
                   wallet     %d messages/s %s
                   ledger     %d spend and %d slice entries/s; %d USD leased
                   cells      %d-%d bidders on %.1f hosts (at most %d); %d moves, the last at %.1f s
@@ -103,6 +104,7 @@ record SliceResult(
                 requestCount,
                 lostRequestCount,
                 100.0 * countBids() / requestCount,
+                spentMicros / 1_000_000,
                 computeFundedPercent(FundingSource.BIDDER),
                 computeFundedPercent(FundingSource.CELL),
                 computeFundedPercent(FundingSource.ON_DEMAND),

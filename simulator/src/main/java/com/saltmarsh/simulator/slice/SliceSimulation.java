@@ -81,7 +81,7 @@ final class SliceSimulation {
                         config.grantMode(),
                         DEADLINE,
                         Timeouts.DEFAULT,
-                        config.createLatencies(),
+                        config.network().createLatencies(config.roundTripMicros(), config.commitMicros()),
                         _ -> sharedIndex.createMatcher(),
                         false));
         walletObserver = new WalletObserver(scheduler);
@@ -89,6 +89,7 @@ final class SliceSimulation {
 
     SliceResult runWorkload() {
         startCluster();
+        configureNetwork();
         trafficStartNanos = scheduler.getNanos();
         walletObserver.sliceEntryCount = 0;
         cluster.addObserver(walletMessages);
@@ -122,6 +123,7 @@ final class SliceSimulation {
                 requestCount,
                 requestCount - answeredCount,
                 bidCounts,
+                oracle.sumSpentMicros(),
                 inactiveLeasedMicros,
                 measureWalletLoad(),
                 measureLayout());
@@ -138,6 +140,14 @@ final class SliceSimulation {
                 () -> scheduler.getNanos() > START_SPREAD_NANOS
                         && cluster.listNodes().stream()
                                 .allMatch(node -> node.getProcess().isReady()));
+    }
+
+    private void configureNetwork() {
+        cluster.listNodes(Role.WALLET).forEach(wallet -> config.network().configureWallet(wallet, config.cellCount()));
+        List<SimulatedNode> nodes = cluster.listNodes(Role.GATEWAY);
+        for (int index = 0; index < nodes.size(); index++) {
+            config.network().configureGateway(nodes.get(index), index);
+        }
     }
 
     private void addNodes(Role role, int nodeCount) {

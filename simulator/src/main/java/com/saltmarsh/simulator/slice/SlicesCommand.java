@@ -43,10 +43,8 @@ public final class SlicesCommand implements Callable<Integer> {
     @Option(names = "--commit-us", description = "The time from the leader's append to the commit, in microseconds.")
     private long commitMicros = 5000;
 
-    @Option(
-            names = "--constant-delays",
-            description = "Remove jitter, sync time and CPU time, which reorder responses.")
-    private boolean constantDelays;
+    @Option(names = "--network", description = "One of ${COMPLETION-CANDIDATES}. See docs/slices.md.")
+    private NetworkProfile network = NetworkProfile.UNIFORM;
 
     @Override
     public Integer call() {
@@ -62,7 +60,7 @@ public final class SlicesCommand implements Callable<Integer> {
                     campaignCount,
                     roundTripMicros,
                     commitMicros,
-                    constantDelays);
+                    network);
             for (SliceWorkload workload : workloads) {
                 SliceResult result = new SliceSimulation(workload, config).runWorkload();
                 System.out.print(result.formatReport());

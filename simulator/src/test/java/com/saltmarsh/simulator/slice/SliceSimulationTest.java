@@ -11,7 +11,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 class SliceSimulationTest {
     private static SliceResult runSmallCluster(SliceWorkload workload, GrantMode grantMode, long commitMicros) {
         int requestsPerSecond = workload == SliceWorkload.CASCADE ? 15_000 : 2500;
-        var config = new SliceConfig(1, grantMode, requestsPerSecond, 5, 3, 12, 400, 2000, commitMicros, false);
+        var config = new SliceConfig(
+                1, grantMode, requestsPerSecond, 5, 3, 12, 400, 2000, commitMicros, NetworkProfile.UNIFORM);
         return new SliceSimulation(workload, config).runWorkload();
     }
 
@@ -28,7 +29,7 @@ class SliceSimulationTest {
 
     @Test
     void cascadeHasNoMissWhenResponsesKeepTheirOrder() {
-        var config = new SliceConfig(1, GrantMode.MEMORY, 15_000, 5, 3, 12, 400, 2000, 5000, true);
+        var config = new SliceConfig(1, GrantMode.MEMORY, 15_000, 5, 3, 12, 400, 2000, 5000, NetworkProfile.CONSTANT);
         SliceResult result = new SliceSimulation(SliceWorkload.CASCADE, config).runWorkload();
         assertThat(result.exhaustedCount()).isPositive();
         assertThat(result.missesAtFivePercent().missCount())
@@ -54,8 +55,17 @@ class SliceSimulationTest {
     }
 
     @Test
+    void keepsBiddingInCascadeThatSaturatesWalletNetwork() {
+        var config = new SliceConfig(1, GrantMode.MEMORY, 15_000, 3, 3, 12, 400, 2000, 5000, NetworkProfile.TUNNELED);
+        SliceResult result = new SliceSimulation(SliceWorkload.CASCADE, config).runWorkload();
+        assertThat(result.countBids()).as(result::formatReport).isGreaterThan(result.requestCount() * 97 / 100);
+        assertThat(result.exhaustedCount()).isPositive();
+        assertThat(result.maxRemainingPrices()).isLessThanOrEqualTo(1);
+    }
+
+    @Test
     void gathersHostsInCellsAndStopsMoving() {
-        var config = new SliceConfig(1, GrantMode.MEMORY, 100, 15, 8, 96, 100, 2000, 5000, false);
+        var config = new SliceConfig(1, GrantMode.MEMORY, 100, 15, 8, 96, 100, 2000, 5000, NetworkProfile.UNIFORM);
         SliceResult result = new SliceSimulation(SliceWorkload.ZIPF, config).runWorkload();
         assertThat(result.lostRequestCount()).isZero();
         assertThat(result.layout().biddersPerCell().getMin()).isEqualTo(12);
@@ -65,7 +75,7 @@ class SliceSimulationTest {
 
     @Test
     void losesNoRequestWhenAllBiddersOfCellDrain() {
-        var config = new SliceConfig(1, GrantMode.MEMORY, 1000, 1, 19, 64, 100, 2000, 5000, false);
+        var config = new SliceConfig(1, GrantMode.MEMORY, 1000, 1, 19, 64, 100, 2000, 5000, NetworkProfile.UNIFORM);
         assertThat(new SliceSimulation(SliceWorkload.SCALING, config)
                         .runWorkload()
                         .lostRequestCount())

@@ -18,12 +18,18 @@ import java.util.List;
 
 /** A bidder's slices for one stream, and the auctions that spend them with no round trip. */
 final class LocalWallet {
+    private static final long RECALL_PERIOD_MILLIS = 4000;
+
     private final Matcher matcher;
     private final RetainedOffers retainedOffers;
     /** A balance is negative while a recall has overtaken offers that the gateway has not seen yet. */
     private final LongColumn slices = new LongColumn();
 
     private final BitSet exhaustedCampaigns = new BitSet();
+    /** The gateway may take these slices back again while an offer is in flight, so funded offers list runners-up too. */
+    private final BitSet recalledCampaigns = new BitSet();
+
+    private long recallPeriod;
 
     LocalWallet(Matcher matcher, RetainedOffers retainedOffers) {
         this.matcher = matcher;
@@ -32,7 +38,12 @@ final class LocalWallet {
 
     void applyUpdate(StreamUpdate update) {
         retainedOffers.applyUpdate(update);
-        update.sliceChanges().forEach(slices::add);
+        update.sliceChanges().forEach((campaignIndex, deltaMicros) -> {
+            slices.add(campaignIndex, deltaMicros);
+            if (deltaMicros < 0) {
+                recalledCampaigns.set(campaignIndex);
+            }
+        });
         update.exhaustionChanges().forEach((campaignIndex, flag) -> {
             exhaustedCampaigns.set(campaignIndex, flag != 0);
             matcher.setExhausted(campaignIndex, flag != 0);
@@ -54,6 +65,10 @@ final class LocalWallet {
         if (request.test()) {
             return new NoOffer(NoBidReason.TEST);
         }
+        if (epochMillis / RECALL_PERIOD_MILLIS != recallPeriod) {
+            recallPeriod = epochMillis / RECALL_PERIOD_MILLIS;
+            recalledCampaigns.clear();
+        }
         List<Offer> offers = new ArrayList<>(request.impressions().size());
         boolean exhaustedMatch = false;
         for (int index = 0; index < request.impressions().size(); index++) {
@@ -68,7 +83,9 @@ final class LocalWallet {
                     retainedOffers.getNextSequence(),
                     request.impressions().get(index).id(),
                     funded,
-                    funded ? List.of(winner) : listCandidates(winner, auction.candidateLimit()));
+                    funded && !recalledCampaigns.get(winner.campaignIndex())
+                            ? List.of(winner)
+                            : listCandidates(winner, auction.candidateLimit()));
             retainedOffers.addOffer(request.id(), offer, epochMillis);
             offers.add(offer);
         }

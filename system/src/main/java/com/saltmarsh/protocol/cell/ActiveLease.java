@@ -4,6 +4,7 @@ import com.saltmarsh.protocol.Clock;
 import com.saltmarsh.protocol.EventListener;
 import com.saltmarsh.protocol.Ticker;
 import com.saltmarsh.protocol.WalletLink;
+import com.saltmarsh.protocol.message.CellMessage.BudgetNotice;
 import com.saltmarsh.protocol.message.CellMessage.CellPhase;
 import com.saltmarsh.protocol.message.CellMessage.ReportReply;
 import com.saltmarsh.protocol.model.Catalog;
@@ -23,6 +24,8 @@ final class ActiveLease {
     private final CellConfig config;
     private final Clock clock;
     private final Ticker ticker;
+    private final GrantThrottle throttle;
+    private final RunnerUpDelay runnerUpDelay;
     private final Catalog catalog;
     private CellPhase phase = CellPhase.SERVING;
     /** The wallet's catalog version when the lease began. No bidder gets requests with an older catalog. */
@@ -44,10 +47,21 @@ final class ActiveLease {
         ticker = new Ticker(clock);
         wallet = new CellWallet(ticker);
         log = new LeaseLog(id, receiptLog, ticker);
-        reporter = new SpendReporter(id, config, clock, link, wallet, log, streams);
+        throttle = new GrantThrottle(ticker);
+        runnerUpDelay = new RunnerUpDelay(clock, config.deadline().toNanos());
+        var planner = new AdvancePlanner(wallet, throttle, clock);
+        reporter = new SpendReporter(id, config, clock, link, wallet, planner, log, streams);
         router = new StreamRouter(streams, config.deadline().toNanos());
         var funder = new OfferFunder(
-                id, wallet, reporter, link, ticker, config.deadline().toNanos());
+                id,
+                wallet,
+                throttle,
+                planner,
+                runnerUpDelay,
+                reporter,
+                link,
+                ticker,
+                config.deadline().toNanos());
         pipeline = new RequestPipeline(id, config, clock, link, router, funder, reporter, log);
         streamTable = new StreamTable(streams, wallet, pipeline, log, ticker, listener);
         for (int campaignIndex = 0; campaignIndex < catalog.size(); campaignIndex++) {
@@ -83,9 +97,15 @@ final class ActiveLease {
 
     void applyReply(ReportReply reply) {
         requiredCatalogVersion = Math.min(requiredCatalogVersion, reply.catalogVersion());
-        wallet.applyRefills(reply);
         if (isServing()) {
             streamTable.updateStreams(reply);
+        }
+    }
+
+    void applyNotice(BudgetNotice notice) {
+        wallet.applyNotice(notice);
+        if (!notice.complete() && !throttle.isActive()) {
+            runnerUpDelay.recordExhaustions(notice.exhaustionChanges());
         }
     }
 
@@ -99,7 +119,7 @@ final class ActiveLease {
         delayNanos = Math.min(delayNanos, pipeline.sendResponses());
         if (ticked) {
             streamTable.endInactiveStreams(config.timeouts().streamTimeout(), nowNanos);
-            wallet.sweepAccounts();
+            wallet.sweepAccounts(throttle.isActive());
             router.decayLatencies();
         }
         if (!isServing() && pipeline.getInFlightCount() == 0) {

@@ -134,7 +134,7 @@ public final class Cell implements ProtocolNode {
             case PendingAccepted accepted
             when accepted.leaseId() == current.id -> current.pipeline.onPendingAccepted(accepted);
             case ReportReply reply when reply.leaseId() == current.id -> onReportReply(current, reply);
-            case BudgetNotice notice -> current.wallet.applyNotice(notice);
+            case BudgetNotice notice -> current.applyNotice(notice);
             default -> {}
         }
     }

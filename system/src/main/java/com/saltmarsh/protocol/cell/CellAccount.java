@@ -18,7 +18,19 @@ final class CellAccount {
     /** The most that the wallet last allowed the cell to hold. */
     long limitMicros;
 
+    /** The wallet has no money left for the campaign. */
     boolean exhausted;
+    /** The balance includes an advance, so no recall applies before {@link #advanceEndNanos}. */
+    boolean advanced;
+
+    long advanceEndNanos;
+    /** Bidders skip the campaign until the wallet has answered a refill request. */
+    boolean suspended;
+
+    /** Until {@link #refusalEndNanos}, the cell asks for no grant of this price or more. */
+    long refusedPriceMicros;
+
+    long refusalEndNanos;
     boolean refillQueued;
     private long recentDemandMicros;
     private long demandPeriod;
@@ -36,6 +48,18 @@ final class CellAccount {
     void addDemand(long period, long priceMicros) {
         recentDemandMicros = Math.min(getRecentDemandMicros(period), Long.MAX_VALUE / 2) + priceMicros;
         demandPeriod = period;
+    }
+
+    boolean isHiddenFromBidders() {
+        return suspended || (exhausted && !(advanced && canPayBidPrice()));
+    }
+
+    boolean canPayBidPrice() {
+        return heldMicros >= getBidPriceMicros();
+    }
+
+    long getBidPriceMicros() {
+        return entry.definition().bidPriceMicros();
     }
 
     boolean acceptsMoney() {

@@ -3,6 +3,7 @@ package com.saltmarsh.protocol.cell;
 import com.saltmarsh.protocol.SlicePolicy;
 import com.saltmarsh.protocol.Ticker;
 import com.saltmarsh.protocol.message.CellMessage.BudgetNotice;
+import com.saltmarsh.protocol.message.CellMessage.CellReport;
 import com.saltmarsh.protocol.message.CellMessage.ReportReply;
 import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.Candidate;
@@ -11,8 +12,10 @@ import com.saltmarsh.protocol.model.InvariantViolation;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +37,10 @@ final class CellWallet {
     private final ArrayDeque<CellAccount> refillQueue = new ArrayDeque<>();
     /** Includes campaigns that the catalog does not have yet. */
     private final BitSet exhaustedCampaigns = new BitSet();
+    /** The campaigns that the bidders were told are exhausted. */
+    private final BitSet hiddenCampaigns = new BitSet();
+    /** In order of expiry. */
+    private final SequencedSet<CellAccount> advancedAccounts = new LinkedHashSet<>();
 
     private Amounts returns = new Amounts();
     private boolean reportUrgent;
@@ -64,7 +71,7 @@ final class CellWallet {
 
     void addBidder(BidderSlices bidder) {
         bidders.add(bidder);
-        exhaustedCampaigns.stream().forEach(campaignIndex -> bidder.exhaustionChanges.add(campaignIndex, 1));
+        hiddenCampaigns.stream().forEach(campaignIndex -> bidder.exhaustionChanges.add(campaignIndex, 1));
     }
 
     void removeBidder(BidderSlices bidder) {
@@ -94,11 +101,16 @@ final class CellWallet {
             BidderSlices bidder = bidders.get(index);
             changeSlice(bidder, account, -bidder.balances.get(account.campaignIndex));
         }
+        if (account.advanced) {
+            updateVisibility(account);
+        }
     }
 
     void creditAccount(CellAccount account, long micros) {
         account.heldMicros = Math.addExact(account.heldMicros, micros);
-        if (!account.acceptsMoney()) {
+        if (account.advanced) {
+            updateVisibility(account);
+        } else if (!account.acceptsMoney()) {
             recallMoney(account, 0);
         }
     }
@@ -114,6 +126,18 @@ final class CellWallet {
             queueRefill(account);
             reportUrgent |= urgent;
         }
+    }
+
+    /** Keeps a campaign that the cell cannot pay for from displacing others in the bidders' candidate lists. */
+    void suspendCampaign(CellAccount account) {
+        account.suspended = true;
+        updateVisibility(account);
+        queueUrgentRefill(account);
+    }
+
+    void queueUrgentRefill(CellAccount account) {
+        queueRefill(account);
+        reportUrgent = true;
     }
 
     boolean isReportUrgent() {
@@ -132,7 +156,7 @@ final class CellWallet {
         while (!refillQueue.isEmpty() && balances.size() < MAX_REFILLS_PER_REPORT) {
             CellAccount account = refillQueue.remove();
             account.refillQueued = false;
-            if (account.exhausted && account.heldMicros > 0) {
+            if (account.exhausted && !account.advanced && account.heldMicros > 0) {
                 returnExcess(account, 0);
             }
             balances.add(account.campaignIndex, account.heldMicros);
@@ -145,13 +169,22 @@ final class CellWallet {
         return requests;
     }
 
-    void applyRefills(ReportReply reply) {
+    /** Applies the answer to {@code report}, which was sent with {@code advanceTargets}. */
+    void applyRefills(CellReport report, Amounts advanceTargets, ReportReply reply) {
+        var advancedCampaigns = new BitSet();
+        advanceTargets.forEach((campaignIndex, _) -> advancedCampaigns.set(campaignIndex));
         reply.limits().forEach((campaignIndex, micros) -> getAccount(campaignIndex).limitMicros = micros);
         reply.refills().forEach((campaignIndex, micros) -> {
             CellAccount account = getAccount(campaignIndex);
+            if (advancedCampaigns.get(campaignIndex)
+                    && !account.paused
+                    && account.heldMicros + micros > account.limitMicros) {
+                startAdvance(account);
+            }
             creditAccount(account, micros);
             bidders.forEach(bidder -> refillBidder(bidder, account));
         });
+        report.balances().forEach((campaignIndex, _) -> finishRefill(getAccount(campaignIndex)));
     }
 
     void applyNotice(BudgetNotice notice) {
@@ -164,8 +197,13 @@ final class CellWallet {
         notice.recalls().forEach((campaignIndex, keptMicros) -> recallMoney(getAccount(campaignIndex), keptMicros));
     }
 
-    /** Gives new bidders their standing slices, and returns what campaigns hold beyond their present demand. */
-    void sweepAccounts() {
+    /** Ends expired advances, gives new bidders their standing slices, and returns what campaigns hold beyond their present demand. */
+    void sweepAccounts(boolean refillsEmptySlices) {
+        while (!advancedAccounts.isEmpty() && advancedAccounts.getFirst().advanceEndNanos <= ticker.getRunningNanos()) {
+            CellAccount account = advancedAccounts.getFirst();
+            endAdvance(account);
+            recallMoney(account, account.exhausted ? 0 : account.limitMicros);
+        }
         int remainingCount = STANDING_SLICES_PER_TICK;
         for (BidderSlices bidder : bidders) {
             for (; bidder.standingIndex < accounts.size() && remainingCount > 0; remainingCount--) {
@@ -181,6 +219,8 @@ final class CellWallet {
             if (account != null && account.heldMicros / EXCESS_FACTOR > computeCellTarget(account)) {
                 returnExcess(account, computeCellTarget(account));
                 queueRefill(account);
+            } else if (refillsEmptySlices && account != null && !account.canPayBidPrice() && account.acceptsMoney()) {
+                queueRefill(account);
             }
         }
     }
@@ -190,16 +230,55 @@ final class CellWallet {
             return;
         }
         exhaustedCampaigns.set(campaignIndex, exhausted);
-        bidders.forEach(bidder -> bidder.exhaustionChanges.add(campaignIndex, exhausted ? 1 : 0));
         CellAccount account = findAccount(campaignIndex);
-        if (account != null) {
+        if (account == null) {
+            setHidden(campaignIndex, exhausted);
+        } else {
             updateEligibility(account);
         }
     }
 
+    private void updateVisibility(CellAccount account) {
+        setHidden(account.campaignIndex, account.isHiddenFromBidders());
+    }
+
+    private void setHidden(int campaignIndex, boolean hidden) {
+        if (hiddenCampaigns.get(campaignIndex) != hidden) {
+            hiddenCampaigns.set(campaignIndex, hidden);
+            bidders.forEach(bidder -> bidder.exhaustionChanges.add(campaignIndex, hidden ? 1 : 0));
+        }
+    }
+
+    /** A request that found the cap in other cells is repeated, because the wallet is recalling their excess. */
+    private void finishRefill(CellAccount account) {
+        if (account.heldMicros == 0 && account.limitMicros >= account.getBidPriceMicros() && account.acceptsMoney()) {
+            queueRefill(account);
+        }
+        if (account.suspended) {
+            account.suspended = false;
+            updateVisibility(account);
+        }
+    }
+
+    /** Bidders hold no part of an advance, because only unfunded offers always list runners-up. */
+    private void startAdvance(CellAccount account) {
+        account.advanced = true;
+        account.advanceEndNanos = ticker.getRunningNanos() + SlicePolicy.ADVANCE_TTL_NANOS;
+        advancedAccounts.addLast(account);
+        bidders.forEach(bidder -> changeSlice(bidder, account, -bidder.balances.get(account.campaignIndex)));
+    }
+
+    private void endAdvance(CellAccount account) {
+        account.advanced = false;
+        advancedAccounts.remove(account);
+        updateVisibility(account);
+    }
+
     private void updateEligibility(CellAccount account) {
         account.exhausted = exhaustedCampaigns.get(account.campaignIndex);
+        updateVisibility(account);
         if (account.paused) {
+            endAdvance(account);
             recallMoney(account, 0);
         } else {
             // Offers in flight can still spend an exhausted campaign's slice, so it is returned only by the next
@@ -211,6 +290,9 @@ final class CellWallet {
 
     private void recallMoney(CellAccount account, long keptMicros) {
         account.limitMicros = keptMicros;
+        if (account.advanced) {
+            return;
+        }
         queueRefill(account); // The wallet repeats a recall until it learns the balance.
 
         if (account.heldMicros > keptMicros) {
@@ -232,6 +314,9 @@ final class CellWallet {
     }
 
     private void refillBidder(BidderSlices bidder, CellAccount account) {
+        if (account.advanced) {
+            return;
+        }
         long priceMicros = account.maxPriceMicros;
         long demandMicros = account.getRecentDemandMicros(getDemandPeriod()) / bidders.size();
         long targetMicros = Math.min(

@@ -19,13 +19,22 @@ import org.jspecify.annotations.Nullable;
 final class OfferFunder {
     private static final int CANDIDATE_LIMIT = 3;
     private static final int CANDIDATE_LIMIT_AFTER_REFUSAL = 16;
+    /** The list must reach the campaigns that will win when the next advances arrive. */
+    private static final int CANDIDATE_LIMIT_WHILE_THROTTLED = 32;
+    /** This many candidates in a row that the cell cannot pay for are suspended. */
+    private static final int SUSPENSION_THRESHOLD = 12;
+
     private static final long REFUSAL_WINDOW_NANOS = 200_000_000;
+    private static final long REFUSAL_CACHE_NANOS = 500_000_000;
     /** This many grants in flight predict a refusal, which would arrive too late to lengthen the next offers. */
     private static final int GRANT_BURST_SIZE = 8;
 
     private record AwaitedGrant(PendingRequest request, PendingOffer pending, GrantRequest message) {}
 
     private final CellWallet wallet;
+    private final AdvancePlanner planner;
+    private final GrantThrottle throttle;
+    private final RunnerUpDelay runnerUpDelay;
     private final SpendReporter reporter;
     private final Ticker ticker;
     private final WalletBatcher<AwaitedGrant> batcher;
@@ -35,11 +44,17 @@ final class OfferFunder {
     OfferFunder(
             long leaseId,
             CellWallet wallet,
+            GrantThrottle throttle,
+            AdvancePlanner planner,
+            RunnerUpDelay runnerUpDelay,
             SpendReporter reporter,
             WalletLink link,
             Ticker ticker,
             long deadlineNanos) {
         this.wallet = wallet;
+        this.planner = planner;
+        this.throttle = throttle;
+        this.runnerUpDelay = runnerUpDelay;
         this.reporter = reporter;
         this.ticker = ticker;
         this.batcher = new WalletBatcher<>(
@@ -53,19 +68,31 @@ final class OfferFunder {
     }
 
     int getCandidateLimit() {
+        if (throttle.isActive()) {
+            return CANDIDATE_LIMIT_WHILE_THROTTLED;
+        }
         return ticker.getRunningNanos() < refusalWindowEndNanos ? CANDIDATE_LIMIT_AFTER_REFUSAL : CANDIDATE_LIMIT;
+    }
+
+    boolean hasGrantBurst() {
+        return fallbackQueue.size() >= GRANT_BURST_SIZE;
     }
 
     /** Funds the offer, voids it, or makes its request wait for a grant. */
     void fundOffer(PendingRequest request, PendingOffer pending) {
+        if (throttle.isActive()) {
+            extendRefusalWindow();
+        }
         boolean fromBidder = collectDebit(pending);
         List<Candidate> candidates = pending.offer.candidates();
         int localIndex = findLocalCandidate(candidates);
         // Waiting for a wallet that does not answer would only delay the runner-up's bid.
         if (localIndex == 0
                 || (localIndex < candidates.size() && !reporter.isWalletResponsive())
-                || listGrantablePrices(candidates.subList(0, localIndex)).isEmpty()) {
-            fundLocally(pending, localIndex, fromBidder ? FundingSource.BIDDER : FundingSource.CELL);
+                || listGrantablePrices(candidates.subList(0, localIndex)).isEmpty()
+                || !throttle.tryAcquireGrant()) {
+            fundLocally(pending, localIndex, fromBidder && localIndex == 0 ? FundingSource.BIDDER : FundingSource.CELL);
+            runnerUpDelay.delayIfOvertaking(request, pending);
         } else {
             requestGrant(request, pending);
         }
@@ -73,6 +100,9 @@ final class OfferFunder {
         if (winner != null) {
             wallet.recordDemand(
                     pending.stream.slices, winner, candidates.getFirst().priceMicros());
+            if ((localIndex > 0 || winner.advanced) && throttle.isActive()) {
+                planner.recordOffer(candidates);
+            }
         }
     }
 
@@ -85,7 +115,7 @@ final class OfferFunder {
                 request, pending, new GrantRequest(pending.stream.id, pending.offer.sequence(), prices));
         batcher.addItem(awaited);
         fallbackQueue.add(awaited);
-        if (fallbackQueue.size() >= GRANT_BURST_SIZE) {
+        if (hasGrantBurst()) {
             extendRefusalWindow();
         }
     }
@@ -94,11 +124,38 @@ final class OfferFunder {
         var prices = new Amounts();
         for (Candidate candidate : candidates) {
             CellAccount account = findCurrentAccount(candidate);
-            if (account != null && !account.exhausted) {
+            if (account != null && !account.exhausted && !isRefusalCached(account, candidate)) {
                 prices.add(candidate.campaignIndex(), candidate.priceMicros());
             }
         }
         return prices;
+    }
+
+    /**
+     * A campaign whose remainder is between its bid price and a floor is not exhausted, and stays the first candidate of
+     * every impression with that floor.
+     */
+    private void cacheRefusals(List<Candidate> candidates, @Nullable Grant grant) {
+        for (Candidate candidate : candidates) {
+            if (grant != null && grant.campaignIndex() == candidate.campaignIndex()) {
+                return;
+            }
+            CellAccount account = findCurrentAccount(candidate);
+            if (account != null
+                    && !account.exhausted
+                    && candidate.priceMicros() > account.getBidPriceMicros()
+                    && !isRefusalCached(account, candidate)) {
+                account.refusedPriceMicros = candidate.priceMicros();
+                account.refusalEndNanos = ticker.getRunningNanos() + REFUSAL_CACHE_NANOS;
+            }
+        }
+    }
+
+    /** A positive limit means that the wallet has money again. */
+    private boolean isRefusalCached(CellAccount account, Candidate candidate) {
+        return account.limitMicros == 0
+                && ticker.getRunningNanos() < account.refusalEndNanos
+                && candidate.priceMicros() >= account.refusedPriceMicros;
     }
 
     /** Voids an offer that arrives when its request no longer needs it. */
@@ -138,9 +195,12 @@ final class OfferFunder {
                 reporter.requestEarlyReport(); // The grant stays leased until the offer is reported.
                 continue;
             }
+            throttle.recordTimelyGrant();
+            cacheRefusals(pending.offer.candidates(), grant);
             if (grant == null || !tryUseGrant(pending, grant)) {
                 fundLocally(pending, findLocalCandidate(pending.offer.candidates()), FundingSource.CELL);
             }
+            runnerUpDelay.delayIfOvertaking(awaited.request(), pending);
             stopAwaitingGrant(awaited, continuation);
         }
     }
@@ -151,6 +211,7 @@ final class OfferFunder {
      * @param storedNanos the time by which a receipt that is appended now will be stored
      */
     long fundOverdueOffers(long storedNanos, Consumer<PendingRequest> continuation) {
+        long releaseDelayNanos = runnerUpDelay.releaseRequests(storedNanos, continuation);
         for (; !fallbackQueue.isEmpty(); fallbackQueue.remove()) {
             AwaitedGrant awaited = fallbackQueue.element();
             PendingOffer pending = awaited.pending();
@@ -159,15 +220,16 @@ final class OfferFunder {
             }
             long delayNanos = awaited.request().cutoffNanos - storedNanos;
             if (delayNanos > 0) {
-                return delayNanos;
+                return Math.min(delayNanos, releaseDelayNanos);
             }
+            throttle.recordLateGrant();
             int localIndex = findLocalCandidate(pending.offer.candidates());
             if (localIndex < pending.offer.candidates().size()) {
                 fundLocally(pending, localIndex, FundingSource.CELL);
                 stopAwaitingGrant(awaited, continuation);
             }
         }
-        return Long.MAX_VALUE;
+        return releaseDelayNanos;
     }
 
     private static void stopAwaitingGrant(AwaitedGrant awaited, Consumer<PendingRequest> continuation) {
@@ -200,6 +262,9 @@ final class OfferFunder {
 
     private void fundLocally(PendingOffer pending, int candidateIndex, FundingSource source) {
         recordRefusals(candidateIndex);
+        if (candidateIndex >= SUSPENSION_THRESHOLD && throttle.isActive()) {
+            suspendCampaigns(pending.offer.candidates().subList(0, candidateIndex));
+        }
         if (candidateIndex == pending.offer.candidates().size()) {
             voidOffer(pending);
             return;
@@ -209,6 +274,15 @@ final class OfferFunder {
         wallet.debitAccount(account, candidate.priceMicros());
         pending.funding =
                 new PendingOffer.Funding(account, account.entry, candidateIndex, candidate.priceMicros(), source);
+    }
+
+    private void suspendCampaigns(List<Candidate> candidates) {
+        for (Candidate candidate : candidates) {
+            CellAccount account = findCurrentAccount(candidate);
+            if (account != null && account.acceptsMoney()) {
+                wallet.suspendCampaign(account);
+            }
+        }
     }
 
     private boolean tryUseGrant(PendingOffer pending, Grant grant) {

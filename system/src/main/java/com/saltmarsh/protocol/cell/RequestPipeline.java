@@ -112,6 +112,7 @@ final class RequestPipeline {
 
     boolean canDelayEvents() {
         return inFlightCount >= MIN_DELAYED_REQUESTS
+                && !funder.hasGrantBurst()
                 && sendQueue.isEmpty()
                 && shedQueue.isEmpty()
                 && earlyCutoffQueue.isEmpty()

@@ -3,6 +3,7 @@ package com.saltmarsh.protocol.cell;
 import com.saltmarsh.protocol.Clock;
 import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.WalletLink;
+import com.saltmarsh.protocol.message.CellMessage.AdvanceRequest;
 import com.saltmarsh.protocol.message.CellMessage.CellPhase;
 import com.saltmarsh.protocol.message.CellMessage.CellProgress;
 import com.saltmarsh.protocol.message.CellMessage.CellReport;
@@ -30,9 +31,11 @@ final class SpendReporter {
     private final Clock clock;
     private final WalletLink link;
     private final CellWallet wallet;
+    private final AdvancePlanner planner;
     private final LeaseLog log;
     private final List<BidderStream> streams;
     private @Nullable CellReport unanswered;
+    private @Nullable AdvanceRequest advanceRequest;
     private CellProgress progress = new CellProgress(0, 0, 0, 0, 0, 0);
     private long sendNanos;
     private long renewalNanos;
@@ -48,6 +51,7 @@ final class SpendReporter {
             Clock clock,
             WalletLink link,
             CellWallet wallet,
+            AdvancePlanner planner,
             LeaseLog log,
             List<BidderStream> streams) {
         this.leaseId = leaseId;
@@ -55,6 +59,7 @@ final class SpendReporter {
         this.clock = clock;
         this.link = link;
         this.wallet = wallet;
+        this.planner = planner;
         this.log = log;
         this.streams = streams;
         this.renewalNanos = clock.getNanos();
@@ -87,8 +92,15 @@ final class SpendReporter {
 
     void resendReport() {
         if (unanswered != null) {
-            link.send(unanswered);
+            sendReport(unanswered);
         }
+    }
+
+    private void sendReport(CellReport report) {
+        if (advanceRequest != null) {
+            link.send(advanceRequest);
+        }
+        link.send(report);
     }
 
     /** Returns the delay until the next report is due. Streams that the report closes are removed. */
@@ -104,17 +116,21 @@ final class SpendReporter {
         sendNanos = nowNanos;
         earlyReportRequested = false;
         unanswered = createReport(phase, catalogVersion);
-        link.send(unanswered);
+        advanceRequest = planner.takeRequest();
+        sendReport(unanswered);
         return Long.MAX_VALUE;
     }
 
-    /** Returns false if {@code reply} does not answer the report in flight. */
+    /** Renews the lease and credits the refills. Returns false if {@code reply} does not answer the report in flight. */
     boolean tryAcceptReply(ReportReply reply) {
         if (unanswered == null || reply.reportSequence() != progress.reportSequence()) {
             return false;
         }
-        unanswered = null;
         renewed = reply.state() == LeaseState.OPEN;
+        if (renewed) {
+            wallet.applyRefills(unanswered, advanceRequest == null ? new Amounts() : advanceRequest.targets(), reply);
+        }
+        unanswered = null;
         renewalNanos = sendNanos;
         streams.forEach(stream -> stream.unreported.onReportCommitted());
         if (barrierMillis == 0) {

@@ -80,6 +80,13 @@ public sealed interface CellMessage extends Message {
             implements CellMessage {}
 
     /**
+     * Precedes a {@link CellReport} while the cell's on-demand grants are late. The advances are part of that report's refills.
+     *
+     * @param targets the balance that the cell needs of each campaign, whatever its cap
+     */
+    record AdvanceRequest(Amounts targets) implements CellMessage {}
+
+    /**
      * The answer to a committed {@link CellReport}.
      *
      * @param limits for each refill request, the most that the cell may hold at present

@@ -38,7 +38,8 @@ public final class MessageCodec {
             BidderMessage.RecoveryRequest.class,
             BidderMessage.RecoveryReport.class,
             BidderMessage.StreamRelease.class,
-            Message.ReplicaList.class));
+            Message.ReplicaList.class,
+            CellMessage.AdvanceRequest.class));
 
     private MessageCodec() {}
 }

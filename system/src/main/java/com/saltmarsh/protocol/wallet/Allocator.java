@@ -10,6 +10,7 @@ import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.LeaderCommand;
 import com.saltmarsh.protocol.ledger.LeaseTable;
 import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.message.CellMessage.CellReport;
 import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.CampaignDefinition;
 import com.saltmarsh.protocol.model.LeaseState;
@@ -26,6 +27,10 @@ final class Allocator {
     private final CommandPipeline pipeline;
     private final Clock clock;
     private final LongColumn reservations = new LongColumn();
+    /** The part of {@link #reservations} that is for budget decreases. */
+    private final LongColumn reservedDecreases = new LongColumn();
+    /** Money that has left the cells' stated balances, and is not available yet. */
+    private final LongColumn uncommittedReturns = new LongColumn();
     /** Leases that may hold grants of an earlier leader which are not in the ledger. */
     private final List<CellLease> unswitchedLeases;
 
@@ -50,31 +55,72 @@ final class Allocator {
     }
 
     long getGrantableMicros(int campaignIndex) {
-        return Math.max(0, getUnreservedMicros(campaignIndex) - accounts.getPendingDecreaseMicros(campaignIndex));
+        return Math.max(0, getUnreservedMicros(campaignIndex) - getUnreservedDecreaseMicros(campaignIndex));
     }
 
-    boolean isExhausted(int campaignIndex) {
+    /** A decrease can empty the wallet while the cells, which hold {@code sliceMicros}, have much of the new budget. */
+    boolean isExhausted(int campaignIndex, long sliceMicros) {
+        return isWalletEmpty(campaignIndex)
+                && (accounts.getPendingDecreaseMicros(campaignIndex) == 0
+                        || getCapMicros(campaignIndex, sliceMicros) == 0);
+    }
+
+    private boolean isWalletEmpty(int campaignIndex) {
         return getUnpromisedMicros(campaignIndex)
                 < campaigns.getDefinition(campaignIndex).bidPriceMicros();
     }
 
     /** Returns the most that all cells, which hold {@code sliceMicros}, may hold; 0 for a paused or ended campaign. */
     long getCapMicros(int campaignIndex, long sliceMicros) {
-        CampaignDefinition definition = campaigns.getDefinition(campaignIndex);
-        if (definition.isPaused() || clock.getEpochMillis() > definition.activeUntilMillis()) {
+        if (!isActive(campaignIndex)) {
             return 0;
         }
+        // No grant is possible until the returns cover a decrease, so until then the 5% bound has no purpose.
+        boolean awaitsReturns = accounts.getPendingDecreaseMicros(campaignIndex) > 0 && isWalletEmpty(campaignIndex);
         return SlicePolicy.computeCap(
-                accounts.get(campaignIndex, Field.REQUESTED_BUDGET),
-                getUnpromisedMicros(campaignIndex) + sliceMicros,
-                definition.maxPriceMicros());
+                awaitsReturns ? Long.MAX_VALUE : accounts.get(campaignIndex, Field.REQUESTED_BUDGET),
+                getRemainingMicros(campaignIndex, sliceMicros),
+                campaigns.getDefinition(campaignIndex).maxPriceMicros());
+    }
+
+    /** Returns the unspent budget, of which the cells hold {@code sliceMicros}. On-demand grants count as spent. */
+    long getRemainingMicros(int campaignIndex, long sliceMicros) {
+        return getUnpromisedMicros(campaignIndex) + sliceMicros + uncommittedReturns.get(campaignIndex);
+    }
+
+    boolean isActive(int campaignIndex) {
+        CampaignDefinition definition = campaigns.getDefinition(campaignIndex);
+        return !definition.isPaused() && clock.getEpochMillis() <= definition.activeUntilMillis();
     }
 
     /** The holdback does not count, so that an election recalls no slice. */
     private long getUnpromisedMicros(int campaignIndex) {
         return accounts.getAvailableMicros(campaignIndex)
                 - reservations.get(campaignIndex)
-                - accounts.getPendingDecreaseMicros(campaignIndex);
+                - getUnreservedDecreaseMicros(campaignIndex);
+    }
+
+    private long getUnreservedDecreaseMicros(int campaignIndex) {
+        long pendingMicros = accounts.getPendingDecreaseMicros(campaignIndex);
+        return pendingMicros == 0 ? 0 : Math.max(0, pendingMicros - reservedDecreases.get(campaignIndex));
+    }
+
+    /** Appends a report with the {@code refills} that {@link #reserveMoney} has reserved. */
+    void appendReport(CellReport report, Amounts refills, Consumer<CommandResult> continuation) {
+        report.returns().forEach(uncommittedReturns::add);
+        appendReserved(new LeaderCommand.ApplyReport(report, refills), refills, result -> {
+            report.returns().forEach((campaignIndex, micros) -> uncommittedReturns.add(campaignIndex, -micros));
+            continuation.accept(result);
+        });
+    }
+
+    /** Appends budget decreases that {@link #reserveMoney} has reserved. */
+    void appendDecreases(Amounts decreases, Runnable continuation) {
+        decreases.forEach(reservedDecreases::add);
+        appendReserved(new LeaderCommand.LowerBudgets(decreases), decreases, _ -> {
+            decreases.forEach((campaignIndex, micros) -> reservedDecreases.add(campaignIndex, -micros));
+            continuation.run();
+        });
     }
 
     /** Promises {@code micros}, and adds it to the amounts that {@link #appendReserved} later takes. */

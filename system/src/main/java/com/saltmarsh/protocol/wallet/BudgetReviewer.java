@@ -5,7 +5,6 @@ import com.saltmarsh.protocol.ledger.Accounts;
 import com.saltmarsh.protocol.ledger.Accounts.Field;
 import com.saltmarsh.protocol.ledger.CampaignTable;
 import com.saltmarsh.protocol.ledger.CellLease;
-import com.saltmarsh.protocol.ledger.LeaderCommand;
 import com.saltmarsh.protocol.ledger.LeaseTable;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.message.CellMessage.CellReport;
@@ -39,7 +38,7 @@ final class BudgetReviewer {
         this.sessions = sessions;
         this.slices = new SliceBalances(ledger);
         for (int campaignIndex = 0; campaignIndex < campaigns.size(); campaignIndex++) {
-            exhausted.set(campaignIndex, allocator.isExhausted(campaignIndex));
+            exhausted.set(campaignIndex, allocator.isExhausted(campaignIndex, slices.getTotalMicros(campaignIndex)));
         }
     }
 
@@ -62,31 +61,68 @@ final class BudgetReviewer {
             return new Amounts(); // The ledger answers a repeated report with the first one's refills.
         }
         session.sizedReportSequence = sequence;
-        report.balances().forEach((campaignIndex, micros) -> slices.setBalance(lease, campaignIndex, micros));
+        report.balances().forEach((campaignIndex, micros) -> {
+            slices.setBalance(lease, campaignIndex, micros);
+            if (exhausted.get(campaignIndex)) {
+                scheduleReview(campaignIndex); // The remainder may now be collected.
+            }
+        });
         int cellCount = countOpenLeases();
         var refills = new Amounts();
         report.refillRequests().forEach((campaignIndex, requestedMicros) -> {
             long priceMicros = campaigns.getDefinition(campaignIndex).bidPriceMicros();
-            long totalMicros = slices.getTotalMicros(campaignIndex);
             long capMicros = getCapMicros(campaignIndex);
-            long limitMicros = SlicePolicy.computeCellLimit(capMicros, cellCount, priceMicros);
+            long exemptMicros = session.throttled ? getThrottledLimitMicros(campaignIndex, cellCount) : 0;
+            long limitMicros = Math.max(exemptMicros, SlicePolicy.computeCellLimit(capMicros, cellCount, priceMicros));
             long heldMicros = slices.getBalanceMicros(lease, campaignIndex);
-            long headroomMicros = capMicros - totalMicros;
+            long headroomMicros = Math.max(exemptMicros - heldMicros, capMicros - slices.getTotalMicros(campaignIndex));
             long allowedMicros = Math.min(requestedMicros, limitMicros - heldMicros);
-            long refillMicros =
-                    Math.min(allowedMicros, Math.min(headroomMicros, allocator.getGrantableMicros(campaignIndex)));
+            long grantableMicros = allocator.getGrantableMicros(campaignIndex);
+            long refillMicros = Math.min(allowedMicros, Math.min(headroomMicros, grantableMicros));
             if (refillMicros > 0 && heldMicros + refillMicros >= priceMicros) {
                 allocator.reserveMoney(refills, campaignIndex, refillMicros);
                 slices.setBalance(lease, campaignIndex, heldMicros + refillMicros);
             }
             if (refillMicros < allowedMicros) {
-                limitMicros = Math.clamp(heldMicros + Math.max(0, refillMicros), 0, limitMicros);
+                // A cell repeats its request while it has a limit, so it keeps one only if a recall can free its share.
+                if (grantableMicros < allowedMicros || capMicros < cellCount * priceMicros) {
+                    limitMicros = Math.clamp(heldMicros + Math.max(0, refillMicros), 0, limitMicros);
+                }
                 contended.set(campaignIndex);
                 scheduleReview(campaignIndex);
             }
             limits.add(campaignIndex, limitMicros);
         });
+        if (session.advanceRequest != null) {
+            int throttledCount = (int) sessions.getAll().stream()
+                    .filter(other -> other.throttled && sessions.findGrantableLease(other) != null)
+                    .count();
+            session.advanceRequest
+                    .targets()
+                    .forEach((campaignIndex, targetMicros) ->
+                            reserveAdvance(lease, campaignIndex, targetMicros, cellCount, throttledCount, refills));
+        }
         return refills;
+    }
+
+    private void reserveAdvance(
+            CellLease lease, int campaignIndex, long targetMicros, int cellCount, int throttledCount, Amounts refills) {
+        if (exhausted.get(campaignIndex) || !allocator.isActive(campaignIndex)) {
+            return;
+        }
+        long priceMicros = campaigns.getDefinition(campaignIndex).bidPriceMicros();
+        long limitMicros = Math.min(
+                targetMicros,
+                SlicePolicy.computeAdvanceLimit(
+                        getRemainingMicros(campaignIndex), cellCount, throttledCount, priceMicros));
+        long heldMicros = slices.getBalanceMicros(lease, campaignIndex);
+        long balanceMicros = Math.min(limitMicros, heldMicros + allocator.getGrantableMicros(campaignIndex));
+        balanceMicros -= balanceMicros % priceMicros;
+        if (balanceMicros > heldMicros) {
+            allocator.reserveMoney(refills, campaignIndex, balanceMicros - heldMicros);
+            slices.setBalance(lease, campaignIndex, balanceMicros);
+            updateExhaustion(campaignIndex);
+        }
     }
 
     void reviewCampaigns() {
@@ -105,18 +141,17 @@ final class BudgetReviewer {
         scheduled.clear();
         contended.clear();
         if (!decreases.isEmpty()) {
-            allocator.appendReserved(
-                    new LeaderCommand.LowerBudgets(decreases),
+            allocator.appendDecreases(
                     decreases,
-                    _ -> decreases.forEach((campaignIndex, _) -> uncommittedDecreases.clear(campaignIndex)));
+                    () -> decreases.forEach((campaignIndex, _) -> uncommittedDecreases.clear(campaignIndex)));
         }
     }
 
     /** A cell returns all that it holds of an exhausted campaign, which may end the exhaustion. */
     void updateExhaustion(int campaignIndex) {
-        boolean isExhausted = allocator.isExhausted(campaignIndex) || isCollectingRemainder(campaignIndex);
-        // An uncommitted decrease counts twice: as reserved and as pending.
-        if (isExhausted != exhausted.get(campaignIndex) && !uncommittedDecreases.get(campaignIndex)) {
+        boolean isExhausted = allocator.isExhausted(campaignIndex, slices.getTotalMicros(campaignIndex))
+                || isCollectingRemainder(campaignIndex);
+        if (isExhausted != exhausted.get(campaignIndex)) {
             exhausted.set(campaignIndex, isExhausted);
             sessions.getAll()
                     .forEach(session -> session.notice.exhaustionChanges().add(campaignIndex, isExhausted ? 1 : 0));
@@ -147,17 +182,44 @@ final class BudgetReviewer {
         }
         long priceMicros = campaigns.getDefinition(campaignIndex).bidPriceMicros();
         long limitMicros = SlicePolicy.computeCellLimit(capMicros, cellCount, priceMicros);
-        // Under a thin cap, the cells that come after the cap is used up keep nothing.
+        long throttledLimitMicros = Math.max(limitMicros, getThrottledLimitMicros(campaignIndex, cellCount));
+        // Throttled cells come first. The other cells that come after the cap is used up keep nothing.
         long unassignedMicros = capMicros;
         for (CellSession session : sessions.getAll()) {
-            CellLease lease = sessions.findGrantableLease(session);
-            long heldMicros = lease == null ? 0 : slices.getBalanceMicros(lease, campaignIndex);
-            long keptMicros = Math.min(heldMicros, limitMicros) <= unassignedMicros ? limitMicros : 0;
-            unassignedMicros -= Math.min(heldMicros, keptMicros);
-            if (heldMicros > keptMicros) {
-                session.notice.recalls().add(campaignIndex, keptMicros);
+            if (session.throttled) {
+                unassignedMicros -= Math.min(
+                        limitMicros, recallSlice(session, campaignIndex, throttledLimitMicros, Long.MAX_VALUE));
             }
         }
+        for (CellSession session : sessions.getAll()) {
+            if (!session.throttled) {
+                unassignedMicros -= recallSlice(session, campaignIndex, limitMicros, unassignedMicros);
+            }
+        }
+    }
+
+    /** Recalls a slice down to {@code limitMicros}, or to 0 if that exceeds {@code unassignedMicros}. Returns the rest. */
+    private long recallSlice(CellSession session, int campaignIndex, long limitMicros, long unassignedMicros) {
+        CellLease lease = sessions.findGrantableLease(session);
+        long heldMicros = lease == null ? 0 : slices.getBalanceMicros(lease, campaignIndex);
+        long keptMicros = Math.min(heldMicros, limitMicros) <= unassignedMicros ? limitMicros : 0;
+        if (heldMicros > keptMicros) {
+            session.notice.recalls().add(campaignIndex, keptMicros);
+        }
+        return Math.min(heldMicros, keptMicros);
+    }
+
+    private long getThrottledLimitMicros(int campaignIndex, int cellCount) {
+        return getCapMicros(campaignIndex) == 0
+                ? 0
+                : SlicePolicy.computeThrottledLimit(
+                        getRemainingMicros(campaignIndex),
+                        cellCount,
+                        campaigns.getDefinition(campaignIndex).bidPriceMicros());
+    }
+
+    private long getRemainingMicros(int campaignIndex) {
+        return allocator.getRemainingMicros(campaignIndex, slices.getTotalMicros(campaignIndex));
     }
 
     private void reserveDecrease(int campaignIndex, Amounts decreases) {

@@ -10,6 +10,7 @@ import com.saltmarsh.protocol.ledger.LeaderCommand;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.LedgerStream;
 import com.saltmarsh.protocol.message.CellMessage;
+import com.saltmarsh.protocol.message.CellMessage.AdvanceRequest;
 import com.saltmarsh.protocol.message.CellMessage.BackupAssignment;
 import com.saltmarsh.protocol.message.CellMessage.CellHello;
 import com.saltmarsh.protocol.message.CellMessage.CellReport;
@@ -83,6 +84,7 @@ final class CellService {
         }
         CellLease lease = sessions.findGrantableLease(session);
         switch (message) {
+            case AdvanceRequest request -> session.advanceRequest = request;
             case CellReport report -> onReport(session, lease, connection, report);
             case GrantBatch batch when lease != null -> granter.onGrantBatch(session, lease, connection, batch);
             case PendingBatch batch
@@ -160,12 +162,15 @@ final class CellService {
 
     private void onReport(CellSession session, @Nullable CellLease lease, Connection connection, CellReport report) {
         var limits = new Amounts();
+        session.throttled = session.advanceRequest != null;
         Amounts refills = lease == null ? new Amounts() : reviewer.reserveRefills(session, lease, report, limits);
         session.phase = report.phase();
+        session.advanceRequest = null;
         session.uncommittedReportCount++;
-        allocator.appendReserved(new LeaderCommand.ApplyReport(report, refills), refills, result -> {
+        allocator.appendReport(report, refills, result -> {
             session.uncommittedReportCount--;
             sessions.recordContact(session);
+            session.sendBudgetNotice();
             connection.send(createReply(
                     report, result instanceof CommandResult.Refilled(var leased) ? leased : new Amounts(), limits));
         });

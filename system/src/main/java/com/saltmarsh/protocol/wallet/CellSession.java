@@ -1,6 +1,7 @@
 package com.saltmarsh.protocol.wallet;
 
 import com.saltmarsh.protocol.Connection;
+import com.saltmarsh.protocol.message.CellMessage.AdvanceRequest;
 import com.saltmarsh.protocol.message.CellMessage.BudgetNotice;
 import com.saltmarsh.protocol.message.CellMessage.CellPhase;
 import com.saltmarsh.protocol.message.Message;
@@ -31,6 +32,12 @@ final class CellSession {
     /** The phase of the latest report. */
     @Nullable
     CellPhase phase;
+
+    /** The request that belongs to the next report. */
+    @Nullable
+    AdvanceRequest advanceRequest;
+    /** The latest report came with an {@link AdvanceRequest}: the cell cannot rely on on-demand grants. */
+    boolean throttled;
 
     boolean fenceAppended;
     boolean inDoubtAppended;

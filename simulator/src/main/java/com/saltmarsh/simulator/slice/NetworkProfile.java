@@ -1,0 +1,58 @@
+package com.saltmarsh.simulator.slice;
+
+import com.saltmarsh.simulator.cluster.Latencies;
+import com.saltmarsh.simulator.cluster.Latencies.Distribution;
+import com.saltmarsh.simulator.cluster.SimulatedNode;
+import java.time.Duration;
+
+/** How the delays of a {@link SliceSimulation} vary around their configured values. */
+enum NetworkProfile {
+    /** No jitter, sync time or CPU time, so responses keep the order in which they were funded. */
+    CONSTANT,
+    /** Every delay varies by 10%. */
+    UNIFORM,
+    /** As {@link #UNIFORM}, but every eighth gateway is too far from the wallet for any grant to fit the deadline. */
+    DISTANT,
+    /** As {@link #DISTANT}, with a long tail on every delay, and a limit on the wallet's packet rate. */
+    TUNNELED;
+
+    private static final long SYNC_MICROS = 500;
+    private static final int GATEWAYS_PER_DISTANT_GATEWAY = 8;
+    private static final Duration DISTANT_EXTRA_DELAY = Duration.ofMillis(2);
+    /** 8,000 at full size, for both directions together. */
+    private static final int WALLET_PACKETS_PER_CELL_SECOND = 250;
+
+    private static final double STALL_PROBABILITY = 0.01;
+
+    Latencies createLatencies(long roundTripMicros, long commitMicros) {
+        return new Latencies(
+                createDistribution(roundTripMicros / 2),
+                createDistribution(this == CONSTANT ? 0 : SYNC_MICROS),
+                createDistribution(commitMicros),
+                this == CONSTANT ? _ -> 0 : Latencies.DEFAULT.iteration());
+    }
+
+    void configureWallet(SimulatedNode wallet, int cellCount) {
+        if (this == TUNNELED) {
+            wallet.limitPacketRate(WALLET_PACKETS_PER_CELL_SECOND * cellCount);
+        }
+    }
+
+    void configureGateway(SimulatedNode gateway, int gatewayIndex) {
+        if ((this == DISTANT || this == TUNNELED) && gatewayIndex % GATEWAYS_PER_DISTANT_GATEWAY == 0) {
+            gateway.setExtraWalletDelay(DISTANT_EXTRA_DELAY);
+        }
+    }
+
+    private Distribution createDistribution(long micros) {
+        return switch (this) {
+            case CONSTANT -> _ -> micros * 1000;
+            case UNIFORM, DISTANT -> Distribution.createUniform(micros * 9 / 10, micros * 11 / 10);
+            case TUNNELED ->
+                random -> {
+                    double tailScale = random.nextDouble() < STALL_PROBABILITY ? 2 : 0.25;
+                    return (long) (micros * 1000 * (1 + tailScale * random.nextExponential()));
+                };
+        };
+    }
+}

@@ -1,0 +1,92 @@
+package com.saltmarsh.protocol.cell;
+
+import com.saltmarsh.protocol.Clock;
+import com.saltmarsh.protocol.SlicePolicy;
+import com.saltmarsh.protocol.message.CellMessage.AdvanceRequest;
+import com.saltmarsh.protocol.model.Amounts;
+import com.saltmarsh.protocol.model.Candidate;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sizes the advances of a cell whose on-demand grants are late. An advance is a slice above the cap, which the cell
+ * spends or returns within {@link SlicePolicy#ADVANCE_TTL_NANOS}. A small campaign can run out sooner than a refill
+ * arrives, so the runners-up that would take over its traffic get advances too.
+ */
+final class AdvancePlanner {
+    /** Fewer offers between two reports give no estimate of a rate. */
+    private static final int MIN_OFFER_COUNT = 4;
+
+    private static final long MIN_SAMPLE_NANOS = 1_000_000;
+
+    /** Offers since the last report. */
+    private static final class OfferRate {
+        int offerCount;
+        long firstOfferNanos;
+        long lastOfferNanos;
+
+        void addOffer(long nowNanos) {
+            if (offerCount++ == 0) {
+                firstOfferNanos = nowNanos;
+            }
+            lastOfferNanos = nowNanos;
+        }
+
+        long predictOfferCount() {
+            return offerCount
+                    * SlicePolicy.ADVANCE_HORIZON_NANOS
+                    / Math.max(MIN_SAMPLE_NANOS, lastOfferNanos - firstOfferNanos);
+        }
+    }
+
+    private final CellWallet wallet;
+    private final GrantThrottle throttle;
+    private final Clock clock;
+    private final Map<CellAccount, OfferRate> rates = new LinkedHashMap<>();
+    private OfferRate totalRate = new OfferRate();
+
+    AdvancePlanner(CellWallet wallet, GrantThrottle throttle, Clock clock) {
+        this.wallet = wallet;
+        this.throttle = throttle;
+        this.clock = clock;
+    }
+
+    /** Counts an offer as demand for its candidates, down to the one at which their slices cover the horizon. */
+    void recordOffer(List<Candidate> candidates) {
+        long nowNanos = clock.getNanos();
+        totalRate.addOffer(nowNanos);
+        long unfundedCount = totalRate.predictOfferCount();
+        for (int index = 0; index < candidates.size() && unfundedCount > 0; index++) {
+            Candidate candidate = candidates.get(index);
+            CellAccount account = wallet.findAccount(candidate.campaignIndex());
+            if (account == null) {
+                continue;
+            }
+            unfundedCount -= account.heldMicros / candidate.priceMicros();
+            if (unfundedCount > 0 && account.acceptsMoney()) {
+                OfferRate rate = rates.computeIfAbsent(account, _ -> new OfferRate());
+                rate.addOffer(nowNanos);
+                if (rate.offerCount == MIN_OFFER_COUNT) {
+                    wallet.queueUrgentRefill(account);
+                }
+            }
+        }
+    }
+
+    /** Returns the request for the next report, or null if grants are not throttled. */
+    @Nullable
+    AdvanceRequest takeRequest() {
+        var targets = new Amounts();
+        rates.forEach((account, rate) -> {
+            long targetMicros = rate.predictOfferCount() * account.maxPriceMicros;
+            if (rate.offerCount >= MIN_OFFER_COUNT && targetMicros > account.heldMicros) {
+                targets.add(account.campaignIndex, targetMicros);
+            }
+        });
+        rates.clear();
+        totalRate = new OfferRate();
+        return throttle.isActive() ? new AdvanceRequest(targets) : null;
+    }
+}
