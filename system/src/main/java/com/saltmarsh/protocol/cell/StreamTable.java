@@ -12,7 +12,6 @@ import com.saltmarsh.protocol.message.StreamMessage.AuctionReply;
 import com.saltmarsh.protocol.message.StreamMessage.StreamHeartbeat;
 import com.saltmarsh.protocol.message.StreamMessage.StreamReady;
 import com.saltmarsh.protocol.model.Catalog;
-import com.saltmarsh.protocol.model.NodeInfo;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.time.Duration;
 import java.util.HashMap;
@@ -53,7 +52,7 @@ final class StreamTable {
             if (stream.id == streamId && stream.state == BidderStream.State.ASSIGNED) {
                 stream.state = BidderStream.State.LOADING;
                 stream.connection = connection;
-                stream.catalogFeed = new CatalogFeed(connection, NodeInfo.Role.BIDDER);
+                stream.catalogFeed = new CatalogFeed(connection);
                 byConnection.put(connection, stream);
                 wallet.addBidder(stream.slices);
                 stream.sendUpdate(nowNanos);

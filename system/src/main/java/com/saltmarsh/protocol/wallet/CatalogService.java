@@ -1,14 +1,15 @@
 package com.saltmarsh.protocol.wallet;
 
-import com.saltmarsh.protocol.CatalogFeed;
 import com.saltmarsh.protocol.Connection;
 import com.saltmarsh.protocol.Ticker;
+import com.saltmarsh.protocol.message.Message.CatalogDelta;
 import com.saltmarsh.protocol.message.Message.CatalogRequest;
 import com.saltmarsh.protocol.model.Catalog;
-import com.saltmarsh.protocol.model.NodeInfo;
+import com.saltmarsh.protocol.model.CatalogEntry;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -16,31 +17,38 @@ import java.util.Map;
  * Raft heartbeats do not queue behind one for every gateway.
  */
 final class CatalogService {
+    private static final int DELTA_SIZE = 512;
     private static final int MAX_BULK_DELTAS_IN_FLIGHT = 6;
     /** After this time a gateway that has not asked for its next delta no longer delays the others. */
     private static final Duration DELTA_TIMEOUT = Duration.ofMillis(50);
 
-    private final Map<Connection, CatalogFeed> feeds = new LinkedHashMap<>();
+    private final Map<Connection, CatalogRequest> requests = new LinkedHashMap<>();
     private final Map<Connection, Long> bulkSendNanos = new HashMap<>();
 
     void onRequest(Connection connection, CatalogRequest request) {
         onClosed(connection);
-        var feed = new CatalogFeed(connection, NodeInfo.Role.GATEWAY);
-        feed.onRequest(request);
-        feeds.put(connection, feed);
+        requests.put(connection, request);
     }
 
     void onClosed(Connection connection) {
-        feeds.remove(connection);
+        requests.remove(connection);
         bulkSendNanos.remove(connection);
     }
 
     void sendChanges(Catalog catalog, Ticker ticker) {
         bulkSendNanos.values().removeIf(sendNanos -> ticker.hasElapsed(sendNanos, DELTA_TIMEOUT));
-        feeds.forEach((connection, feed) -> {
-            if (bulkSendNanos.size() < MAX_BULK_DELTAS_IN_FLIGHT && feed.sendChanges(catalog)) {
-                bulkSendNanos.put(connection, ticker.getRunningNanos());
+        var iterator = requests.entrySet().iterator();
+        while (iterator.hasNext() && bulkSendNanos.size() < MAX_BULK_DELTAS_IN_FLIGHT) {
+            Map.Entry<Connection, CatalogRequest> request = iterator.next();
+            int afterVersion = request.getValue().afterVersion();
+            if (afterVersion < catalog.getVersion()) {
+                List<CatalogEntry> entries = catalog.listChanges(afterVersion, DELTA_SIZE);
+                request.getKey().send(new CatalogDelta(entries));
+                if (entries.getLast().revision() < catalog.getVersion()) {
+                    bulkSendNanos.put(request.getKey(), ticker.getRunningNanos());
+                }
+                iterator.remove();
             }
-        });
+        }
     }
 }
