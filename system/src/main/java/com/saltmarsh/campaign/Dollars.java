@@ -1,6 +1,7 @@
 package com.saltmarsh.campaign;
 
 import java.math.BigDecimal;
+import java.util.regex.Pattern;
 
 /** The two dollar units in which people state an amount of micros. Conversions are exact. */
 public enum Dollars {
@@ -8,6 +9,8 @@ public enum Dollars {
     TOTAL(6),
     /** Dollars per thousand impressions. */
     CPM(3);
+
+    private static final Pattern PLAIN_NUMBER = Pattern.compile("\\d{1,30}\\.?|\\d{0,30}\\.\\d{1,30}");
 
     private final int scale;
 
@@ -23,7 +26,7 @@ public enum Dollars {
 
     /** Converts a plain decimal number to micros, or throws {@link IllegalArgumentException} with the broken rule. */
     public long parseMicros(String dollars) {
-        if (!dollars.matches("\\d{1,30}\\.?|\\d{0,30}\\.\\d{1,30}")) {
+        if (!PLAIN_NUMBER.matcher(dollars).matches()) {
             throw new IllegalArgumentException("must be a plain number of dollars, such as 1250.50");
         }
         try {

@@ -1,12 +1,17 @@
 package com.saltmarsh.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.saltmarsh.admin.client.AdminApiException;
 import com.saltmarsh.admin.client.AdminClient;
 import java.io.BufferedOutputStream;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -18,6 +23,7 @@ import picocli.CommandLine.Spec;
 
 /** A command that calls the admin API, and prints text or JSON. */
 abstract class AdminApiCommand implements Callable<Integer> {
+    static final String STANDARD_STREAM = "-";
     private static final int MAX_PAGE_SIZE = 1000;
 
     /** Standard output in UTF-8, whatever the locale, so that redirected output loses no character. */
@@ -67,6 +73,26 @@ abstract class AdminApiCommand implements Callable<Integer> {
             output.flush();
         }
         return System.out.checkError() ? 1 : 0;
+    }
+
+    /** Writes the response of a GET to {@code file}, or to standard output if that is {@link #STANDARD_STREAM}. */
+    void downloadResource(AdminClient client, String target, String file) throws IOException {
+        try (var _ = new ElapsedTimePrinter("Downloading");
+                InputStream input = client.openStream(target)) {
+            if (file.equals(STANDARD_STREAM)) {
+                // System.out would hide a closed pipe, and the download would run to its end.
+                FileDownload.copyStream(input, new FileOutputStream(FileDescriptor.out));
+                return;
+            }
+            long byteCount = FileDownload.saveStream(input, Path.of(file));
+            output.println(
+                    isJson
+                            ? JsonNodeFactory.instance
+                                    .objectNode()
+                                    .put("file", file)
+                                    .put("byte_count", byteCount)
+                            : "Wrote %,d bytes to %s".formatted(byteCount, file));
+        }
     }
 
     static String formatCampaignPath(String campaignId) {

@@ -6,7 +6,6 @@ import com.saltmarsh.admin.client.AdminClient;
 import com.saltmarsh.node.wallet.WalletNode;
 import com.saltmarsh.receipt.finance.WalletBackup;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -26,20 +25,11 @@ final class BackupCommands {
             footer = {"", "Example:", "  saltmarsh wallet backup wallet.backup"})
     static final class Backup extends AdminApiCommand {
         @Parameters(paramLabel = "FILE", description = "The file to write.")
-        private Path file;
+        private String file;
 
         @Override
         void runCommand(AdminClient client) throws IOException {
-            try (InputStream input = client.openStream("/v1/wallet:backup")) {
-                long byteCount = FileDownload.saveStream(input, file);
-                output.println(
-                        isJson
-                                ? JsonNodeFactory.instance
-                                        .objectNode()
-                                        .put("file", file.toString())
-                                        .put("byte_count", byteCount)
-                                : "Wrote %,d bytes to %s".formatted(byteCount, file));
-            }
+            downloadResource(client, "/v1/wallet:backup", file);
         }
     }
 
@@ -67,13 +57,19 @@ final class BackupCommands {
         @Mixin
         private ReplicaCommands.ReplicasOption replicas;
 
+        @Option(names = "--json", description = "Print JSON.")
+        private boolean isJson;
+
         @Override
         public Integer call() throws IOException, InterruptedException {
             WalletBackup backup = WalletBackup.decode(Files.readAllBytes(file));
             WalletNode.restoreBackup(backup, dataDirectory, replicas.listAddresses());
-            System.out.printf(
-                    "Restored the backup of %s. Start every node, and run 'saltmarsh wallet finish-restore'.%n",
-                    Instant.ofEpochMilli(backup.timeMillis()));
+            String backupTime = Instant.ofEpochMilli(backup.timeMillis()).toString();
+            System.out.println(
+                    isJson
+                            ? JsonNodeFactory.instance.objectNode().put("backup_time", backupTime)
+                            : "Restored the backup of %s. Start every node, and run 'saltmarsh wallet finish-restore'."
+                                    .formatted(backupTime));
             return 0;
         }
     }

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.saltmarsh.admin.client.AdminApiException;
 import com.saltmarsh.admin.client.AdminClient;
 import com.saltmarsh.admin.format.CampaignBatch;
-import com.saltmarsh.http.ApiJson;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -30,7 +29,6 @@ final class CampaignFileCommands {
     }
 
     abstract static class FileCommand extends AdminApiCommand {
-        static final String STANDARD_STREAM = "-";
 
         @Option(
                 names = "--format",
@@ -43,6 +41,11 @@ final class CampaignFileCommands {
                 throw new IllegalArgumentException(
                         "cannot write the workbook %s; export to a .csv file, which spreadsheets open".formatted(file));
             }
+        }
+
+        /** With a file, {@code --json} selects the form of the summary and not that of the content. */
+        String selectExportFormat(String file) {
+            return isCsv(file) && !(isJson && file.equals(STANDARD_STREAM)) ? "csv" : "ndjson";
         }
 
         boolean isCsv(String file) {
@@ -142,31 +145,13 @@ final class CampaignFileCommands {
         @Mixin
         private CampaignQueryCommands.FilterOptions filter;
 
-        /** Downloads everything before it writes, so that a failed download leaves an earlier export intact. */
         @Override
         void runCommand(AdminClient client) throws IOException {
             refuseWorkbookName(file);
-            String target =
-                    "/v1/campaigns:export?format=" + (isCsv(file) ? "csv" : "ndjson") + filter.formatParameters();
-            byte[] content;
-            try (var _ = new ElapsedTimePrinter("Exporting");
-                    InputStream input = client.openStream(target)) {
-                content = input.readAllBytes();
-            }
-            if (file.equals(STANDARD_STREAM)) {
-                output.write(content);
-            } else {
-                Files.write(Path.of(file), content);
-                output.println(
-                        isJson
-                                ? ApiJson.MAPPER.writeValueAsString(Map.of("file", file, "bytes", content.length))
-                                : "Wrote %,d bytes to %s".formatted(content.length, file));
-            }
-        }
-
-        @Override
-        boolean isCsv(String fileName) {
-            return super.isCsv(fileName) && !(isJson && fileName.equals(STANDARD_STREAM));
+            downloadResource(
+                    client,
+                    "/v1/campaigns:export?format=" + selectExportFormat(file) + filter.formatParameters(),
+                    file);
         }
     }
 }

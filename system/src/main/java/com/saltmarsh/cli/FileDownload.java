@@ -34,7 +34,7 @@ final class FileDownload {
     }
 
     static long copyStream(InputStream input, OutputStream output) throws IOException {
-        try (var _ = new ElapsedTimePrinter("Downloading")) {
+        try {
             return input.transferTo(output);
         } catch (IOException exception) {
             throw new IOException("the download is incomplete, so repeat it: " + exception.getMessage(), exception);

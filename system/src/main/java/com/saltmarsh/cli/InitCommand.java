@@ -1,11 +1,13 @@
 package com.saltmarsh.cli;
 
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.saltmarsh.security.SecretsDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 /** {@code saltmarsh init}. */
 @Command(
@@ -16,10 +18,16 @@ final class InitCommand implements Callable<Integer> {
     @Mixin
     private SecretsDirectoryOption secretsDirectory;
 
+    @Option(names = "--json", description = "Print JSON.")
+    private boolean isJson;
+
     @Override
     public Integer call() throws IOException {
         Path directory = secretsDirectory.getPath();
-        if (SecretsDirectory.initialize(directory)) {
+        boolean isCreated = SecretsDirectory.initialize(directory);
+        if (isJson) {
+            System.out.println(JsonNodeFactory.instance.objectNode().put("created", isCreated));
+        } else if (isCreated) {
             System.out.println("Created certificates and the tokens bid, read-only and admin in " + directory);
             System.out.println(
                     "Copy this directory to every machine. The tokens are in " + directory.resolve("tokens"));

@@ -4,11 +4,7 @@ import static com.saltmarsh.cli.CampaignText.formatDollars;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.saltmarsh.admin.client.AdminClient;
-import java.io.FileDescriptor;
-import java.io.FileOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -69,17 +65,10 @@ final class ReceiptsCommand {
         @Override
         void runCommand(AdminClient client) throws IOException {
             refuseWorkbookName(file);
-            String target = "/v1/receipts?format=" + (isCsv(file) && !isJson ? "csv" : "ndjson")
+            String target = "/v1/receipts?format=" + selectExportFormat(file)
                     + formatParameter("from", fromTime) + formatParameter("to", toTime)
                     + formatParameter("campaign_id", campaignId) + "&allow_incomplete=" + allowIncomplete;
-            try (InputStream input = client.openStream(target)) {
-                if (file.equals(STANDARD_STREAM)) {
-                    // System.out would hide a closed pipe, and the export would run to its end.
-                    FileDownload.copyStream(input, new FileOutputStream(FileDescriptor.out));
-                } else {
-                    System.err.printf("Wrote %,d bytes to %s%n", FileDownload.saveStream(input, Path.of(file)), file);
-                }
-            }
+            downloadResource(client, target, file);
         }
     }
 

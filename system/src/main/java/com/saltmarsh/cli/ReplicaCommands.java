@@ -1,6 +1,7 @@
 package com.saltmarsh.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.saltmarsh.admin.ReplicaAdministrator;
 import com.saltmarsh.admin.client.AdminClient;
 import com.saltmarsh.node.DataDirectory;
@@ -58,12 +59,19 @@ final class ReplicaCommands {
                 description = "The replica's data directory.")
         private Path dataDirectory;
 
+        @Option(names = "--json", description = "Print JSON.")
+        private boolean isJson;
+
         @Override
         public Integer call() throws IOException {
             try (var _ = DataDirectory.lock(dataDirectory)) {
                 ClusterIdentity identity = ClusterIdentity.format(dataDirectory, replicas.listAddresses());
-                System.out.printf(
-                        "Created cluster %d with replicas %s.%n", identity.clusterId(), identity.initialMembers());
+                String clusterId = Long.toString(identity.clusterId());
+                System.out.println(
+                        isJson
+                                ? JsonNodeFactory.instance.objectNode().put("cluster_id", clusterId)
+                                : "Created cluster %s with replicas %s."
+                                        .formatted(clusterId, identity.initialMembers()));
             }
             return 0;
         }

@@ -3,9 +3,12 @@ package com.saltmarsh.cli;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /** Aligns rows of text in columns for a terminal. */
 final class TextTable {
+    private static final Pattern CONTROL_CHARACTER = Pattern.compile("\\p{Cc}");
+
     private final List<List<String>> rows = new ArrayList<>();
     private final int[] columnWidths;
 
@@ -16,7 +19,7 @@ final class TextTable {
 
     /** Replaces control characters, so that users' text cannot act as a terminal escape sequence. */
     static String sanitizeText(String text) {
-        return text.replaceAll("\\p{Cc}", " ");
+        return CONTROL_CHARACTER.matcher(text).replaceAll(" ");
     }
 
     void addRow(Object... cells) {

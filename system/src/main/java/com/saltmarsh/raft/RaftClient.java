@@ -63,6 +63,10 @@ public final class RaftClient {
     public ReplicaStatus transferLeadership(Collection<String> replicas, String target) throws InterruptedException {
         String address = target.isEmpty() ? "" : RaftAddresses.normalize(target);
         ReplicaStatus oldLeader = findLeader(replicas);
+        if (!address.isEmpty() && !oldLeader.members().contains(address)) {
+            throw new RaftRequestException(
+                    RaftError.EINVAL, "replica=%s is not in members=%s".formatted(address, oldLeader.members()));
+        }
         sendCommand(
                 oldLeader, RequestType.TRANSFER_LEADERSHIP, address.getBytes(StandardCharsets.UTF_8), timeoutMillis);
         long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(2 * timeoutMillis);

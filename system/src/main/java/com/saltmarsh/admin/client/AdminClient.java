@@ -14,12 +14,14 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.charset.StandardCharsets;
+import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,7 +51,13 @@ public final class AdminClient implements AutoCloseable {
         this.token = token;
         HttpClient.Builder builder =
                 HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(PROBE_TIMEOUT);
-        httpClient = (sslContext == null ? builder : builder.sslContext(sslContext)).build();
+        if (this.walletUrls.stream().allMatch(url -> url.startsWith("http:"))) {
+            // Without these the client loads the JDK's trust store, which delays every command.
+            builder.sslContext(createUninitializedContext()).sslParameters(new SSLParameters());
+        } else if (sslContext != null) {
+            builder.sslContext(sslContext);
+        }
+        httpClient = builder.build();
     }
 
     /** Percent-encodes a path segment or a query value. */
@@ -154,6 +162,14 @@ public final class AdminClient implements AutoCloseable {
         } catch (InterruptedException exception) {
             Thread.currentThread().interrupt();
             throw new IOException("interrupted", exception);
+        }
+    }
+
+    private static SSLContext createUninitializedContext() {
+        try {
+            return SSLContext.getInstance("TLS");
+        } catch (NoSuchAlgorithmException exception) {
+            throw new IllegalStateException("the JDK has no TLS provider", exception);
         }
     }
 

@@ -10,6 +10,9 @@ import java.util.regex.Pattern;
  */
 final class AmountParser {
     private static final int MAX_LENGTH = 64;
+    /** The form of most amounts, which has one reading in every locale. */
+    private static final Pattern DOLLARS_AND_CENTS = Pattern.compile("\\d{1,30}\\.\\d\\d");
+
     private static final Pattern CURRENCY = Pattern.compile("^(US\\$|USD|\\$)\\h*|\\h*(US\\$|USD|\\$)$");
     private static final Pattern WITH_DECIMAL_POINT =
             Pattern.compile("(\\d*|[1-9]\\d{0,2}([,'\\u2019\\h]\\d{3})+|[1-9]\\d?(,\\d\\d)+,\\d{3})(\\.\\d+)?");
@@ -22,13 +25,16 @@ final class AmountParser {
     /** Without other evidence, a comma-separated file whose amounts have no comma uses the decimal point. */
     AmountParser(List<String> cells, boolean isCommaSeparated) {
         List<String> numbers =
-                cells.stream().map(AmountParser::removeCurrency).distinct().toList();
+                cells.stream().distinct().map(AmountParser::removeCurrency).toList();
         usesDecimalComma = numbers.stream().anyMatch(number -> fitsDecimalComma(number) && !fitsDecimalPoint(number));
         usesDecimalPoint = numbers.stream().anyMatch(number -> fitsDecimalPoint(number) && !fitsDecimalComma(number))
                 || (isCommaSeparated && numbers.stream().noneMatch(number -> number.contains(",")));
     }
 
     long parseMicros(String cell, Dollars unit) {
+        if (DOLLARS_AND_CENTS.matcher(cell).matches()) {
+            return unit.parseMicros(cell);
+        }
         String number = removeCurrency(cell);
         if (!fitsDecimalPoint(number) && !fitsDecimalComma(number)) {
             return unit.parseMicros(number);

@@ -1,5 +1,6 @@
 package com.saltmarsh.admin.format;
 
+import com.alibaba.fastjson2.JSON;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -175,10 +176,12 @@ public final class CampaignCsvReader {
     }
 
     private static Row findSourceRow(List<Row> rows, CsvColumn column) {
-        return rows.stream()
-                .filter(row -> !row.getCell(column).isEmpty())
-                .findFirst()
-                .orElse(rows.getFirst());
+        for (Row row : rows) {
+            if (!row.getCell(column).isEmpty()) {
+                return row;
+            }
+        }
+        return rows.getFirst();
     }
 
     private static JsonNode parseList(String cell, Function<String, JsonNode> parseElement) {

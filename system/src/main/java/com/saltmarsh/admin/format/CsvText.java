@@ -1,5 +1,6 @@
 package com.saltmarsh.admin.format;
 
+import com.alibaba.fastjson2.JSON;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -25,7 +26,6 @@ public final class CsvText {
                     + "|(true|false)$"
                     + "|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]{0,6}[-/., ]*+\\d[-/., \\d]*+$)",
             Pattern.CASE_INSENSITIVE);
-    private static final Pattern NEEDS_JSON = Pattern.compile("^[\"\\h\\v]|[\\h\\v]\\z|[\\p{Cc}&&[^\\n\\t]]");
     private static final Pattern LIST_SEPARATOR = Pattern.compile("[|;,\\n]");
     private static final Pattern ROUNDED_NUMBER = Pattern.compile("\\d([.,]\\d+)?E\\+\\d+");
 
@@ -43,28 +43,28 @@ public final class CsvText {
     }
 
     public static String encodeText(String text) {
-        if (!isVisibleAsciiWithoutQuotes(text) && NEEDS_JSON.matcher(text).find()) {
+        if (needsJsonString(text)) {
             return TextNode.valueOf(text).toString();
         }
         return INTERPRETED_PREFIX.matcher(text).lookingAt() ? "'" + text : text;
     }
 
-    /** Spares most ids the search for {@link #NEEDS_JSON}, which would dominate a receipt export. */
-    private static boolean isVisibleAsciiWithoutQuotes(String text) {
+    /** A loop, because a regular expression would dominate the time of an export. */
+    private static boolean needsJsonString(String text) {
         for (int index = 0; index < text.length(); index++) {
             char character = text.charAt(index);
-            if (character <= ' ' || character == '"' || character > '~') {
-                return false;
+            if (Character.isISOControl(character) && character != '\n' && character != '\t') {
+                return true;
             }
         }
-        return true;
+        return text.startsWith("\"") || stripSpaces(text).length() < text.length();
     }
 
     static String encodeList(List<String> elements) {
         boolean needsJson = elements.stream()
                 .anyMatch(element -> element.startsWith("[")
                         || LIST_SEPARATOR.matcher(element).find()
-                        || NEEDS_JSON.matcher(element).find());
+                        || needsJsonString(element));
         return needsJson ? JSON.valueToTree(elements).toString() : encodeText(String.join("|", elements));
     }
 

@@ -8,6 +8,8 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.util.zip.Deflater;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import java.util.zip.ZipException;
@@ -23,7 +25,7 @@ public record WalletBackup(long timeMillis, LedgerSnapshot snapshot) {
         content.writeLong(timeMillis);
         LedgerSnapshot.CODEC.write(snapshot, content);
         var bytes = new ByteArrayOutputStream();
-        try (var output = new GZIPOutputStream(bytes)) {
+        try (var output = new FastGzipOutputStream(bytes)) {
             output.write(content.array(), 0, content.size());
         }
         return bytes.toByteArray();
@@ -43,6 +45,13 @@ public record WalletBackup(long timeMillis, LedgerSnapshot snapshot) {
             return new WalletBackup(content.readLong(), LedgerSnapshot.CODEC.read(content));
         } catch (ZipException | EOFException | WireFormatException exception) {
             throw new IOException("the file is damaged, truncated or not a wallet backup", exception);
+        }
+    }
+
+    private static final class FastGzipOutputStream extends GZIPOutputStream {
+        FastGzipOutputStream(OutputStream output) throws IOException {
+            super(output, 64 << 10);
+            def.setLevel(Deflater.BEST_SPEED);
         }
     }
 }
