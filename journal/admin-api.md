@@ -62,3 +62,20 @@ campaigns. A missing column keeps its value instead, and the commit checks the v
 Of 80 generated variations of one file, 53 gave the expected result, 25 were refused, and two differed as their content
 did. Two of the refusals are of ordinary files, and deliberate: an amount with an exponent may have been rounded, and an
 unknown column may be misspelled targeting.
+
+## Time per call
+
+Timing each feature through both interfaces, with 40,000 campaigns on three shared cores, showed a second of start-up
+in every command, and CSV at three to five times the cost of NDJSON. Each figure is the range of three calls, old build
+first; the first call of each is cold.
+
+| Change | Operation | Before | After |
+|---|---|---|---|
+| Plain `12.50` skips the locale patterns, and no pattern is compiled per cell | CSV import | 2.8 to 9.6 s | 2.4 to 4.1 s |
+| A loop replaces the search for control characters | CSV export, same bytes | 1.2 to 2.8 s | 0.8 to 1.2 s |
+| Fastest gzip level, for 18% more bytes | Backup over HTTP | 1.5 to 3.1 s | 0.7 to 1.3 s |
+| No trust store for plain HTTP | `campaign get` | 1.04 to 1.09 s | 0.79 to 0.88 s |
+| That, and no pre-touched replica heap for `wallet` subcommands | `wallet status` | 1.8 to 2.2 s | 0.83 to 0.90 s |
+
+A dynamic class data archive took `campaign get` from 1.09 s to 0.73 s by itself. It is not used: it needs a writable
+cache of 18 MB, and the call that creates it took 2.7 s. `campaign audit --all` still takes 7 s for 120,000 entries.

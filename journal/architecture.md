@@ -46,3 +46,14 @@ either can say what a stream spent. The quorum append remains as `--receipt-dura
   promised, so the leader appends the decrease.
 - **The catalog has one transfer format.** Followers copy compressed deltas in revision order, and a snapshot is the
   delta from version 0.
+
+## A local cluster with fewer bidders than gateways
+
+A bidder belongs to one cell, so `cluster scale --bidders 1` left a listed gateway that answered only `unavailable`.
+
+| Option | Result |
+|---|---|
+| Warn, and let that gateway fail `/readyz` | Built first. A caller that uses every gateway in `cluster.json` loses half of its requests |
+| Refuse the command | Not built: `--bidders N` should work for every `N` |
+| Let a bidder serve several cells | Not built: it changes the recovery rules, for a layout that no deployment has |
+| Drain the surplus gateways, and start them again with the bidders | Chosen. A caller must read `cluster.json` again after such a command |

@@ -121,10 +121,15 @@ final class SpendEndpoints {
             ledgerClient.awaitReadBarrier(BARRIER_TIMEOUT);
             return new Barrier(startMillis, null);
         } catch (HttpProblem failure) {
-            long lastQuorumMillis = wallet.getLastQuorumMillis();
-            // A replica that has not caught up since its start can be behind its own earlier reports.
-            if (allowStale == AllowStale.MONOTONIC || lastQuorumMillis == 0) {
+            if (allowStale == AllowStale.MONOTONIC) {
                 throw failure;
+            }
+            long lastQuorumMillis = wallet.getLastQuorumMillis();
+            if (lastQuorumMillis == 0) {
+                // Its ledger can be behind its own earlier reports.
+                throw new HttpProblem(
+                        503,
+                        "this replica has reached no quorum since its start, so it has no figures; ask another replica");
             }
             long lastReportMillis = ledgerClient.readLocalLedger(SpendEndpoints::findLastReportMillis);
             return new Barrier(Math.max(lastQuorumMillis, lastReportMillis), failure);

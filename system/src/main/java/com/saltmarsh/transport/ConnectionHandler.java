@@ -8,6 +8,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
 import java.util.function.Function;
+import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -72,6 +73,12 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         switch (cause) {
+            case DecoderException _
+            when cause.getCause() instanceof SSLHandshakeException ->
+                LOG.warn(
+                        "The TLS handshake with peer={} failed; both ends need the certificates of one 'saltmarsh init': {}",
+                        connection,
+                        cause.getMessage());
             case WireFormatException _, DecoderException _ ->
                 LOG.warn("Closing connection to peer={}: {}", connection, cause.getMessage());
             case IOException _ -> LOG.debug("Lost connection to peer={}: {}", connection, cause.getMessage());
