@@ -22,7 +22,7 @@ final class CellMemberOptions {
     @Option(
             names = "--warm-up-ms",
             paramLabel = "MS",
-            defaultValue = "2000",
+            defaultValue = "1500",
             description =
                     "How long synthetic requests compile the bid path before the node takes requests; 0 skips them. A node that joins near saturation needs about 15000. Default: ${DEFAULT-VALUE}.")
     private long warmUpMillis;

@@ -3,11 +3,15 @@ package com.saltmarsh.protocol;
 import com.saltmarsh.protocol.message.Message.CatalogDelta;
 import com.saltmarsh.protocol.message.Message.CatalogRequest;
 import com.saltmarsh.protocol.model.CatalogEntry;
+import java.util.ArrayDeque;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** The follower's end of catalog replication. */
+/** The follower's end of catalog replication. It applies a delta in steps, between which the node serves requests. */
 public final class CatalogFollower {
     private final Consumer<CatalogEntry> entryConsumer;
+    private final ArrayDeque<CatalogEntry> pendingEntries = new ArrayDeque<>();
+    private @Nullable Connection deltaSource;
     private int version;
 
     public CatalogFollower(Consumer<CatalogEntry> entryConsumer) {
@@ -19,19 +23,34 @@ public final class CatalogFollower {
     }
 
     public void requestChanges(Connection source) {
+        pendingEntries.clear();
+        deltaSource = null;
         source.send(new CatalogRequest(version));
     }
 
+    /** Queues the new entries for {@link #applyEntries}. */
     public void onDelta(Connection source, CatalogDelta delta) {
-        int previousVersion = version;
         for (CatalogEntry entry : delta.entries()) {
-            if (entry.revision() > version) {
-                version = entry.revision();
-                entryConsumer.accept(entry);
+            if (entry.revision()
+                    > (pendingEntries.isEmpty()
+                            ? version
+                            : pendingEntries.getLast().revision())) {
+                pendingEntries.add(entry);
+                deltaSource = source;
             }
         }
-        if (version > previousVersion) {
-            requestChanges(source);
+    }
+
+    /** Applies up to {@code maxCount} queued entries, and returns whether more are queued. */
+    public boolean applyEntries(int maxCount) {
+        for (int count = 0; count < maxCount && !pendingEntries.isEmpty(); count++) {
+            CatalogEntry entry = pendingEntries.remove();
+            version = entry.revision();
+            entryConsumer.accept(entry);
         }
+        if (pendingEntries.isEmpty() && deltaSource != null) {
+            requestChanges(deltaSource);
+        }
+        return !pendingEntries.isEmpty();
     }
 }

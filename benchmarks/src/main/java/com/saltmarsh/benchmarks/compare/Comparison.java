@@ -41,7 +41,7 @@ import picocli.CommandLine.Mixin;
         footer = {"", "Example:", "  benchmarks/compare --system-cpus 0-7 --load-cpus 8-23"})
 public final class Comparison implements Callable<Integer> {
     private static final int START_RATE_PER_CPU = 4000;
-    private static final int WARM_UP_SECONDS = 12;
+    private static final int WARM_UP_SECONDS = 40;
     private static final int PORTS_PER_SYSTEM = 100;
 
     @Mixin

@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
 public final class WarmUp {
     private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
     static final int MIN_ROUND_COUNT = 4;
-    private static final int MAX_IN_FLIGHT_REQUESTS = 4;
+    private static final int MAX_IN_FLIGHT_REQUESTS = 10;
 
     /** Sends every body of the traffic once, and waits for the answers. */
     private interface Round {

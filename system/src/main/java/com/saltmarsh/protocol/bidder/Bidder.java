@@ -32,6 +32,9 @@ public final class Bidder implements ProtocolNode {
     /** A draining bidder serves for this long, while the wallet moves other bidders into a cell that would be empty. */
     private static final Duration DRAIN_DELAY = Duration.ofMillis(500);
 
+    /** Indexing these takes about 0.2 ms, for which a request may have to wait. */
+    private static final int CATALOG_ENTRIES_PER_POLL = 16;
+
     private final NodeInfo node;
     private final Timeouts timeouts;
     private final Clock clock;
@@ -129,9 +132,13 @@ public final class Bidder implements ProtocolNode {
 
     @Override
     public long poll() {
-        if (!ticker.tryTick()) {
-            return ticker.getNanosUntilTick();
+        if (ticker.tryTick()) {
+            runTick();
         }
+        return catalog.applyEntries(CATALOG_ENTRIES_PER_POLL) ? 0 : ticker.getNanosUntilTick();
+    }
+
+    private void runTick() {
         if (stream != null && stream.isRecoveryDue()) {
             endStream(stream, "its lease is fenced");
         } else if (stream != null && stream.isSilent(timeouts.streamTimeout())) {
@@ -147,7 +154,6 @@ public final class Bidder implements ProtocolNode {
         if (ticker.hasElapsed(lastStatusNanos, Duration.ofNanos(intervalNanos))) {
             sendStatus();
         }
-        return ticker.getNanosUntilTick();
     }
 
     /** While set, the wallet assigns no stream, but learns that this bidder's predecessor can no longer report. */

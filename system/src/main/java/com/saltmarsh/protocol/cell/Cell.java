@@ -112,7 +112,10 @@ public final class Cell implements ProtocolNode {
 
     private void onLeaderMessage(Connection connection, Message message) {
         switch (message) {
-            case CatalogDelta delta -> catalogFollower.onDelta(connection, delta);
+            case CatalogDelta delta -> {
+                catalogFollower.onDelta(connection, delta);
+                catalogFollower.applyEntries(Integer.MAX_VALUE);
+            }
             case BackupAssignment assignment -> receiptLog.assignBackups(assignment.stores());
             case LogRequest request -> receiptLog.readLog(request.leaseId(), request.replayPosition());
             case LeaseOpened opened
