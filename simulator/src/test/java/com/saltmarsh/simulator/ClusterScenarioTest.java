@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.saltmarsh.campaign.Campaign;
 import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.cell.Caller;
+import com.saltmarsh.protocol.cell.RequestStage;
 import com.saltmarsh.protocol.ledger.SpendReport;
 import com.saltmarsh.protocol.model.LeaseTerms.Durability;
 import com.saltmarsh.protocol.model.LeaseTerms.GrantMode;
@@ -27,6 +28,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Races that need a gateway, a bidder and the wallet together. The simulator's checkers run throughout. */
 class ClusterScenarioTest {
@@ -38,6 +41,8 @@ class ClusterScenarioTest {
 
     private final Scheduler scheduler = new Scheduler(1);
     private Duration syncDelay = Duration.ofMillis(1);
+    private Duration networkDelay = Duration.ofNanos(200_000);
+    private Duration iterationDelay = Duration.ZERO;
     private SimulatedCluster cluster;
     private SimulatedNode gateway;
     private SimulatedNode bidder;
@@ -45,6 +50,7 @@ class ClusterScenarioTest {
 
     private final class Answer implements Caller {
         private String text;
+        private RequestStage timeoutStage;
 
         @Override
         public void sendBids(String requestId, List<Bid> bids) {
@@ -54,6 +60,12 @@ class ClusterScenarioTest {
         @Override
         public void sendNoBid(NoBidReason reason) {
             text = reason.getHeaderValue();
+        }
+
+        @Override
+        public void sendTimeout(RequestStage stage) {
+            timeoutStage = stage;
+            Caller.super.sendTimeout(stage);
         }
 
         @Override
@@ -297,8 +309,63 @@ class ClusterScenarioTest {
         assertThat(answer.awaitText()).isEqualTo("bid");
     }
 
+    @Test
+    void everyRequestOfASilentBidderIsHedged() {
+        startCluster(Durability.LOCAL, GrantMode.MEMORY, LARGE_CAMPAIGN);
+        cluster.addNode(Role.BIDDER, "second-bidder-host");
+        scheduler.runFor(Duration.ofSeconds(1));
+        cluster.getNetwork().isolateNodes(List.of(bidder));
+
+        List<Answer> answers = Stream.generate(this::sendRequest).limit(500).toList();
+
+        assertThat(answers).extracting(Answer::awaitText).containsOnly("bid");
+    }
+
+    @Test
+    void noRequestIsHedgedWhenAllBiddersAreEquallySlow() {
+        startCluster(Durability.LOCAL, GrantMode.MEMORY, LARGE_CAMPAIGN);
+        cluster.addNode(Role.BIDDER, "second-bidder-host");
+        scheduler.runFor(Duration.ofSeconds(1));
+        var received = new MessageCounter(Role.BIDDER);
+        cluster.addObserver(received);
+        networkDelay = DEADLINE.dividedBy(4);
+
+        List<Answer> answers = Stream.generate(this::sendRequest).limit(100).toList();
+
+        assertThat(answers).extracting(Answer::awaitText).doesNotContain("timeout");
+        assertThat(received.getCounts().get("AuctionRequest")).isEqualTo(100);
+    }
+
+    @Test
+    void timeoutNamesTheStageOfTheRequest() {
+        startCluster(Durability.LOCAL, GrantMode.MEMORY, LARGE_CAMPAIGN);
+        syncDelay = DEADLINE;
+
+        Answer answer = sendRequest();
+
+        assertThat(answer.awaitText()).isEqualTo("timeout");
+        assertThat(answer.timeoutStage).isEqualTo(RequestStage.STORE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"500, bid", "100, timeout"})
+    void storedBidIsSentUntilJustBeforeTheDeadline(long remainingMicros, String expectedText) {
+        startCluster(Durability.LOCAL, GrantMode.MEMORY, LARGE_CAMPAIGN);
+        syncDelay = DEADLINE.minusMillis(5);
+        Answer answer = sendRequest();
+        scheduler.runFor(DEADLINE.minusMillis(10));
+
+        // The sync ends while a second request keeps the gateway's event loop busy.
+        iterationDelay = Duration.ofMillis(10).minusNanos(1000 * remainingMicros);
+        sendRequest();
+        iterationDelay = Duration.ZERO;
+
+        assertThat(answer.awaitText()).isEqualTo(expectedText);
+    }
+
     private void startCluster(Durability durability, GrantMode grantMode, Campaign campaign) {
-        var latencies = new Latencies(_ -> 200_000, _ -> syncDelay.toNanos(), _ -> 1_000_000, _ -> 0);
+        var latencies = new Latencies(
+                _ -> networkDelay.toNanos(), _ -> syncDelay.toNanos(), _ -> 1_000_000, _ -> iterationDelay.toNanos());
         cluster = new SimulatedCluster(
                 scheduler,
                 new ClusterConfig(

@@ -3,6 +3,7 @@ package com.saltmarsh.simulator.cluster;
 import com.saltmarsh.protocol.cell.Caller;
 import com.saltmarsh.protocol.cell.Cell;
 import com.saltmarsh.protocol.cell.CellConfig;
+import com.saltmarsh.protocol.cell.RequestStage;
 import com.saltmarsh.protocol.model.LeaseTerms;
 import com.saltmarsh.protocol.model.NoBidReason;
 import java.util.List;
@@ -88,6 +89,11 @@ public final class GatewayProcess extends SimulatedProcess {
         @Override
         public void sendNoBid(NoBidReason reason) {
             queueAnswer(() -> caller.sendNoBid(reason));
+        }
+
+        @Override
+        public void sendTimeout(RequestStage stage) {
+            queueAnswer(() -> caller.sendTimeout(stage));
         }
 
         @Override

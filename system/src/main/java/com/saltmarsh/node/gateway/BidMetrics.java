@@ -1,6 +1,7 @@
 package com.saltmarsh.node.gateway;
 
 import com.saltmarsh.protocol.cell.Caller.Bid;
+import com.saltmarsh.protocol.cell.RequestStage;
 import com.saltmarsh.protocol.model.FundingSource;
 import com.saltmarsh.protocol.model.NoBidReason;
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
@@ -18,6 +19,7 @@ final class BidMetrics {
     private final Counter refusals;
     private final CounterDataPoint[] bidsBySource;
     private final CounterDataPoint[] noBidsByReason;
+    private final CounterDataPoint[] timeoutsByStage;
 
     BidMetrics(PrometheusRegistry registry) {
         latencySeconds = Histogram.builder()
@@ -40,6 +42,11 @@ final class BidMetrics {
         noBidsByReason = Arrays.stream(NoBidReason.values())
                 .map(reason -> noBids.labelValues(reason.getHeaderValue()))
                 .toArray(CounterDataPoint[]::new);
+        Counter timeouts = addCounter(
+                registry, "timeouts", "Requests that reached their deadline, by what they were waiting for", "stage");
+        timeoutsByStage = Arrays.stream(RequestStage.values())
+                .map(stage -> timeouts.labelValues(stage.name().toLowerCase(Locale.ROOT)))
+                .toArray(CounterDataPoint[]::new);
     }
 
     void recordLatency(long arrivalNanos) {
@@ -55,6 +62,10 @@ final class BidMetrics {
 
     void recordNoBid(NoBidReason reason) {
         noBidsByReason[reason.ordinal()].inc();
+    }
+
+    void recordTimeout(RequestStage stage) {
+        timeoutsByStage[stage.ordinal()].inc();
     }
 
     void recordRefusal(int status) {

@@ -1,6 +1,7 @@
 package com.saltmarsh.node.gateway;
 
 import com.saltmarsh.protocol.cell.Caller;
+import com.saltmarsh.protocol.cell.RequestStage;
 import com.saltmarsh.protocol.model.NoBidReason;
 import java.util.List;
 
@@ -47,6 +48,12 @@ final class CellBidHandler implements BidHandler {
             exchange.sendNoBid(reason);
             metrics.recordNoBid(reason);
             metrics.recordLatency(arrivalNanos);
+        }
+
+        @Override
+        public void sendTimeout(RequestStage stage) {
+            Caller.super.sendTimeout(stage);
+            metrics.recordTimeout(stage);
         }
 
         @Override

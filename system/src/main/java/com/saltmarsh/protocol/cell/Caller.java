@@ -16,5 +16,10 @@ public interface Caller {
 
     void sendNoBid(NoBidReason reason);
 
+    /** Sends the no-bid of a request that was still in {@code stage} at its deadline. */
+    default void sendTimeout(RequestStage stage) {
+        sendNoBid(stage == RequestStage.GRANT ? NoBidReason.BUDGET : NoBidReason.TIMEOUT);
+    }
+
     void sendRejection(String error);
 }

@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 final class PendingRequest {
     private static final byte[] NO_BODY = {};
 
+    /** The part of a timeout that is kept for timer delay and for writing the answer, at most a tenth. */
+    private static final long MAX_MARGIN_NANOS = 1_000_000;
+
     final long arrivalNanos;
     byte[] body;
     /** When the request gets a no-bid if it has nothing better. */
@@ -32,13 +35,46 @@ final class PendingRequest {
     /** When the receipts were appended. */
     long appendNanos;
 
+    private long timeoutNanos;
     private @Nullable Caller caller;
 
-    PendingRequest(byte[] body, long arrivalNanos, long cutoffNanos, Caller caller) {
+    PendingRequest(byte[] body, long arrivalNanos, long timeoutNanos, Caller caller) {
         this.body = body;
         this.arrivalNanos = arrivalNanos;
-        this.cutoffNanos = cutoffNanos;
         this.caller = caller;
+        setTimeout(timeoutNanos);
+    }
+
+    boolean tryShortenTimeout(long newTimeoutNanos) {
+        if (newTimeoutNanos >= timeoutNanos) {
+            return false;
+        }
+        setTimeout(newTimeoutNanos);
+        return true;
+    }
+
+    private void setTimeout(long newTimeoutNanos) {
+        timeoutNanos = newTimeoutNanos;
+        cutoffNanos = arrivalNanos + timeoutNanos - getMarginNanos();
+    }
+
+    private long getMarginNanos() {
+        return Math.min(MAX_MARGIN_NANOS, timeoutNanos / 10);
+    }
+
+    /** A stored bid waits for no timer, so it needs only a fifth of the margin, for the write. */
+    boolean hasTimeForBid(long nowNanos) {
+        return nowNanos - arrivalNanos < timeoutNanos - getMarginNanos() / 5;
+    }
+
+    RequestStage getStage() {
+        if (offers.isEmpty()) {
+            return RequestStage.BIDDER;
+        }
+        if (awaitedGrantCount > 0) {
+            return RequestStage.GRANT;
+        }
+        return awaitedStoreCount > 0 ? RequestStage.STORE : RequestStage.RESPONSE;
     }
 
     boolean isAnswered() {

@@ -28,15 +28,8 @@ final class RequestPipeline {
 
     /** Each response is a system call. Between these many, the event loop serves the bidders and the log. */
     private static final int MAX_RESPONSES_PER_POLL = 64;
-    /** The part of a deadline that is kept for timer delay and for writing the answer, at most a tenth. */
-    private static final long MAX_MARGIN_NANOS = 1_000_000;
     /** A later grant is probably lost, so the rest of a long deadline is better spent on storing a runner-up's bid. */
     private static final long GRANT_TIMEOUT_NANOS = 50_000_000;
-
-    /** One request in this many may be hedged, so that hedging cannot add much to an overload. */
-    private static final int REQUESTS_PER_HEDGE = 20;
-
-    private static final int MAX_HEDGE_CREDIT = 128 * REQUESTS_PER_HEDGE;
 
     /** With fewer requests in flight, a delay would add few requests to a batch. */
     private static final int MIN_DELAYED_REQUESTS = 12;
@@ -52,7 +45,7 @@ final class RequestPipeline {
     private final SpendReporter reporter;
     private final LeaseLog log;
     private final WalletBatcher<PendingRequest> pendingBatcher;
-    private final ArrayDeque<PendingRequest> hedgeQueue = new ArrayDeque<>();
+    private final RequestHedger hedger;
     private final ArrayDeque<PendingRequest> cutoffQueue = new ArrayDeque<>();
     /** Requests whose {@code tmax} is below the gateway's deadline, which are also in {@link #cutoffQueue}. */
     private final PriorityQueue<PendingRequest> earlyCutoffQueue =
@@ -74,7 +67,6 @@ final class RequestPipeline {
     private long averageStoreNanos;
 
     private int inFlightCount;
-    private int hedgeCredit = MAX_HEDGE_CREDIT;
 
     RequestPipeline(
             long leaseId,
@@ -93,6 +85,7 @@ final class RequestPipeline {
         this.reporter = reporter;
         this.log = log;
 
+        this.hedger = new RequestHedger(router, funder::getCandidateLimit, deadlineNanos);
         this.maxInFlightCount = Math.min(MAX_IN_FLIGHT_REQUESTS, deadlineNanos / SERVICE_NANOS);
         this.pendingBatcher = new WalletBatcher<>(
                 link,
@@ -122,15 +115,15 @@ final class RequestPipeline {
 
     void onRequest(byte[] body, long arrivalNanos, Caller caller) {
         long nowNanos = clock.getNanos();
-        long cutoffNanos = computeCutoff(arrivalNanos, deadlineNanos);
+        var request = new PendingRequest(body, arrivalNanos, deadlineNanos, caller);
         if (!reporter.isLeaseValid(nowNanos) || log.isStalled()) {
             caller.sendNoBid(NoBidReason.UNAVAILABLE);
-        } else if (nowNanos - cutoffNanos >= 0) {
+        } else if (nowNanos - request.cutoffNanos >= 0) {
             caller.sendNoBid(NoBidReason.OVERLOAD);
         } else if (isOverloaded(nowNanos)) {
             shedRequest(caller);
         } else {
-            startAuction(new PendingRequest(body, arrivalNanos, cutoffNanos, caller), nowNanos);
+            startAuction(request, nowNanos);
         }
     }
 
@@ -149,9 +142,8 @@ final class RequestPipeline {
 
     private void startAuction(PendingRequest request, long nowNanos) {
         inFlightCount++;
-        if (tryDispatch(request, 0, nowNanos)) {
-            hedgeCredit = Math.min(hedgeCredit + 1, MAX_HEDGE_CREDIT);
-            hedgeQueue.add(request);
+        if (tryDispatch(request, nowNanos)) {
+            hedger.addRequest(request);
             cutoffQueue.add(request);
         } else if (router.countRoutableStreams() > 0) {
             shedRequest(finishRequest(request));
@@ -174,9 +166,7 @@ final class RequestPipeline {
 
     private void onOffers(BidderStream stream, PendingRequest request, Offers reply, long nowNanos) {
         stream.unreported.onAcknowledged(reply.decidedSequence());
-        long tmaxCutoffNanos = computeCutoff(request.arrivalNanos, reply.tmaxMillis() * 1_000_000L);
-        if (reply.tmaxMillis() > 0 && tmaxCutoffNanos - request.cutoffNanos < 0) {
-            request.cutoffNanos = tmaxCutoffNanos;
+        if (reply.tmaxMillis() > 0 && request.tryShortenTimeout(reply.tmaxMillis() * 1_000_000L)) {
             earlyCutoffQueue.add(request);
         }
         if (!request.isWaitingForBidder() || nowNanos - request.cutoffNanos >= 0) {
@@ -261,8 +251,8 @@ final class RequestPipeline {
             return;
         }
         long nowNanos = clock.getNanos();
-        if (nowNanos - request.cutoffNanos >= 0) {
-            sendNoBid(request, NoBidReason.TIMEOUT);
+        if (!request.hasTimeForBid(nowNanos)) {
+            sendTimeout(request);
         } else if (!reporter.isLeaseValid(nowNanos)) {
             sendNoBid(request, NoBidReason.UNAVAILABLE);
         } else {
@@ -312,7 +302,7 @@ final class RequestPipeline {
     long runTimers(long nowNanos) {
         long delayNanos = expireRequests(cutoffQueue, nowNanos);
         delayNanos = Math.min(delayNanos, expireRequests(earlyCutoffQueue, nowNanos));
-        delayNanos = Math.min(delayNanos, hedgeRequests(nowNanos));
+        delayNanos = Math.min(delayNanos, hedger.hedgeLateRequests(nowNanos));
         // The lower bound covers this timer's own delay, which on a fast disk exceeds the time of a sync.
         long storeNanos = Math.clamp(
                 Math.max(2 * averageStoreNanos, deadlineNanos - GRANT_TIMEOUT_NANOS),
@@ -330,23 +320,10 @@ final class RequestPipeline {
                 if (request.cutoffNanos - nowNanos > 0) {
                     return request.cutoffNanos - nowNanos;
                 }
-                sendNoBid(request, request.awaitedGrantCount > 0 ? NoBidReason.BUDGET : NoBidReason.TIMEOUT);
-            }
-        }
-        return Long.MAX_VALUE;
-    }
-
-    /** A request with no reply after 40% of the deadline also goes to a second bidder, and the first reply wins. */
-    private long hedgeRequests(long nowNanos) {
-        for (; !hedgeQueue.isEmpty(); hedgeQueue.remove()) {
-            PendingRequest request = hedgeQueue.element();
-            if (request.isWaitingForBidder() && request.dispatchCount == 1) {
-                long delayNanos = request.arrivalNanos + deadlineNanos * 2 / 5 - nowNanos;
-                if (delayNanos > 0) {
-                    return delayNanos;
-                }
-                if (hedgeCredit >= REQUESTS_PER_HEDGE && tryDispatch(request, request.streamId, nowNanos)) {
-                    hedgeCredit -= REQUESTS_PER_HEDGE;
+                if (request.getStage() == RequestStage.RESPONSE) {
+                    answerStoredRequest(request);
+                } else {
+                    sendTimeout(request);
                 }
             }
         }
@@ -356,13 +333,13 @@ final class RequestPipeline {
     private void retryRequest(PendingRequest request, NoBidReason failureReason) {
         long nowNanos = clock.getNanos();
         boolean hasTime = nowNanos - request.arrivalNanos < request.cutoffNanos - nowNanos;
-        if (!hasTime || request.dispatchCount >= MAX_DISPATCH_COUNT || !tryDispatch(request, 0, nowNanos)) {
+        if (!hasTime || request.dispatchCount >= MAX_DISPATCH_COUNT || !tryDispatch(request, nowNanos)) {
             sendNoBid(request, failureReason);
         }
     }
 
-    private boolean tryDispatch(PendingRequest request, long excludedStreamId, long nowNanos) {
-        BidderStream stream = router.selectStream(excludedStreamId, nowNanos);
+    private boolean tryDispatch(PendingRequest request, long nowNanos) {
+        BidderStream stream = router.selectStream(nowNanos);
         if (stream != null) {
             stream.dispatchRequest(request, funder.getCandidateLimit(), nowNanos);
         }
@@ -370,12 +347,22 @@ final class RequestPipeline {
     }
 
     private void sendNoBid(PendingRequest request, NoBidReason reason) {
+        voidOffers(request);
+        finishRequest(request).sendNoBid(reason);
+    }
+
+    private void sendTimeout(PendingRequest request) {
+        RequestStage stage = request.getStage();
+        voidOffers(request);
+        finishRequest(request).sendTimeout(stage);
+    }
+
+    private void voidOffers(PendingRequest request) {
         for (PendingOffer pending : request.offers) {
             if (!pending.decided) {
                 funder.voidOffer(pending);
             }
         }
-        finishRequest(request).sendNoBid(reason);
     }
 
     private Caller finishRequest(PendingRequest request) {
@@ -396,9 +383,5 @@ final class RequestPipeline {
             }
         }
         return bids;
-    }
-
-    private static long computeCutoff(long arrivalNanos, long timeoutNanos) {
-        return arrivalNanos + timeoutNanos - Math.min(MAX_MARGIN_NANOS, timeoutNanos / 10);
     }
 }

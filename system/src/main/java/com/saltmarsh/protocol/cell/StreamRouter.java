@@ -35,12 +35,9 @@ final class StreamRouter {
     }
 
     @Nullable
-    BidderStream selectStream(long excludedStreamId, long nowNanos) {
-        if (batchStream == null
-                || batchStream.id == excludedStreamId
-                || ++batchSize >= MAX_BATCH_SIZE
-                || !isRoutable(batchStream)) {
-            batchStream = findFastestStream(excludedStreamId, nowNanos);
+    BidderStream selectStream(long nowNanos) {
+        if (batchStream == null || ++batchSize >= MAX_BATCH_SIZE || !isRoutable(batchStream)) {
+            batchStream = findFastestStream(0, nowNanos);
             batchSize = 0;
         }
         return batchStream;
@@ -61,7 +58,9 @@ final class StreamRouter {
                         : MAX_BACKLOG_DEADLINES * deadlineNanos);
     }
 
-    private @Nullable BidderStream findFastestStream(long excludedStreamId, long nowNanos) {
+    /** An {@code excludedStreamId} of 0 excludes no stream. */
+    @Nullable
+    BidderStream findFastestStream(long excludedStreamId, long nowNanos) {
         BidderStream fastest = null;
         for (BidderStream stream : streams) {
             if (stream.id != excludedStreamId

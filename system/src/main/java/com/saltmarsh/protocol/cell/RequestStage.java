@@ -1,0 +1,11 @@
+package com.saltmarsh.protocol.cell;
+
+/** What an unanswered request is waiting for. */
+public enum RequestStage {
+    BIDDER,
+    GRANT,
+    /** The sync of its receipts and, under quorum durability, their commit. */
+    STORE,
+    /** The event loop, which has yet to write the stored bid. */
+    RESPONSE
+}
