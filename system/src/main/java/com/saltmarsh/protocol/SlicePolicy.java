@@ -21,8 +21,8 @@ public final class SlicePolicy {
     private static final int THROTTLED_CELL_PRICES = 4;
     /** Turns recent demand into about ten seconds of traffic. */
     private static final int DEMAND_MULTIPLIER = 3;
-    /** Turns recent demand into under a second of steady traffic. Demand that has just begun is underestimated. */
-    private static final int URGENT_DEMAND_DIVISOR = 4;
+    /** Turns recent demand into the steady traffic between two regular reports. Demand that has just begun is underestimated. */
+    private static final int URGENT_DEMAND_DIVISOR = 32;
 
     private SlicePolicy() {}
 

@@ -42,6 +42,10 @@ final class SyntheticCell extends SyntheticNode {
     private static final long GRANT_DEADLINE_NANOS = 8_000_000;
     /** Later replies are not measured. */
     private static final long GRANT_TIMEOUT_NANOS = 500_000_000;
+    /** How long one campaign of a cascade takes all traffic. */
+    private static final long CASCADE_CAMPAIGN_NANOS = 4_000_000;
+
+    private static final int CASCADE_CANDIDATE_COUNT = 16;
     /** A prime, which scatters the busy campaigns over the ledger's pages. */
     private static final long RANK_MULTIPLIER = 1_000_003;
 
@@ -78,6 +82,7 @@ final class SyntheticCell extends SyntheticNode {
     private long tickNanos = System.nanoTime();
     private double bidsPerSecond;
     private double onDemandShare;
+    private boolean cascade;
     private double dueBidCount;
 
     /** The cell has no receipt store, so it advertises {@code storeAddress}, that of a wallet replica. */
@@ -98,7 +103,8 @@ final class SyntheticCell extends SyntheticNode {
         }
     }
 
-    void setLoad(double newBidsPerSecond, double newOnDemandShare) {
+    void setLoad(double newBidsPerSecond, double newOnDemandShare, boolean newCascade) {
+        cascade = newCascade;
         bidsPerSecond = newBidsPerSecond;
         onDemandShare = newOnDemandShare;
     }
@@ -145,13 +151,16 @@ final class SyntheticCell extends SyntheticNode {
 
     private void generateBids(long bidCount) {
         List<GrantRequest> requests = new ArrayList<>();
+        int cascadeRank = 1 + Math.floorMod(tickNanos / CASCADE_CAMPAIGN_NANOS, heldMicros.length);
         for (long remainingCount = bidCount; remainingCount > 0; remainingCount--) {
-            int rank = (int) Math.exp(random.nextDouble(logCampaignCount));
+            int rank = cascade ? cascadeRank : (int) Math.exp(random.nextDouble(logCampaignCount));
             int campaignIndex = toCampaignIndex(rank);
             Stream stream = streams.get(random.nextInt(streams.size()));
             if (heldMicros[campaignIndex] < PRICE_MICROS || random.nextDouble() < onDemandShare) {
                 var prices = new Amounts();
-                prices.add(campaignIndex, PRICE_MICROS);
+                for (int offset = 0; offset < (cascade ? CASCADE_CANDIDATE_COUNT : 1); offset++) {
+                    prices.add(toCampaignIndex(rank + offset), PRICE_MICROS);
+                }
                 requests.add(new GrantRequest(stream.id, stream.nextSequence, prices));
             } else {
                 heldMicros[campaignIndex] -= PRICE_MICROS;
@@ -246,7 +255,7 @@ final class SyntheticCell extends SyntheticNode {
             reply.grants()
                     .forEach(grant -> Objects.requireNonNull(streamsById.get(grant.streamId()))
                             .grantSpend
-                            .add(grant.campaignIndex(), grant.priceMicros()));
+                            .addMerged(grant.campaignIndex(), grant.priceMicros()));
         }
     }
 

@@ -78,8 +78,14 @@ public final class WalletCeiling implements Callable<Integer> {
     @Option(names = "--warm-up-seconds", defaultValue = "30")
     private int warmUpSeconds;
 
-    @Option(names = "--on-demand-share", defaultValue = "0.004", description = "0.94 models a cascade.")
+    @Option(names = "--on-demand-share", defaultValue = "0.004", description = "The bids that need a grant.")
     private double onDemandShare;
+
+    @Option(
+            names = "--cascade",
+            description =
+                    "One campaign at a time takes all bids, and a grant lists 16 candidates. Use it with a share of 0.94.")
+    private boolean isCascade;
 
     @Option(names = "--grant-mode", defaultValue = "memory")
     private GrantMode grantMode;
@@ -187,8 +193,8 @@ public final class WalletCeiling implements Callable<Integer> {
     }
 
     private void setRate(long bidsPerSecond) {
-        cellLoops.forEach(
-                (cell, loop) -> loop.execute(() -> cell.setLoad((double) bidsPerSecond / cellCount, onDemandShare)));
+        cellLoops.forEach((cell, loop) ->
+                loop.execute(() -> cell.setLoad((double) bidsPerSecond / cellCount, onDemandShare, isCascade)));
     }
 
     private void measureStep(long rate, List<AdminClient> replicas) throws IOException, InterruptedException {

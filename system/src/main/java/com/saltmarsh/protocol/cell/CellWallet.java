@@ -3,7 +3,6 @@ package com.saltmarsh.protocol.cell;
 import com.saltmarsh.protocol.SlicePolicy;
 import com.saltmarsh.protocol.Ticker;
 import com.saltmarsh.protocol.message.CellMessage.BudgetNotice;
-import com.saltmarsh.protocol.message.CellMessage.CellReport;
 import com.saltmarsh.protocol.message.CellMessage.ReportReply;
 import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.Candidate;
@@ -169,8 +168,8 @@ final class CellWallet {
         return requests;
     }
 
-    /** Applies the answer to {@code report}, which was sent with {@code advanceTargets}. */
-    void applyRefills(CellReport report, Amounts advanceTargets, ReportReply reply) {
+    /** Applies the answer to a report that stated {@code balances}, and was sent with {@code advanceTargets}. */
+    void applyRefills(Amounts balances, Amounts advanceTargets, ReportReply reply) {
         var advancedCampaigns = new BitSet();
         advanceTargets.forEach((campaignIndex, _) -> advancedCampaigns.set(campaignIndex));
         reply.limits().forEach((campaignIndex, micros) -> getAccount(campaignIndex).limitMicros = micros);
@@ -184,7 +183,7 @@ final class CellWallet {
             creditAccount(account, micros);
             bidders.forEach(bidder -> refillBidder(bidder, account));
         });
-        report.balances().forEach((campaignIndex, _) -> finishRefill(getAccount(campaignIndex)));
+        balances.forEach((campaignIndex, _) -> finishRefill(getAccount(campaignIndex)));
     }
 
     void applyNotice(BudgetNotice notice) {

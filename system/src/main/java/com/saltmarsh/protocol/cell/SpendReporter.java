@@ -128,7 +128,8 @@ final class SpendReporter {
         }
         renewed = reply.state() == LeaseState.OPEN;
         if (renewed) {
-            wallet.applyRefills(unanswered, advanceRequest == null ? new Amounts() : advanceRequest.targets(), reply);
+            wallet.applyRefills(
+                    unanswered.balances(), advanceRequest == null ? new Amounts() : advanceRequest.targets(), reply);
         }
         unanswered = null;
         renewalNanos = sendNanos;

@@ -65,7 +65,7 @@ final class UnreportedOffers {
             PendingOffer.Funding funding = pending.funding;
             if (funding != null) {
                 (funding.source() == FundingSource.ON_DEMAND ? grantSpend : sliceSpend)
-                        .add(funding.account().campaignIndex, funding.priceMicros());
+                        .addMerged(funding.account().campaignIndex, funding.priceMicros());
                 if (pending.outcomePosition > log.getSyncedPosition()) {
                     unsyncedBids.add(Objects.requireNonNull(pending.receipt));
                 }

@@ -1,6 +1,5 @@
 package com.saltmarsh.protocol.ledger;
 
-import com.saltmarsh.protocol.model.Grant;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.Receipt;
 import java.util.List;
@@ -12,8 +11,8 @@ public final class LedgerStream {
     final long id;
     final CellLease lease;
     final NodeInfo bidder;
-    /** The on-demand grants of unreported offers, by sequence. */
-    final NavigableMap<Long, Grant> grants = new TreeMap<>();
+    /** The on-demand grants of unreported offers. */
+    final GrantQueue grants;
     /** Under quorum durability, the receipts of unreported offers, by sequence. */
     final NavigableMap<Long, Receipt> pendingReceipts = new TreeMap<>();
     /** Every offer below it is charged or void. */
@@ -24,7 +23,7 @@ public final class LedgerStream {
         this.lease = lease;
         this.bidder = snapshot.bidder();
         this.reportedSequence = snapshot.reportedSequence();
-        snapshot.grants().forEach(grant -> grants.put(grant.sequence(), grant));
+        this.grants = new GrantQueue(snapshot.grants());
         snapshot.pendingReceipts().forEach(receipt -> pendingReceipts.put(receipt.sequence(), receipt));
     }
 
@@ -46,6 +45,6 @@ public final class LedgerStream {
 
     LedgerSnapshot.Stream captureSnapshot() {
         return new LedgerSnapshot.Stream(
-                id, bidder, reportedSequence, List.copyOf(grants.values()), List.copyOf(pendingReceipts.values()));
+                id, bidder, reportedSequence, grants.listGrants(), List.copyOf(pendingReceipts.values()));
     }
 }

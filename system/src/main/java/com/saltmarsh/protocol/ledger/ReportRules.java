@@ -11,7 +11,6 @@ import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 
 /** Applies what a running gateway sends: reports, on-demand grants and pending receipts. */
@@ -64,10 +63,9 @@ final class ReportRules {
         stream.pendingReceipts.headMap(range.toSequence()).clear();
         range.unsyncedBids().forEach(receipt -> escrow.storeReceipt(new RecoveredReceipt(Kind.CONFIRMED, receipt)));
         if (lease.isOpen()) {
-            Collection<Grant> decidedGrants =
-                    stream.grants.headMap(range.toSequence()).values();
-            decidedGrants.forEach(grant -> escrow.releaseMoney(lease, grant.campaignIndex(), grant.priceMicros()));
-            decidedGrants.clear();
+            stream.grants
+                    .removeGrantsBelow(range.toSequence())
+                    .forEach((campaignIndex, micros) -> escrow.releaseMoney(lease, campaignIndex, micros));
             range.sliceSpend().forEach((campaignIndex, micros) -> escrow.chargeHolding(lease, campaignIndex, micros));
             range.grantSpend()
                     .forEach((campaignIndex, micros) -> escrow.chargeGrantSpend(lease, campaignIndex, micros));
@@ -93,9 +91,7 @@ final class ReportRules {
 
     private boolean tryRecordGrant(CellLease lease, Grant grant, boolean answered) {
         LedgerStream stream = lease.streams.get(grant.streamId());
-        if (stream == null
-                || grant.sequence() < stream.reportedSequence
-                || stream.grants.containsKey(grant.sequence())) {
+        if (stream == null || grant.sequence() < stream.reportedSequence || stream.grants.hasSequenceOf(grant)) {
             return false;
         }
         int campaignIndex = grant.campaignIndex();
@@ -106,7 +102,7 @@ final class ReportRules {
         }
         // An answered grant finds too little only if recovery presumed its money; its spend then converts that.
         long leasedMicros = escrow.leaseMoney(lease, campaignIndex, grant.priceMicros());
-        stream.grants.put(grant.sequence(), new Grant(stream.id, grant.sequence(), campaignIndex, leasedMicros));
+        stream.grants.addGrant(new Grant(stream.id, grant.sequence(), campaignIndex, leasedMicros));
         return true;
     }
 

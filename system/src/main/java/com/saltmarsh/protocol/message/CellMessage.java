@@ -7,6 +7,9 @@ import com.saltmarsh.protocol.model.LeaseTerms;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
+import com.saltmarsh.wire.WireReader;
+import com.saltmarsh.wire.WireWriter;
+import com.saltmarsh.wire.Writable;
 import java.util.List;
 
 /** Messages between a gateway and the wallet. */
@@ -118,7 +121,18 @@ public sealed interface CellMessage extends Message {
     record BackupAssignment(List<NodeInfo> stores) implements CellMessage {}
 
     /** Asks for a grant for the first of {@code prices} that the wallet can fund. */
-    record GrantRequest(long streamId, long sequence, Amounts prices) {}
+    record GrantRequest(long streamId, long sequence, Amounts prices) implements Writable {
+        @Override
+        public void write(WireWriter output) {
+            output.writeLong(streamId);
+            output.writeLong(sequence);
+            prices.write(output);
+        }
+
+        public static GrantRequest read(WireReader input) {
+            return new GrantRequest(input.readLong(), input.readLong(), Amounts.read(input));
+        }
+    }
 
     /** A batch that is never retried, and is worthless after {@code timeoutNanos}. */
     record GrantBatch(long leaseId, long batchId, long timeoutNanos, List<GrantRequest> requests)

@@ -29,6 +29,23 @@ public final class Amounts implements Writable {
         size++;
     }
 
+    /** Adds {@code micros} to the last pair if it has the same campaign, and otherwise adds a pair. */
+    public void addMerged(int campaignIndex, long micros) {
+        if (size > 0 && getCampaignIndex(size - 1) == campaignIndex) {
+            pairs[2 * size - 1] = Math.addExact(pairs[2 * size - 1], micros);
+        } else {
+            add(campaignIndex, micros);
+        }
+    }
+
+    public int getCampaignIndex(int index) {
+        return (int) pairs[2 * index];
+    }
+
+    public long getMicros(int index) {
+        return pairs[2 * index + 1];
+    }
+
     public int size() {
         return size;
     }
@@ -39,7 +56,7 @@ public final class Amounts implements Writable {
 
     public void forEach(Visitor visitor) {
         for (int index = 0; index < size; index++) {
-            visitor.visit((int) pairs[2 * index], pairs[2 * index + 1]);
+            visitor.visit(getCampaignIndex(index), getMicros(index));
         }
     }
 

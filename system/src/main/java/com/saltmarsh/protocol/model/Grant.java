@@ -1,4 +1,20 @@
 package com.saltmarsh.protocol.model;
 
+import com.saltmarsh.wire.WireReader;
+import com.saltmarsh.wire.WireWriter;
+import com.saltmarsh.wire.Writable;
+
 /** An on-demand grant, which funds exactly one offer. */
-public record Grant(long streamId, long sequence, int campaignIndex, long priceMicros) {}
+public record Grant(long streamId, long sequence, int campaignIndex, long priceMicros) implements Writable {
+    @Override
+    public void write(WireWriter output) {
+        output.writeLong(streamId);
+        output.writeLong(sequence);
+        output.writeInt(campaignIndex);
+        output.writeLong(priceMicros);
+    }
+
+    public static Grant read(WireReader input) {
+        return new Grant(input.readLong(), input.readLong(), input.readInt(), input.readLong());
+    }
+}

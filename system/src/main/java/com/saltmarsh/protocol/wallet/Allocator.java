@@ -125,7 +125,7 @@ final class Allocator {
 
     /** Promises {@code micros}, and adds it to the amounts that {@link #appendReserved} later takes. */
     void reserveMoney(Amounts reserved, int campaignIndex, long micros) {
-        reserved.add(campaignIndex, micros);
+        reserved.addMerged(campaignIndex, micros);
         reservations.add(campaignIndex, micros);
     }
 

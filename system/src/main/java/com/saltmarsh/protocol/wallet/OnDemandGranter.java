@@ -71,17 +71,24 @@ final class OnDemandGranter {
     }
 
     private void reserveGrant(GrantRequest request, Amounts reserved, List<Grant> grants) {
-        int previousCount = grants.size();
-        request.prices().forEach((campaignIndex, priceMicros) -> {
-            if (grants.size() > previousCount
-                    || campaigns.getDefinition(campaignIndex).isPaused()) {
-                return;
+        Amounts prices = request.prices();
+        for (int index = 0; index < prices.size(); index++) {
+            int campaignIndex = prices.getCampaignIndex(index);
+            long priceMicros = prices.getMicros(index);
+            if (campaigns.getDefinition(campaignIndex).isPaused()) {
+                continue;
             }
-            if (allocator.getGrantableMicros(campaignIndex) >= priceMicros) {
+            long remainingMicros = allocator.getGrantableMicros(campaignIndex) - priceMicros;
+            if (remainingMicros >= 0) {
                 allocator.reserveMoney(reserved, campaignIndex, priceMicros);
                 grants.add(new Grant(request.streamId(), request.sequence(), campaignIndex, priceMicros));
             }
-            reviewer.updateExhaustion(campaignIndex);
-        });
+            if (remainingMicros < priceMicros) {
+                reviewer.updateExhaustion(campaignIndex);
+            }
+            if (remainingMicros >= 0) {
+                return;
+            }
+        }
     }
 }

@@ -1,0 +1,107 @@
+package com.saltmarsh.protocol.cell;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.saltmarsh.protocol.Clock;
+import com.saltmarsh.protocol.SlicePolicy;
+import com.saltmarsh.protocol.Ticker;
+import com.saltmarsh.protocol.Timeouts;
+import com.saltmarsh.protocol.message.CellMessage.BudgetNotice;
+import com.saltmarsh.protocol.message.CellMessage.ReportReply;
+import com.saltmarsh.protocol.model.Amounts;
+import com.saltmarsh.protocol.model.CampaignDefinition;
+import com.saltmarsh.protocol.model.CatalogEntry;
+import com.saltmarsh.protocol.model.LeaseState;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class CellWalletTest {
+    private static final long PRICE = 1000;
+
+    private long nowNanos;
+    private final Ticker ticker = new Ticker(new Clock() {
+        @Override
+        public long getNanos() {
+            return nowNanos;
+        }
+
+        @Override
+        public long getEpochMillis() {
+            return 0;
+        }
+    });
+    private final CellWallet wallet = new CellWallet(ticker);
+    private final BidderSlices bidder = new BidderSlices();
+
+    @BeforeEach
+    void addCampaignAndBidder() {
+        putCampaign(1, Long.MAX_VALUE);
+        wallet.addBidder(bidder);
+    }
+
+    @Test
+    void keepsAdvanceThroughExhaustionUntilItExpires() {
+        receiveAdvance(10 * PRICE);
+        wallet.applyNotice(new BudgetNotice(createAmounts(0), createAmounts(1), false));
+        wallet.takeRefillRequests(new Amounts());
+        assertThat(wallet.takeReturns()).hasToString("[]");
+        assertThat(bidder.exhaustionChanges).hasToString("[]");
+
+        while (nowNanos < SlicePolicy.ADVANCE_TTL_NANOS) {
+            nowNanos += Timeouts.TICK_NANOS;
+            ticker.tryTick();
+            wallet.sweepAccounts(true);
+        }
+        assertThat(wallet.takeReturns()).hasToString("[0=10000]");
+        assertThat(bidder.exhaustionChanges).hasToString("[0=1]");
+    }
+
+    @Test
+    void hidesExhaustedCampaignWhenItsAdvanceIsSpent() {
+        receiveAdvance(2 * PRICE);
+        wallet.applyNotice(new BudgetNotice(new Amounts(), createAmounts(1), false));
+        wallet.debitAccount(wallet.findAccount(0), PRICE);
+        assertThat(bidder.exhaustionChanges).hasToString("[]");
+        wallet.debitAccount(wallet.findAccount(0), PRICE);
+        assertThat(bidder.exhaustionChanges).hasToString("[0=1]");
+    }
+
+    @Test
+    void returnsAdvanceOfPausedCampaignAtOnce() {
+        receiveAdvance(10 * PRICE);
+        putCampaign(2, 0);
+        assertThat(wallet.takeReturns()).hasToString("[0=10000]");
+    }
+
+    @Test
+    void resumesSuspendedCampaignWhenItsRefillIsAnswered() {
+        wallet.suspendCampaign(wallet.findAccount(0));
+        assertThat(bidder.exhaustionChanges).hasToString("[0=1]");
+        receiveAdvance(0);
+        assertThat(bidder.exhaustionChanges).hasToString("[0=1, 0=0]");
+    }
+
+    private void putCampaign(int revision, long activeUntilMillis) {
+        wallet.putCampaign(new CatalogEntry(
+                0,
+                revision,
+                new CampaignDefinition("campaign", PRICE, PRICE, activeUntilMillis, new byte[0], new byte[0])));
+    }
+
+    private void receiveAdvance(long micros) {
+        var balances = new Amounts();
+        wallet.takeRefillRequests(balances);
+        wallet.applyRefills(
+                balances,
+                createAmounts(micros),
+                new ReportReply(
+                        1, 1, LeaseState.OPEN, 0, 0, 1, createAmounts(micros), createAmounts(0), List.of(), List.of()));
+    }
+
+    private static Amounts createAmounts(long micros) {
+        var amounts = new Amounts();
+        amounts.add(0, micros);
+        return amounts;
+    }
+}
