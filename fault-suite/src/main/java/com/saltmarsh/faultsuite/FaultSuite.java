@@ -1,6 +1,7 @@
 package com.saltmarsh.faultsuite;
 
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -8,12 +9,16 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.regex.Pattern;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import org.apache.commons.io.file.PathUtils;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -54,6 +59,9 @@ final class FaultSuite implements Callable<Integer> {
     @Option(names = "--node-option", paramLabel = "OPTION", description = "An option for every node. Repeatable.")
     private List<String> nodeOptions = new ArrayList<>();
 
+    /** The CPU lists that no scenario is using. Empty if scenarios are not pinned. */
+    private final Queue<String> freeCpuLists = new ConcurrentLinkedQueue<>();
+
     private enum Result {
         PASSED,
         FAILED,
@@ -88,10 +96,13 @@ final class FaultSuite implements Callable<Integer> {
                 Files.createDirectories(outputDirectory).toRealPath(), "fault-suite-");
         System.err.printf(
                 "Running %d scenarios of about a minute, %d at a time, in %s%n", scenarios.size(), jobCount, directory);
+        if (namespaceError.isEmpty()) {
+            freeCpuLists.addAll(splitCpus(Math.min(jobCount, scenarios.size())));
+        }
         List<Callable<Result>> tasks = scenarios.stream()
                 .sorted(Comparator.comparingInt(Scenario::durationSeconds).reversed())
                 .<Callable<Result>>map(scenario ->
-                        () -> runScenario(scenario, directory.resolve(scenario.name()), namespaceError.isEmpty()))
+                        () -> runPinnedScenario(scenario, directory.resolve(scenario.name()), namespaceError.isEmpty()))
                 .toList();
         List<Result> results = new ArrayList<>();
         try (ExecutorService executor = Executors.newFixedThreadPool(jobCount)) {
@@ -107,12 +118,46 @@ final class FaultSuite implements Callable<Integer> {
         return results.contains(Result.FAILED) ? 1 : 0;
     }
 
-    private Result runScenario(Scenario scenario, Path directory, boolean hasNamespaces)
+    /** Divides this process's CPUs into {@code listCount} lists for {@code taskset}, or none if they are too few. */
+    private static List<String> splitCpus(int listCount) throws IOException {
+        var mask = new BigInteger(
+                Files.readString(Path.of("/proc/self/status"))
+                        .replaceFirst("(?s).*\nCpus_allowed:\\s*(\\S+).*", "$1")
+                        .replace(",", ""),
+                16);
+        if (mask.bitCount() < listCount) {
+            return List.of();
+        }
+        return IntStream.range(0, mask.bitLength())
+                .filter(mask::testBit)
+                .mapToObj(Integer::toString)
+                .gather(Gatherers.windowFixed(mask.bitCount() / listCount))
+                .limit(listCount)
+                .map(cpus -> String.join(",", cpus))
+                .toList();
+    }
+
+    /** Without its own CPUs, a scenario's requests time out while the twelve JVMs of another one start. */
+    private Result runPinnedScenario(Scenario scenario, Path directory, boolean hasNamespaces)
+            throws IOException, InterruptedException {
+        String cpuList = freeCpuLists.poll();
+        if (cpuList == null) {
+            return runScenario(List.of(), scenario, directory, hasNamespaces);
+        }
+        try {
+            return runScenario(List.of("taskset", "--cpu-list", cpuList), scenario, directory, hasNamespaces);
+        } finally {
+            freeCpuLists.add(cpuList);
+        }
+    }
+
+    private Result runScenario(List<String> commandPrefix, Scenario scenario, Path directory, boolean hasNamespaces)
             throws IOException, InterruptedException {
         if (!hasNamespaces && scenario.requirement() != Scenario.Requirement.NONE) {
             return printResult(scenario, Result.SKIPPED, "");
         }
-        List<String> command = new ArrayList<>(hasNamespaces ? Namespaces.UNSHARE_COMMAND : List.of());
+        List<String> command = new ArrayList<>(commandPrefix);
+        command.addAll(hasNamespaces ? Namespaces.UNSHARE_COMMAND : List.of());
         command.addAll(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "--enable-native-access=ALL-UNNAMED",
