@@ -28,6 +28,9 @@ final class RequestPipeline {
 
     /** Each response is a system call. Between these many, the event loop serves the bidders and the log. */
     private static final int MAX_RESPONSES_PER_POLL = 64;
+    /** Each batch of pending receipts costs a commit on every replica, so a longer deadline gets fewer batches. */
+    private static final long MAX_PENDING_INTERVAL_NANOS = 5_000_000;
+
     /** A later grant is probably lost, so the rest of a long deadline is better spent on storing a runner-up's bid. */
     private static final long GRANT_TIMEOUT_NANOS = 50_000_000;
 
@@ -89,6 +92,7 @@ final class RequestPipeline {
         this.maxInFlightCount = Math.min(MAX_IN_FLIGHT_REQUESTS, deadlineNanos / SERVICE_NANOS);
         this.pendingBatcher = new WalletBatcher<>(
                 link,
+                Math.min(deadlineNanos / 20, MAX_PENDING_INTERVAL_NANOS),
                 deadlineNanos,
                 (batchId, requests) -> new PendingBatch(
                         leaseId,

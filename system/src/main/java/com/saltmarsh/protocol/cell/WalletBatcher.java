@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
-/** Sends items to the wallet in numbered batches, at most one new batch per millisecond. */
+/** Sends items to the wallet in numbered batches, at most one new batch per interval. */
 final class WalletBatcher<T> {
     private static final long MIN_INTERVAL_NANOS = 1_000_000;
 
@@ -20,6 +20,7 @@ final class WalletBatcher<T> {
 
     private final WalletLink wallet;
     private final Encoder<T> encoder;
+    private final long intervalNanos;
     private final long timeoutNanos;
     private final NavigableMap<Long, Batch<T>> unanswered = new TreeMap<>();
     private List<T> queued = new ArrayList<>();
@@ -27,7 +28,12 @@ final class WalletBatcher<T> {
     private long lastSendNanos;
 
     WalletBatcher(WalletLink wallet, long timeoutNanos, Encoder<T> encoder) {
+        this(wallet, MIN_INTERVAL_NANOS, timeoutNanos, encoder);
+    }
+
+    WalletBatcher(WalletLink wallet, long intervalNanos, long timeoutNanos, Encoder<T> encoder) {
         this.wallet = wallet;
+        this.intervalNanos = Math.max(MIN_INTERVAL_NANOS, intervalNanos);
         this.timeoutNanos = timeoutNanos;
         this.encoder = encoder;
     }
@@ -56,7 +62,7 @@ final class WalletBatcher<T> {
         if (queued.isEmpty()) {
             return Long.MAX_VALUE;
         }
-        long delayNanos = lastSendNanos + MIN_INTERVAL_NANOS - nowNanos;
+        long delayNanos = lastSendNanos + intervalNanos - nowNanos;
         if (lastBatchId > 0 && delayNanos > 0) {
             return delayNanos;
         }
