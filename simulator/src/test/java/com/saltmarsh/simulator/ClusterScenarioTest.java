@@ -146,7 +146,7 @@ class ClusterScenarioTest {
                 .getProtocol()
                 .getStatus()
                 .leaseId();
-        List.of(gateway, bidder).forEach(node -> node.getProcess().cutPower());
+        List.of(gateway, bidder).forEach(node -> node.getProcess().kill());
         List.of(gateway, bidder).forEach(cluster::startNode);
         var newCell = ((GatewayProcess) gateway.getProcess()).getProtocol();
         var newBidder = ((BidderProcess) bidder.getProcess()).getProtocol();
