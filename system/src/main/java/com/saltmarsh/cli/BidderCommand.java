@@ -62,7 +62,7 @@ final class BidderCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         Timeouts timeouts = timeoutOptions.toTimeouts();
-        Duration warmUpLimit = memberOptions.getWarmUpLimit();
+        Duration warmUpLimit = memberOptions.getWarmUpLimit(Duration.ofMillis(1500));
         Duration drainTimeout = memberOptions.getDrainTimeout();
         if (count != null) {
             return runProcesses(count);

@@ -3,6 +3,7 @@ package com.saltmarsh.cli;
 import com.saltmarsh.transport.Address;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options that gateways and bidders share. */
@@ -22,10 +23,9 @@ final class CellMemberOptions {
     @Option(
             names = "--warm-up-ms",
             paramLabel = "MS",
-            defaultValue = "1500",
             description =
-                    "How long synthetic requests compile the bid path before the node takes requests; 0 skips them. A node that joins near saturation needs about 15000. Default: ${DEFAULT-VALUE}.")
-    private long warmUpMillis;
+                    "How long synthetic requests compile the bid path before the node takes requests; 0 skips them. A node that joins near saturation needs about 10000. Default: 10000 for a gateway, 1500 for a bidder.")
+    private @Nullable Long warmUpMillis;
 
     @Option(
             names = "--drain-timeout-ms",
@@ -39,8 +39,8 @@ final class CellMemberOptions {
         return walletAddresses;
     }
 
-    Duration getWarmUpLimit() {
-        return toDuration("--warm-up-ms", warmUpMillis, 0);
+    Duration getWarmUpLimit(Duration defaultLimit) {
+        return warmUpMillis == null ? defaultLimit : toDuration("--warm-up-ms", warmUpMillis, 0);
     }
 
     Duration getDrainTimeout() {

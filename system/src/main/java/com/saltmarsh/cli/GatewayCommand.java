@@ -81,7 +81,7 @@ final class GatewayCommand implements Callable<Integer> {
                 CellMemberOptions.toDuration("--deadline-ms", deadlineMillis, 1),
                 timeoutOptions.toTimeouts());
         Duration drainGrace = CellMemberOptions.toDuration("--drain-grace-ms", drainGraceMillis, 0);
-        Duration warmUpLimit = memberOptions.getWarmUpLimit();
+        Duration warmUpLimit = memberOptions.getWarmUpLimit(Duration.ofSeconds(10));
         Duration drainTimeout = memberOptions.getDrainTimeout();
         NodeProcess process = NodeProcess.start(nodeOptions);
         NodeContext context = NodeContext.create(process, "gateway", memberOptions.getWalletAddresses());

@@ -29,6 +29,8 @@ final class ClusterLayout {
 
     ClusterLayout(Path directory) {
         this.directory = directory;
+        // A local cluster should start quickly, and rarely gets its peak load at once.
+        nodeOptions.put(NodeRole.GATEWAY, List.of("--warm-up-ms=3000"));
     }
 
     /** Reads {@code cluster.json}. Paths are derived from {@code directory}, so that a cluster can be moved. */
@@ -132,10 +134,11 @@ final class ClusterLayout {
 
     /** Adds {@code options} to the commands of a role. An option replaces an earlier one of the same name. */
     void setNodeOptions(NodeRole role, List<String> options) {
-        Set<String> names = options.stream().map(ClusterLayout::getOptionName).collect(toSet());
         List<String> mergedOptions = new ArrayList<>(nodeOptions.getOrDefault(role, List.of()));
-        mergedOptions.removeIf(option -> names.contains(getOptionName(option)));
-        mergedOptions.addAll(options);
+        for (String option : options) {
+            mergedOptions.removeIf(earlier -> getOptionName(earlier).equals(getOptionName(option)));
+            mergedOptions.add(option);
+        }
         nodeOptions.put(role, mergedOptions);
         rebuildCommands();
     }

@@ -10,13 +10,18 @@ import java.util.List;
 public final class CatalogFeed {
     private static final int NO_REQUEST = -1;
 
-    /** A bidder indexes a delta between two requests, so its deltas are smaller than a gateway's. */
+    /** The gateway encodes a delta between two requests, which takes about 0.3 ms. */
     private static final int DELTA_SIZE = 128;
+
+    /** Spreads an import of 40,000 campaigns over 2 s, in which indexing takes a third of a bidder's time. */
+    private static final long PACED_INTERVAL_NANOS = 6_000_000;
 
     private final Connection connection;
     private int followerVersion = NO_REQUEST;
+    private long lastSendNanos;
 
-    public CatalogFeed(Connection connection) {
+    public CatalogFeed(Connection connection, long nowNanos) {
+        lastSendNanos = nowNanos;
         this.connection = connection;
     }
 
@@ -28,10 +33,15 @@ public final class CatalogFeed {
         return followerVersion >= catalog.getVersion();
     }
 
-    public void sendChanges(Catalog catalog) {
-        if (followerVersion == NO_REQUEST || isFollowerCurrent(catalog)) {
-            return;
-        }
+    /** Returns whether the bidder waits for a delta. A bidder that {@code isBidding} gets them at intervals. */
+    public boolean isDeltaDue(Catalog catalog, boolean isBidding, long nowNanos) {
+        return followerVersion != NO_REQUEST
+                && !isFollowerCurrent(catalog)
+                && (!isBidding || nowNanos - lastSendNanos >= PACED_INTERVAL_NANOS);
+    }
+
+    public void sendDelta(Catalog catalog, long nowNanos) {
+        lastSendNanos = nowNanos;
         List<CatalogEntry> entries = catalog.listChanges(followerVersion, DELTA_SIZE).stream()
                 .map(entry -> new CatalogEntry(
                         entry.campaignIndex(),

@@ -52,7 +52,7 @@ final class StreamTable {
             if (stream.id == streamId && stream.state == BidderStream.State.ASSIGNED) {
                 stream.state = BidderStream.State.LOADING;
                 stream.connection = connection;
-                stream.catalogFeed = new CatalogFeed(connection);
+                stream.catalogFeed = new CatalogFeed(connection, nowNanos);
                 byConnection.put(connection, stream);
                 wallet.addBidder(stream.slices);
                 stream.sendUpdate(nowNanos);
@@ -134,12 +134,19 @@ final class StreamTable {
     /** Sends catalog deltas and due updates, and returns the delay until the next update. */
     long sendUpdates(Catalog catalog, boolean catalogLoaded, long nowNanos) {
         long delayNanos = Long.MAX_VALUE;
+        boolean isBusy = pipeline.getInFlightCount() > 0;
+        boolean mayEncodeDelta = true;
         for (BidderStream stream : streams) {
             CatalogFeed feed = stream.catalogFeed;
             if (feed == null) {
                 continue;
             }
-            feed.sendChanges(catalog);
+            if (mayEncodeDelta
+                    && feed.isDeltaDue(catalog, isBusy && stream.state == BidderStream.State.READY, nowNanos)) {
+                feed.sendDelta(catalog, nowNanos);
+                // Each request in flight causes another poll, which serves the next bidder.
+                mayEncodeDelta = !isBusy;
+            }
             if (stream.state == BidderStream.State.LOADING && catalogLoaded && feed.isFollowerCurrent(catalog)) {
                 stream.state = BidderStream.State.READY;
                 stream.send(new StreamReady());

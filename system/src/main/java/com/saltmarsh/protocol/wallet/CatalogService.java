@@ -17,8 +17,8 @@ import java.util.Map;
  * Raft heartbeats do not queue behind one for every gateway.
  */
 final class CatalogService {
-    private static final int DELTA_SIZE = 512;
-    private static final int MAX_BULK_DELTAS_IN_FLIGHT = 6;
+    private static final int DELTA_SIZE = 256;
+    private static final int MAX_BULK_DELTAS_IN_FLIGHT = 12;
     /** After this time a gateway that has not asked for its next delta no longer delays the others. */
     private static final Duration DELTA_TIMEOUT = Duration.ofMillis(50);
 
