@@ -32,6 +32,15 @@ final class StallTracker {
                             campaign.campaign.maxBidPriceMicros());
         }
 
+        VerificationReport.StallSummary toSummary() {
+            return new VerificationReport.StallSummary(
+                    campaign.campaign.id(),
+                    startMicros / 1_000,
+                    endMicros / 1_000,
+                    refusalCount,
+                    campaign.getCertainBudgetMicros(endMicros, endMicros) - campaign.getChargedMicros(endMicros));
+        }
+
         private Stall mergeWith(Stall other) {
             return new Stall(
                     campaign,

@@ -21,7 +21,11 @@ public record VerificationReport(
         Misses missesAtFivePercent,
         Misses missesAtOnePercent,
         List<FaultImpact> faults,
+        List<StallSummary> stalls,
         @JsonIgnore Timeline timeline) {
+    /** Refusals of a campaign with {@code remainingMicros} left, and no bid between them. Times count from the start. */
+    public record StallSummary(
+            String campaignId, long startMillis, long endMillis, long refusalCount, long remainingMicros) {}
 
     /**
      * Impressions outside fault windows that a campaign with a given share of its budget left should have won.

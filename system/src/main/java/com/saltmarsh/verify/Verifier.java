@@ -116,6 +116,7 @@ public final class Verifier {
                 schedule.incidents.stream()
                         .map(incident -> measureImpact(incident, budgets))
                         .toList(),
+                stalls.getStalls().stream().map(StallTracker.Stall::toSummary).toList(),
                 timeline);
     }
 

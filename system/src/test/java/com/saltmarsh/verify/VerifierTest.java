@@ -88,6 +88,11 @@ class VerifierTest {
         assertValid();
         assertThat(report.getCheck(Name.P3).verdict()).isEqualTo(PASSED);
         assertThat(report.faults().getFirst().moneyReturnedMillis()).isBetween(22_500L, 23_500L);
+        assertThat(report.stalls()).singleElement().satisfies(stall -> {
+            assertThat(stall.campaignId()).isEqualTo(SMALL_CAMPAIGN_ID);
+            assertThat(stall.endMillis()).isBetween(24_000L, 25_000L);
+            assertThat(stall.remainingMicros()).isEqualTo(10_000);
+        });
     }
 
     @Test
