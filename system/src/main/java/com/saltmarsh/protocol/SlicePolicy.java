@@ -16,6 +16,8 @@ public final class SlicePolicy {
     public static final long ADVANCE_HORIZON_NANOS = 100_000_000;
     /** A cell returns what is left of an advance after this time. */
     public static final long ADVANCE_TTL_NANOS = 250_000_000;
+    /** An advance of one price waits for a rare impression. A lower budget must still bind within 5 s. */
+    private static final long SINGLE_PRICE_ADVANCE_TTL_NANOS = 4_000_000_000L;
 
     /** The standing slice of a cell whose grants are late. Busier campaigns get advances. */
     private static final int THROTTLED_CELL_PRICES = 4;
@@ -50,15 +52,25 @@ public final class SlicePolicy {
 
     /** Returns what a cell whose grants are late may hold even above the cap. */
     public static long computeThrottledLimit(long remaining, int cellCount, long price) {
+        if (remaining < (cellCount + 1) * price) {
+            return 0; // One price for each cell would exhaust the campaign, and the cells would return it.
+        }
         return Math.min(Math.max(computeShare(remaining / 2, cellCount, price), price), THROTTLED_CELL_PRICES * price);
     }
 
     /**
-     * Returns the most that one cell may hold with an advance: an equal share, rounded up, if all cells are throttled, and
-     * down to half of that if few are, because an excess then stalls the campaign in all other cells.
+     * Returns the most that one cell may hold with an advance: its share and one price if all cells are throttled, and
+     * down to half of its share if few are, because an excess then stalls the campaign in all other cells.
+     *
+     * @param throttledShare the share of all cells that are throttled
+     * @param spendShare this cell's share of their recent spend
      */
-    public static long computeAdvanceLimit(long remaining, int cellCount, int throttledCount, long price) {
-        return computeShare(remaining / (2L * cellCount) * (cellCount + throttledCount), cellCount, price) + price;
+    public static long computeAdvanceLimit(long remaining, double throttledShare, double spendShare, long price) {
+        return (long) (remaining * throttledShare * spendShare * (1 + throttledShare) / 2) + price;
+    }
+
+    public static long computeAdvanceTtlNanos(long target, long price) {
+        return target > price ? ADVANCE_TTL_NANOS : SINGLE_PRICE_ADVANCE_TTL_NANOS;
     }
 
     /** Returns the slice that a holder would have if there were no limit. */

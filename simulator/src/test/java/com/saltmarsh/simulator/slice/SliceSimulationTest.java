@@ -64,6 +64,14 @@ class SliceSimulationTest {
     }
 
     @Test
+    void spendsBudgetToLastPriceWhenNoGrantFitsDeadline() {
+        SliceResult result = runSmallCluster(SliceWorkload.SCALING, GrantMode.COMMITTED, 20_000);
+        assertThat(result.bidCounts()).doesNotContainKey(FundingSource.ON_DEMAND);
+        assertThat(result.exhaustedCount()).isPositive();
+        assertThat(result.maxRemainingPrices()).as(result::formatReport).isLessThan(1);
+    }
+
+    @Test
     void gathersHostsInCellsAndStopsMoving() {
         var config = new SliceConfig(1, GrantMode.MEMORY, 100, 15, 8, 96, 100, 2000, 5000, NetworkProfile.UNIFORM);
         SliceResult result = new SliceSimulation(SliceWorkload.ZIPF, config).runWorkload();

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sizes the advances of a cell whose on-demand grants are late. An advance is a slice above the cap, which the cell
- * spends or returns within {@link SlicePolicy#ADVANCE_TTL_NANOS}. A small campaign can run out sooner than a refill
+ * returns when it expires. A small campaign can run out sooner than a refill
  * arrives, so the runners-up that would take over its traffic get advances too.
  */
 final class AdvancePlanner {
@@ -20,6 +20,11 @@ final class AdvancePlanner {
     private static final int MIN_OFFER_COUNT = 4;
 
     private static final long MIN_SAMPLE_NANOS = 1_000_000;
+
+    /** The late grant may itself hold the last price until its void offer is committed, so one request is too few. */
+    private static final long MISSED_GRANT_RETRY_NANOS = 250_000_000;
+
+    private record MissedGrant(long priceMicros, long timeNanos) {}
 
     /** Offers since the last report. */
     private static final class OfferRate {
@@ -45,6 +50,7 @@ final class AdvancePlanner {
     private final GrantThrottle throttle;
     private final Clock clock;
     private final Map<CellAccount, OfferRate> rates = new LinkedHashMap<>();
+    private final Map<CellAccount, MissedGrant> missedGrants = new LinkedHashMap<>();
     private OfferRate totalRate = new OfferRate();
 
     AdvancePlanner(CellWallet wallet, GrantThrottle throttle, Clock clock) {
@@ -75,6 +81,20 @@ final class AdvancePlanner {
         }
     }
 
+    /** Asks for one price however rare the campaign's offers are, because no slice covers the end of a budget. */
+    void recordMissedGrant(int campaignIndex, long priceMicros) {
+        CellAccount account = wallet.findAccount(campaignIndex);
+        if (account != null && throttle.isActive()) {
+            missedGrants.putIfAbsent(account, new MissedGrant(priceMicros, clock.getNanos()));
+            wallet.queueUrgentRefill(account);
+        }
+    }
+
+    /** Another late grant would take the price that the cell is waiting for. */
+    boolean isAwaitingPrice(Candidate candidate) {
+        return throttle.isActive() && missedGrants.containsKey(wallet.findAccount(candidate.campaignIndex()));
+    }
+
     /** Returns the request for the next report, or null if grants are not throttled. */
     @Nullable
     AdvanceRequest takeRequest() {
@@ -83,8 +103,14 @@ final class AdvancePlanner {
             long targetMicros = rate.predictOfferCount() * account.maxPriceMicros;
             if (rate.offerCount >= MIN_OFFER_COUNT && targetMicros > account.heldMicros) {
                 targets.add(account.campaignIndex, targetMicros);
+                missedGrants.remove(account);
             }
         });
+        missedGrants
+                .entrySet()
+                .removeIf(entry -> entry.getKey().heldMicros >= entry.getValue().priceMicros()
+                        || clock.getNanos() - entry.getValue().timeNanos() > MISSED_GRANT_RETRY_NANOS);
+        missedGrants.forEach((account, missed) -> targets.add(account.campaignIndex, missed.priceMicros()));
         rates.clear();
         totalRate = new OfferRate();
         return throttle.isActive() ? new AdvanceRequest(targets) : null;

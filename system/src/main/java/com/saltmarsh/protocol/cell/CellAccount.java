@@ -1,9 +1,12 @@
 package com.saltmarsh.protocol.cell;
 
+import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.model.CatalogEntry;
 
 /** One campaign's money in a cell. */
 final class CellAccount {
+    private static final long MAX_REFUSAL_TTL_NANOS = 500_000_000;
+
     final int campaignIndex;
     CatalogEntry entry;
     // Copies of values of the entry, which the bid path would otherwise reach through two more cache misses.
@@ -27,13 +30,12 @@ final class CellAccount {
     /** Bidders skip the campaign until the wallet has answered a refill request. */
     boolean suspended;
 
-    /** Until {@link #refusalEndNanos}, the cell asks for no grant of this price or more. */
-    long refusedPriceMicros;
-
-    long refusalEndNanos;
     boolean refillQueued;
     private long recentDemandMicros;
     private long demandPeriod;
+    private long refusedPriceMicros;
+    private long refusalTtlNanos;
+    private long refusalEndNanos;
 
     CellAccount(CatalogEntry entry) {
         this.campaignIndex = entry.campaignIndex();
@@ -48,6 +50,21 @@ final class CellAccount {
     void addDemand(long period, long priceMicros) {
         recentDemandMicros = Math.min(getRecentDemandMicros(period), Long.MAX_VALUE / 2) + priceMicros;
         demandPeriod = period;
+    }
+
+    /** The first refusals expire soon, because the cells' returns may be on their way to the wallet. */
+    void cacheRefusal(long priceMicros, long nowNanos) {
+        refusedPriceMicros = priceMicros;
+        refusalTtlNanos = Math.clamp(
+                nowNanos - refusalEndNanos < MAX_REFUSAL_TTL_NANOS ? 2 * refusalTtlNanos : 0,
+                Timeouts.TICK_NANOS / 2,
+                MAX_REFUSAL_TTL_NANOS);
+        refusalEndNanos = nowNanos + refusalTtlNanos;
+    }
+
+    /** A positive limit means that the wallet has money again. */
+    boolean isRefusalCached(long priceMicros, long nowNanos) {
+        return limitMicros == 0 && nowNanos < refusalEndNanos && priceMicros >= refusedPriceMicros;
     }
 
     boolean isHiddenFromBidders() {

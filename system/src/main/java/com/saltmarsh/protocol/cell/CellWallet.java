@@ -2,19 +2,21 @@ package com.saltmarsh.protocol.cell;
 
 import com.saltmarsh.protocol.SlicePolicy;
 import com.saltmarsh.protocol.Ticker;
+import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.message.CellMessage.BudgetNotice;
 import com.saltmarsh.protocol.message.CellMessage.ReportReply;
 import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.Candidate;
 import com.saltmarsh.protocol.model.CatalogEntry;
 import com.saltmarsh.protocol.model.InvariantViolation;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.SequencedSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,8 +40,8 @@ final class CellWallet {
     private final BitSet exhaustedCampaigns = new BitSet();
     /** The campaigns that the bidders were told are exhausted. */
     private final BitSet hiddenCampaigns = new BitSet();
-    /** In order of expiry. */
-    private final SequencedSet<CellAccount> advancedAccounts = new LinkedHashSet<>();
+
+    private final Set<CellAccount> advancedAccounts = new LinkedHashSet<>();
 
     private Amounts returns = new Amounts();
     private boolean reportUrgent;
@@ -100,7 +102,10 @@ final class CellWallet {
             BidderSlices bidder = bidders.get(index);
             changeSlice(bidder, account, -bidder.balances.get(account.campaignIndex));
         }
-        if (account.advanced) {
+        if (account.advanced && account.heldMicros < micros) {
+            // It expires as soon as no offer in flight can be refunded.
+            account.advanceEndNanos =
+                    Math.min(account.advanceEndNanos, ticker.getRunningNanos() + 2 * Timeouts.TICK_NANOS);
             updateVisibility(account);
         }
     }
@@ -170,15 +175,17 @@ final class CellWallet {
 
     /** Applies the answer to a report that stated {@code balances}, and was sent with {@code advanceTargets}. */
     void applyRefills(Amounts balances, Amounts advanceTargets, ReportReply reply) {
-        var advancedCampaigns = new BitSet();
-        advanceTargets.forEach((campaignIndex, _) -> advancedCampaigns.set(campaignIndex));
+        var targets = new Int2LongOpenHashMap();
+        advanceTargets.forEach(targets::put);
         reply.limits().forEach((campaignIndex, micros) -> getAccount(campaignIndex).limitMicros = micros);
         reply.refills().forEach((campaignIndex, micros) -> {
             CellAccount account = getAccount(campaignIndex);
-            if (advancedCampaigns.get(campaignIndex)
+            if (targets.containsKey(campaignIndex)
                     && !account.paused
                     && account.heldMicros + micros > account.limitMicros) {
-                startAdvance(account);
+                startAdvance(
+                        account,
+                        SlicePolicy.computeAdvanceTtlNanos(targets.get(campaignIndex), account.maxPriceMicros));
             }
             creditAccount(account, micros);
             bidders.forEach(bidder -> refillBidder(bidder, account));
@@ -198,10 +205,11 @@ final class CellWallet {
 
     /** Ends expired advances, gives new bidders their standing slices, and returns what campaigns hold beyond their present demand. */
     void sweepAccounts(boolean refillsEmptySlices) {
-        while (!advancedAccounts.isEmpty() && advancedAccounts.getFirst().advanceEndNanos <= ticker.getRunningNanos()) {
-            CellAccount account = advancedAccounts.getFirst();
-            endAdvance(account);
-            recallMoney(account, account.exhausted ? 0 : account.limitMicros);
+        for (CellAccount account : List.copyOf(advancedAccounts)) {
+            if (account.advanceEndNanos <= ticker.getRunningNanos()) {
+                endAdvance(account);
+                recallMoney(account, account.exhausted ? 0 : account.limitMicros);
+            }
         }
         int remainingCount = STANDING_SLICES_PER_TICK;
         for (BidderSlices bidder : bidders) {
@@ -260,10 +268,10 @@ final class CellWallet {
     }
 
     /** Bidders hold no part of an advance, because only unfunded offers always list runners-up. */
-    private void startAdvance(CellAccount account) {
+    private void startAdvance(CellAccount account, long ttlNanos) {
         account.advanced = true;
-        account.advanceEndNanos = ticker.getRunningNanos() + SlicePolicy.ADVANCE_TTL_NANOS;
-        advancedAccounts.addLast(account);
+        account.advanceEndNanos = ticker.getRunningNanos() + ttlNanos;
+        advancedAccounts.add(account);
         bidders.forEach(bidder -> changeSlice(bidder, account, -bidder.balances.get(account.campaignIndex)));
     }
 

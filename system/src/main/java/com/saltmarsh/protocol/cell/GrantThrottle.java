@@ -42,7 +42,8 @@ final class GrantThrottle {
         }
         long nowNanos = ticker.getRunningNanos();
         if (!isActive()) {
-            boolean recurred = nowNanos - endNanos < durationNanos;
+            boolean recurred =
+                    nowNanos - endNanos < durationNanos || Integer.bitCount(lateGrantBits) > Integer.SIZE / 2;
             durationNanos = recurred ? Math.min(4 * durationNanos, MAX_DURATION_NANOS) : MIN_DURATION_NANOS;
         }
         endNanos = nowNanos + durationNanos;

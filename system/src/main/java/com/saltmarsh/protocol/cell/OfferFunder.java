@@ -25,7 +25,6 @@ final class OfferFunder {
     private static final int SUSPENSION_THRESHOLD = 12;
 
     private static final long REFUSAL_WINDOW_NANOS = 200_000_000;
-    private static final long REFUSAL_CACHE_NANOS = 500_000_000;
     /** This many grants in flight predict a refusal, which would arrive too late to lengthen the next offers. */
     private static final int GRANT_BURST_SIZE = 8;
 
@@ -89,12 +88,14 @@ final class OfferFunder {
         // Waiting for a wallet that does not answer would only delay the runner-up's bid.
         if (localIndex == 0
                 || (localIndex < candidates.size() && !reporter.isWalletResponsive())
-                || listGrantablePrices(candidates.subList(0, localIndex)).isEmpty()
-                || !throttle.tryAcquireGrant()) {
+                || listGrantablePrices(candidates.subList(0, localIndex)).isEmpty()) {
             fundLocally(pending, localIndex, fromBidder && localIndex == 0 ? FundingSource.BIDDER : FundingSource.CELL);
             runnerUpDelay.delayIfOvertaking(request, pending);
-        } else {
+        } else if (!planner.isAwaitingPrice(candidates.getFirst()) && throttle.tryAcquireGrant()) {
             requestGrant(request, pending);
+        } else {
+            listGrantablePrices(candidates.subList(0, localIndex)).forEach(planner::recordMissedGrant);
+            fundLocally(pending, localIndex, FundingSource.CELL);
         }
         CellAccount winner = findCurrentAccount(candidates.getFirst());
         if (winner != null) {
@@ -145,17 +146,13 @@ final class OfferFunder {
                     && !account.exhausted
                     && candidate.priceMicros() > account.getBidPriceMicros()
                     && !isRefusalCached(account, candidate)) {
-                account.refusedPriceMicros = candidate.priceMicros();
-                account.refusalEndNanos = ticker.getRunningNanos() + REFUSAL_CACHE_NANOS;
+                account.cacheRefusal(candidate.priceMicros(), ticker.getRunningNanos());
             }
         }
     }
 
-    /** A positive limit means that the wallet has money again. */
     private boolean isRefusalCached(CellAccount account, Candidate candidate) {
-        return account.limitMicros == 0
-                && ticker.getRunningNanos() < account.refusalEndNanos
-                && candidate.priceMicros() >= account.refusedPriceMicros;
+        return account.isRefusalCached(candidate.priceMicros(), ticker.getRunningNanos());
     }
 
     /** Voids an offer that arrives when its request no longer needs it. */
@@ -224,6 +221,11 @@ final class OfferFunder {
             }
             throttle.recordLateGrant();
             int localIndex = findLocalCandidate(pending.offer.candidates());
+            // This includes exhausted campaigns, because the late grant may be what exhausted them.
+            pending.offer
+                    .candidates()
+                    .subList(0, localIndex)
+                    .forEach(missed -> planner.recordMissedGrant(missed.campaignIndex(), missed.priceMicros()));
             if (localIndex < pending.offer.candidates().size()) {
                 fundLocally(pending, localIndex, FundingSource.CELL);
                 stopAwaitingGrant(awaited, continuation);

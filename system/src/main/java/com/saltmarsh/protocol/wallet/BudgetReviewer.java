@@ -9,12 +9,16 @@ import com.saltmarsh.protocol.ledger.LeaseTable;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.message.CellMessage.CellReport;
 import com.saltmarsh.protocol.model.Amounts;
+import com.saltmarsh.protocol.model.CampaignDefinition;
 import java.util.BitSet;
+import java.util.LongSummaryStatistics;
 
 /** Keeps each campaign within its cap: sizes refills, recalls slices, announces exhaustion and binds lower budgets. */
 final class BudgetReviewer {
     /** A sweep finds ended campaigns, and repeats recalls that were lost with a connection. */
     private static final int SWEEP_CAMPAIGNS_PER_TICK = 512;
+
+    private static final int SPEND_AVERAGE_TICKS = 32;
 
     private final CampaignTable campaigns;
     private final Accounts accounts;
@@ -94,31 +98,44 @@ final class BudgetReviewer {
             limits.add(campaignIndex, limitMicros);
         });
         if (session.advanceRequest != null) {
-            int throttledCount = (int) sessions.getAll().stream()
-                    .filter(other -> other.throttled && sessions.findGrantableLease(other) != null)
-                    .count();
-            session.advanceRequest
-                    .targets()
-                    .forEach((campaignIndex, targetMicros) ->
-                            reserveAdvance(lease, campaignIndex, targetMicros, cellCount, throttledCount, refills));
+            report.ranges()
+                    .forEach(range -> range.sliceSpend().forEach((_, micros) -> session.recentSpendMicros += micros));
+            reserveAdvances(session, lease, session.advanceRequest.targets(), refills);
         }
         return refills;
     }
 
-    private void reserveAdvance(
-            CellLease lease, int campaignIndex, long targetMicros, int cellCount, int throttledCount, Amounts refills) {
+    private void reserveAdvances(CellSession session, CellLease lease, Amounts targets, Amounts refills) {
+        LongSummaryStatistics throttledSpend = sessions.getAll().stream()
+                .filter(other -> other.throttled && sessions.findGrantableLease(other) != null)
+                .mapToLong(other -> other.recentSpendMicros + 1)
+                .summaryStatistics();
+        double throttledShare = (double) throttledSpend.getCount() / countOpenLeases();
+        double spendShare = (session.recentSpendMicros + 1.0) / throttledSpend.getSum();
+        targets.forEach((campaignIndex, targetMicros) -> {
+            long limitMicros = SlicePolicy.computeAdvanceLimit(
+                    getRemainingMicros(campaignIndex),
+                    throttledShare,
+                    spendShare,
+                    campaigns.getDefinition(campaignIndex).maxPriceMicros());
+            reserveAdvance(lease, campaignIndex, Math.min(targetMicros, limitMicros), refills);
+        });
+    }
+
+    private void reserveAdvance(CellLease lease, int campaignIndex, long limitMicros, Amounts refills) {
         if (exhausted.get(campaignIndex) || !allocator.isActive(campaignIndex)) {
             return;
         }
-        long priceMicros = campaigns.getDefinition(campaignIndex).bidPriceMicros();
-        long limitMicros = Math.min(
-                targetMicros,
-                SlicePolicy.computeAdvanceLimit(
-                        getRemainingMicros(campaignIndex), cellCount, throttledCount, priceMicros));
+        CampaignDefinition definition = campaigns.getDefinition(campaignIndex);
         long heldMicros = slices.getBalanceMicros(lease, campaignIndex);
         long balanceMicros = Math.min(limitMicros, heldMicros + allocator.getGrantableMicros(campaignIndex));
-        balanceMicros -= balanceMicros % priceMicros;
-        if (balanceMicros > heldMicros) {
+        if (balanceMicros > definition.maxPriceMicros()) {
+            balanceMicros =
+                    Math.max(definition.maxPriceMicros(), balanceMicros - balanceMicros % definition.bidPriceMicros());
+        }
+        // A limit of one price is that of the missed offer, which a smaller balance could not fund.
+        long minBalanceMicros = limitMicros <= definition.maxPriceMicros() ? limitMicros : definition.bidPriceMicros();
+        if (balanceMicros > heldMicros && balanceMicros >= minBalanceMicros) {
             allocator.reserveMoney(refills, campaignIndex, balanceMicros - heldMicros);
             slices.setBalance(lease, campaignIndex, balanceMicros);
             updateExhaustion(campaignIndex);
@@ -127,6 +144,8 @@ final class BudgetReviewer {
 
     void reviewCampaigns() {
         slices.removeEndedLeases();
+        sessions.getAll()
+                .forEach(session -> session.recentSpendMicros -= session.recentSpendMicros / SPEND_AVERAGE_TICKS);
         int sweepEnd = Math.min(sweepIndex + SWEEP_CAMPAIGNS_PER_TICK, campaigns.size());
         scheduled.set(sweepIndex, sweepEnd);
         sweepIndex = sweepEnd == campaigns.size() ? 0 : sweepEnd;

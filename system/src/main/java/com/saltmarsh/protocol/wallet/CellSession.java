@@ -38,6 +38,8 @@ final class CellSession {
     AdvanceRequest advanceRequest;
     /** The latest report came with an {@link AdvanceRequest}: the cell cannot rely on on-demand grants. */
     boolean throttled;
+    /** A decaying sum of what the cell has spent while throttled. */
+    long recentSpendMicros;
 
     boolean fenceAppended;
     boolean inDoubtAppended;

@@ -89,6 +89,7 @@ final class OnDemandGranter {
             if (remainingMicros >= 0) {
                 return;
             }
+            reviewer.scheduleReview(campaignIndex); // Slices that are too small for a floor may need a recall.
         }
     }
 }
