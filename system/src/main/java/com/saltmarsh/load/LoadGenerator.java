@@ -71,7 +71,7 @@ public final class LoadGenerator {
                 : Math.min(
                         Math.ceilDiv(requestsPerSecond, REQUESTS_PER_SECOND_PER_THREAD),
                         Runtime.getRuntime().availableProcessors());
-        EventLoopGroup group = EventLoops.createGroup("load", threadCount);
+        EventLoopGroup group = EventLoops.createLowLatencyGroup("load", threadCount);
         try (BlockingHttpClient httpClient = new BlockingHttpClient(tlsContext);
                 GatewayMonitor monitor = new GatewayMonitor(target, httpClient)) {
             monitor.startMonitoring();

@@ -16,7 +16,7 @@ public record NodeContext(
         PrometheusRegistry registry,
         EventListener events) {
     public static NodeContext create(NodeProcess process, String threadName, List<Address> walletAddresses) {
-        EventLoop loop = EventLoops.createLoop(threadName);
+        EventLoop loop = EventLoops.createLowLatencyGroup(threadName, 1).next();
         return new NodeContext(
                 loop,
                 new Transport(loop, process.getTls()),

@@ -1,5 +1,6 @@
 package com.saltmarsh.receipt;
 
+import com.saltmarsh.os.TimeSlices;
 import com.saltmarsh.receipt.storage.LogAppender;
 import com.saltmarsh.receipt.storage.ReceiptStore;
 import com.saltmarsh.wire.WireWriter;
@@ -20,6 +21,9 @@ final class LogWriter implements AutoCloseable {
     private static final long MAX_QUEUED_BYTES = 64 << 20;
     private static final int MAX_BLOCK_BYTES = 256 << 10;
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
+
+    /** Shorter than an event loop's, because this thread only starts I/O, and every bid waits for it. */
+    private static final Duration TIME_SLICE = Duration.ofNanos(200_000);
 
     /** Receives results on the writer's thread. A failure may also be reported on the submitting thread. */
     interface Listener {
@@ -80,6 +84,7 @@ final class LogWriter implements AutoCloseable {
     }
 
     private void runLoop() {
+        TimeSlices.trySetSlice(TimeSlices.CURRENT_THREAD, TIME_SLICE);
         try {
             while (tasks.take() instanceof OpenLog(long leaseId)) {
                 try (var appender = new LogAppender(store, leaseId, background)) {

@@ -1,5 +1,6 @@
 package com.saltmarsh.transport;
 
+import com.saltmarsh.os.TimeSlices;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -24,6 +25,14 @@ public final class EventLoops {
                 threadCount,
                 new DefaultThreadFactory(threadName, true),
                 Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    }
+
+    /** Creates event loops on the bid path, whose threads preempt other work when they wake up. */
+    public static EventLoopGroup createLowLatencyGroup(String threadName, int threadCount) {
+        EventLoopGroup group = createGroup(threadName, threadCount);
+        group.forEach(loop ->
+                loop.execute(() -> TimeSlices.trySetSlice(TimeSlices.CURRENT_THREAD, TimeSlices.EVENT_LOOP_SLICE)));
+        return group;
     }
 
     public static EventLoop createLoop(String threadName) {

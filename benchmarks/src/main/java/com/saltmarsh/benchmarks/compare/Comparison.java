@@ -31,7 +31,7 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
-/** Measures the systems alternately. All of them keep running between their windows, so that their JVMs stay warm. */
+/** Measures the systems alternately. Between their windows they idle on the generator's CPUs, and stay warm. */
 @Command(
         name = "benchmarks/compare",
         showDefaultValues = true,
@@ -70,15 +70,7 @@ public final class Comparison implements Callable<Integer> {
                 .resolve(
                         Instant.now().truncatedTo(ChronoUnit.SECONDS).toString().replace(":", ""));
         try (var tools = new ProcessGroup(options, runDirectory)) {
-            tools.runCommand(
-                    List.of(
-                            "taskset",
-                            "--all-tasks",
-                            "--pid",
-                            "--cpu-list",
-                            options.loadCpus,
-                            Long.toString(ProcessHandle.current().pid())),
-                    "");
+            tools.moveProcess(ProcessHandle.current(), options.loadCpus);
             appendLine("windows.tsv", Window.HEADER);
             for (Traffic traffic : options.trafficKinds) {
                 compareSystems(traffic);
@@ -169,6 +161,9 @@ public final class Comparison implements Callable<Integer> {
 
     private Window measureWindow(RunningSystem running, int round, int rate, int seconds)
             throws IOException, InterruptedException {
+        for (ProcessGroup group : groups) {
+            group.moveToCpus(group.equals(running.processes()) ? options.systemCpus : options.loadCpus);
+        }
         Path recordFile = runDirectory.resolve("window.record");
         LoadTarget target = running.system()
                 .getTarget()

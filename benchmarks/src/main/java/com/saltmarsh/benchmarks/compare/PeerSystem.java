@@ -47,6 +47,7 @@ final class PeerSystem implements SystemUnderTest {
         restoreBudgets();
         startBidders(hasReplica);
         startHaproxy();
+        processes.shortenTimeSlices("haproxy|valkey-server|bidder.*|peer.*");
     }
 
     static LoadTarget createTarget(int port) {

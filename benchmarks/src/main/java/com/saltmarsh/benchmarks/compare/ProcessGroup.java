@@ -1,11 +1,13 @@
 package com.saltmarsh.benchmarks.compare;
 
+import com.saltmarsh.os.TimeSlices;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -81,6 +83,42 @@ final class ProcessGroup implements AutoCloseable {
             throw new IOException("command=%s failed: %s".formatted(command, output));
         }
         return output;
+    }
+
+    /** Restricts every thread of the group to {@code cpuList}. */
+    void moveToCpus(String cpuList) throws IOException, InterruptedException {
+        for (ProcessHandle process : roles.keySet()) {
+            moveProcess(process, cpuList);
+        }
+    }
+
+    void moveProcess(ProcessHandle process, String cpuList) throws IOException, InterruptedException {
+        var builder = new ProcessBuilder(
+                        "taskset", "--all-tasks", "--pid", "--cpu-list", cpuList, Long.toString(process.pid()))
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.DISCARD);
+        // taskset fails if one of the threads ends meanwhile.
+        waitUntil(
+                "pid=%d is on cpuList=%s".formatted(process.pid(), cpuList),
+                () -> builder.start().waitFor() == 0);
+    }
+
+    /** Gives the threads whose name matches {@code namePattern} the time slice of Saltmarsh's event loops. */
+    void shortenTimeSlices(String namePattern) throws IOException {
+        for (ProcessHandle process : roles.keySet()) {
+            try (var threads = Files.newDirectoryStream(Path.of("/proc/%d/task".formatted(process.pid())))) {
+                for (Path thread : threads) {
+                    try {
+                        if (Files.readString(thread.resolve("comm")).strip().matches(namePattern)) {
+                            TimeSlices.trySetSlice(
+                                    Long.parseLong(thread.getFileName().toString()), TimeSlices.EVENT_LOOP_SLICE);
+                        }
+                    } catch (NoSuchFileException _) {
+                        // The thread has ended.
+                    }
+                }
+            }
+        }
     }
 
     void waitForPort(int port) throws IOException, InterruptedException {

@@ -12,7 +12,7 @@ import java.util.StringJoiner;
  * @param round from 1; a warm-up has 0
  * @param goodShare the share of all requests that got a correct answer within 10 ms
  * @param violationCount wrong answers and overspent campaigns
- * @param idleSystemCores the CPU that the other systems used meanwhile, which this system could not use
+ * @param idleSystemCores the CPU that the other systems used meanwhile, on the generator's CPUs
  */
 record Window(
         SystemKind system,

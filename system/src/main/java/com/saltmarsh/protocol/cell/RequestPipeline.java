@@ -20,11 +20,7 @@ import java.util.Queue;
 
 /** The life of a bid request: dispatch, funding, receipt, sync, response, or a no-bid just before the deadline. */
 final class RequestPipeline {
-    private static final int MAX_IN_FLIGHT_REQUESTS = 8192;
     private static final int MAX_DISPATCH_COUNT = 3;
-
-    /** About the work that a request needs after its dispatch. It bounds the requests that can finish within one deadline. */
-    private static final long SERVICE_NANOS = 20_000;
 
     /** Each response is a system call. Between these many, the event loop serves the bidders and the log. */
     private static final int MAX_RESPONSES_PER_POLL = 64;
@@ -65,7 +61,7 @@ final class RequestPipeline {
      */
     private final ArrayDeque<Caller> shedQueue = new ArrayDeque<>();
 
-    private final long maxInFlightCount;
+    private final InFlightLimit inFlightLimit;
     /** The moving average of the time from appending a receipt until its bid may be sent. */
     private long averageStoreNanos;
 
@@ -89,7 +85,7 @@ final class RequestPipeline {
         this.log = log;
 
         this.hedger = new RequestHedger(router, funder::getCandidateLimit, deadlineNanos);
-        this.maxInFlightCount = Math.min(MAX_IN_FLIGHT_REQUESTS, deadlineNanos / SERVICE_NANOS);
+        this.inFlightLimit = new InFlightLimit(deadlineNanos);
         this.pendingBatcher = new WalletBatcher<>(
                 link,
                 Math.min(deadlineNanos / 20, MAX_PENDING_INTERVAL_NANOS),
@@ -132,14 +128,14 @@ final class RequestPipeline {
     }
 
     private boolean isOverloaded(long nowNanos) {
-        return inFlightCount >= maxInFlightCount
-                || (sendQueue.size() > maxInFlightCount / 8
+        return inFlightCount >= inFlightLimit.getLimit()
+                || (sendQueue.size() > inFlightLimit.getLimit() / 4
                         && nowNanos - sendQueue.getFirst().arrivalNanos > deadlineNanos / 2);
     }
 
     private void shedRequest(Caller caller) {
         shedQueue.add(caller);
-        if (shedQueue.size() > MAX_IN_FLIGHT_REQUESTS) {
+        if (shedQueue.size() > InFlightLimit.MAX_LIMIT) {
             shedQueue.remove().sendNoBid(NoBidReason.OVERLOAD);
         }
     }
@@ -371,6 +367,9 @@ final class RequestPipeline {
 
     private Caller finishRequest(PendingRequest request) {
         inFlightCount--;
+        if (request.dispatchCount > 0) {
+            inFlightLimit.recordAnswer(clock.getNanos() - request.arrivalNanos);
+        }
         return request.takeCaller();
     }
 
