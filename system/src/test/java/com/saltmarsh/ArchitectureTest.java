@@ -88,10 +88,11 @@ class ArchitectureTest {
             protocol.cell,    protocol.model protocol.message protocol
             protocol.bidder,  protocol.model protocol.message protocol campaign openrtb auction
             security,         security
-            transport,        wire security
+            os,               os
+            transport,        wire security os
             http,             security transport
             raft,             wire security transport
-            receipt..,        wire security transport campaign protocol..
+            receipt..,        wire security os transport campaign protocol..
             """)
     void packageDependsOnlyOnLowerLayers(String name, String allowedNames) {
         classes()

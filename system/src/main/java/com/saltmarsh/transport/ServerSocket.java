@@ -1,6 +1,6 @@
 package com.saltmarsh.transport;
 
-import com.sun.management.UnixOperatingSystemMXBean;
+import com.saltmarsh.os.FileDescriptors;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
@@ -10,7 +10,6 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ServerChannel;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -21,11 +20,8 @@ public final class ServerSocket implements AutoCloseable {
     private static final int RESERVED_DESCRIPTORS = 512;
 
     /** Further connections are closed at once. Without a free file descriptor, a log would fail for good. */
-    private static final long MAX_CONNECTIONS = ManagementFactory.getOperatingSystemMXBean()
-                    instanceof UnixOperatingSystemMXBean system
-            ? Math.max(
-                    system.getMaxFileDescriptorCount() - RESERVED_DESCRIPTORS, system.getMaxFileDescriptorCount() / 2)
-            : Long.MAX_VALUE;
+    private static final long MAX_CONNECTIONS =
+            Math.max(FileDescriptors.getLimit() - RESERVED_DESCRIPTORS, FileDescriptors.getLimit() / 2);
 
     private final Channel serverChannel;
     private final Set<Channel> acceptedChannels;

@@ -1,0 +1,28 @@
+package com.saltmarsh.os;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+
+/** The file descriptor table of this process. */
+public final class FileDescriptors {
+    private static final long MAX_RESERVED_COUNT = 65_536;
+    private static final long STANDARD_ERROR = 2;
+    private static final long F_DUPFD_CLOEXEC = 1030;
+
+    private FileDescriptors() {}
+
+    public static long getLimit() {
+        return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+                ? system.getMaxFileDescriptorCount()
+                : Long.MAX_VALUE;
+    }
+
+    /** Grows the table now. Otherwise each doubling blocks the thread that accepts a connection for 15 to 35 ms. */
+    public static void growTable() {
+        long descriptor =
+                SystemCall.FCNTL.invoke(STANDARD_ERROR, F_DUPFD_CLOEXEC, Math.min(getLimit(), MAX_RESERVED_COUNT) - 1);
+        if (descriptor != SystemCall.FAILURE) {
+            SystemCall.CLOSE.invoke(descriptor);
+        }
+    }
+}
