@@ -10,4 +10,6 @@ final class BidderSlices {
     Amounts exhaustionChanges = new Amounts();
     /** Campaigns below this index have been offered a standing slice. */
     int standingIndex;
+    /** After the removal of the bidder, its slices of campaigns below this index have been reclaimed. */
+    int reclaimIndex;
 }

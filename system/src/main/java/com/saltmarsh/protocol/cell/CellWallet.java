@@ -27,7 +27,7 @@ final class CellWallet {
     /** These bound the work between two requests. */
     private static final int MAX_REFILLS_PER_REPORT = 2048;
 
-    private static final int STANDING_SLICES_PER_TICK = 8192;
+    private static final int STANDING_SLICES_PER_TICK = 2048;
     private static final int IDLE_CHECKS_PER_TICK = 128;
     /** A slice this many times its target is returned down to the target. */
     private static final int EXCESS_FACTOR = 4;
@@ -35,6 +35,9 @@ final class CellWallet {
     private final Ticker ticker;
     private final List<@Nullable CellAccount> accounts = new ArrayList<>();
     private final List<BidderSlices> bidders = new ArrayList<>();
+    /** Their slices are reclaimed over several ticks, or when a debit needs them, so that requests do not wait. */
+    private final List<BidderSlices> removedBidders = new ArrayList<>();
+
     private final ArrayDeque<CellAccount> refillQueue = new ArrayDeque<>();
     /** Includes campaigns that the catalog does not have yet. */
     private final BitSet exhaustedCampaigns = new BitSet();
@@ -77,7 +80,26 @@ final class CellWallet {
 
     void removeBidder(BidderSlices bidder) {
         bidders.remove(bidder);
-        bidder.balances.forEachNonZero((campaignIndex, micros) -> getAccount(campaignIndex).subleasedMicros -= micros);
+        removedBidders.add(bidder);
+    }
+
+    private void reclaimRemovedSlices(CellAccount account) {
+        for (BidderSlices bidder : removedBidders) {
+            account.subleasedMicros -= bidder.balances.get(account.campaignIndex);
+            bidder.balances.set(account.campaignIndex, 0);
+        }
+    }
+
+    private void sweepRemovedBidders() {
+        for (int count = 0; count < STANDING_SLICES_PER_TICK && !removedBidders.isEmpty(); count++) {
+            int campaignIndex = removedBidders.getFirst().reclaimIndex++;
+            CellAccount account = findAccount(campaignIndex);
+            if (account != null) {
+                reclaimRemovedSlices(account);
+            } else if (campaignIndex >= accounts.size()) {
+                removedBidders.removeFirst();
+            }
+        }
     }
 
     /** Moves what the bidder debited for an offer back to the cell. It fails if a recall took that money first. */
@@ -98,6 +120,9 @@ final class CellWallet {
                     .formatted(account.campaignIndex, micros, account.heldMicros));
         }
         account.heldMicros -= micros;
+        if (account.subleasedMicros > account.heldMicros) {
+            reclaimRemovedSlices(account);
+        }
         for (int index = 0; account.subleasedMicros > account.heldMicros; index++) {
             BidderSlices bidder = bidders.get(index);
             changeSlice(bidder, account, -bidder.balances.get(account.campaignIndex));
@@ -211,6 +236,7 @@ final class CellWallet {
                 recallMoney(account, account.exhausted ? 0 : account.limitMicros);
             }
         }
+        sweepRemovedBidders();
         int remainingCount = STANDING_SLICES_PER_TICK;
         for (BidderSlices bidder : bidders) {
             for (; bidder.standingIndex < accounts.size() && remainingCount > 0; remainingCount--) {
