@@ -25,8 +25,7 @@ Almost every grant is late, its offer is void, and its money returns, so the top
 The guess was a queue at the leader. `experiments/grant-window.patch` limits a cell to three unanswered batches. The
 leader then received 9,000 batches a second with its event loop at 61%, and the bid share stayed at 2%. 9,000 a second is
 the rate at which the window times out, so replies still took 10 ms or more. The next suspect is the leader's tunnel,
-which used half a core at 2,600 messages a second. The patch is not applied, and the stall is not fixed. A design that
-could fix it grants a cell many prices at once when a campaign's whole budget will be gone within a report interval.
+which used half a core at 2,600 messages a second. The patch is not applied. [late-grants.md](late-grants.md) has the fix.
 
 **Bulk transfers from the leader cause elections.** The first import of two of two fleets cost the leader its majority,
 and installing a snapshot on the replaced replica caused two more elections, with one 1 MiB piece arriving every 300-400

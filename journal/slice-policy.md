@@ -54,6 +54,23 @@ the cap to `min(2 N P, remaining / 2)` halves the grants, but the wallet can the
 cascade had 0.35% net misses instead of 0. A promise outranks a message rate, so the cap stays, and the first seconds
 after a cold start exceed 0.5%.
 
+That explanation was less than half right. A histogram of grants at full size (10 s, seed 1) put 58% of them on large
+budgets. Wrong guess: the first cells to start had taken the whole cap. In fact one campaign had 1,830 micros left, a bid price of
+1,660 and a floor of 2,130. It was never exhausted, so each of its offers asked the wallet, which granted the runner-up.
+
+| Change | On demand, % | Reports/s | Messages/s | Decision |
+|---|---|---|---|---|
+| Before | 2.40 | 1,277 | 7,852 | |
+| A cell repeats a refill request that found the cap in other cells | 2.16 | 1,276 | 7,285 | kept |
+| ... and caches refusals at a floor price | 0.87 | 1,276 | 4,180 | kept |
+| ... and reports early at 190 ms of demand instead of 750 ms | 0.91 | 969 | 3,964 | |
+| ... at 95 ms | 1.01 | 659 | 3,877 | kept: a report costs a commit |
+| ... at 47 ms | 1.07 | 530 | 3,892 | |
+| ... at 95 ms, with a cap of at least 64 prices once a campaign has spent | 0.55 | 673 | 2,777 | rejected |
+
+The last row again gives up the bound of 5%: a cap of only 32 prices, for every campaign, raised the cascade's misses from
+0.012% to 0.47%.
+
 ### Cascade
 
 Full size, 2 s of cascade. Wrong guess: that the misses were only an effect of jitter. They remained with constant delays.
@@ -84,15 +101,31 @@ responses by up to 1 ms. With constant delays the count is 0. The simulator firs
 An independent check rejected that: 1 ms is a quarter of a campaign's life, so a stall with 30% left would pass. The
 verdict is strict again, and a test requires no miss with constant delays.
 
+A cell now delays a runner-up's bid after an exhaustion. That changes only the order of responses, and costs those bids up
+to 0.75 ms. Runs of 4 or 5 s, seed 1:
+
+| Delay | Misses, % (worst campaign) |
+|---|---|
+| None | 0.36 (27.5) |
+| 0.45, 0.6, 0.75 ms | 0.041 (20.9), 0.011 (7.4), 0.002-0.012 (6.5-21.7) |
+| 0.75 ms, counted from the end of the previous delay | 0.011-0.014 (17.3-21.1); rejected |
+| 0.75 ms, except when a revived campaign runs out again (chosen) | **0** |
+
+A campaign that was revived for a few prices delayed the last bids of the current winner, and the next one overtook them.
+
+With constant delays, three other seeds had 2-4 no-bids: a bidder funded an offer from a slice that the cell had just taken
+back, and listed no runner-up. It now lists them for a campaign whose slice was recently recalled.
+
 ### Edits
 
 Counted from the commit of each edit, `edits` had 97 misses (worst campaign 2.1%) on seed 11. The API allows 2 s for a
 raise or a resumption to take effect, so the simulator now allows 50 ms. Seed 12 then had none.
 
 An independent check found that the allowance covered every edit, although the API gives none for a lower budget. Limited
-to raises and resumptions, seed 12 has 82 misses (worst campaign 3.38%), and 129 without any allowance. The likely cause,
-not yet confirmed: the wallet subtracts a pending decrease at once and declares the campaign exhausted, while the cells
-still hold its remainder.
+to raises and resumptions, seed 12 has 82 misses (worst campaign 3.38%), and 129 without any allowance. The wallet
+subtracted a pending decrease at once, and declared the campaign exhausted for 35 ms while the cells held its remainder.
+Recalling to half of the remainder first left 61 misses, because a return vanished from the remainder between its arrival
+and its commit. Counting uncommitted returns left none.
 
 ### Placement
 

@@ -51,6 +51,25 @@ With 128 cells, and bidders connected to the leader only, the wallet applied 836
 
 **The first bottleneck inside the wallet is per-campaign random access on the ledger's thread**, about 0.7 µs per entry. `Escrow.changeHolding` (25%) and `getDefinition` (15%) do little but load from tables far larger than the cache: holdings alone are cells x campaigns x 8 bytes, 410 MB here. Raft is not the limit, at 5 MB/s.
 
+## Cheaper grants
+
+The runs below had eight CPUs for the three replicas and the generator, shared with up to two simulations, at a load average of about 30. Steps last 5 s.
+
+`--cascade` gives all grants to one campaign at a time, with 16 candidates each, as a real cascade does. Four changes were made together, and not measured alone: a sorted list in place of the `TreeMap`, codecs without reflection for grants, merged amounts for consecutive grants of one campaign, and a scan of the candidates that stops at the first grant. Three alternating pairs:
+
+| grants/s offered | granted before, thousands/s | granted after | median before, ms | median after, ms |
+|---|---|---|---|---|
+| 235,000 | 186, 235, 190 | 235, 236, 235 | 6.9, 5.3, 7.9 | 1.2, 4.7, 2.8 |
+| 705,000 | 466, connection lost, 382 | 705, 643, 704 | 89, -, 294 | 4.2, 29, 16 |
+| 940,000 | 405, -, 301 | 947, 727, 737 | 78, -, 153 | 4.8, 229, 37 |
+
+- The ceiling in a cascade is 727,000-947,000 grants/s, 3.1 to 4 times the load. At three times, the median fitted a deadline in one of these three runs, the one without simulations beside it. At 1,410,000 offered, the generator lost a connection.
+- Grants spread over all campaigns, as in the first measurement, reach 247,000/s.
+- Under Zipf demand with 1% on demand, every grant is answered at 250,000, 750,000 and 1,500,000 bids/s, at medians of 0.8, 1.7-4.0 and 8.2 ms. At 3,000,000, reports keep up and 36% of grants are answered.
+- At 1,000,000 bids/s, 400,000 campaigns, 128 cells and 8,000 bidders, the wallet applied 891,000-961,000 spend entries/s with no election in 25 s. The leader's loop was at 84-95%, reports took 185-357 ms at the median, and 0-30% of grants were answered, after about 90 ms. Starting took 119 s, and a timeout ended the run before its accounting check.
+
+The simulator run of that size took 21 minutes and a 47 GB heap. It needed three local edits that are not in the tree: 32-bit slice tables for bidders, catalog deltas shared between bidders, and gateways that start 20 s before the bidders. A fourth, which skipped catalog entries, broke matching and wasted the first run.
+
 ## Choice
 
-The ledger stays unsharded, because the steady load has a wide margin, and the grant figures need dedicated machines before they can justify a second group. The untried steps, cheapest first: an array in place of the grants' `TreeMap`; price and status in the account's row; a pass that prefetches a report's accounts; sharding by campaign, which divides both the entry rate and the tables.
+The ledger stays unsharded: its throughput is over three times the full-size load, in a cascade too. Four times the traffic with ten times the campaigns is beyond it. The untried steps, cheapest first: price and status in the account's row; a pass that prefetches a report's accounts; sharding by campaign, which divides both the entry rate and the tables.
