@@ -29,6 +29,7 @@ SOFAJRaft on the cluster's mutual TLS transport. It alone repaired a regressed f
 | Election timeout 250-400 ms, heartbeat 50 ms | The default is 1-2 s. |
 | Append buffer 4 MB | With 5 ms added to each sync, the default reached 475 of 1,000 entries/s of 100 KB. |
 | At most 16 MB uncommitted | A prototype had a false election with 50 MB. |
+| Window of 64 requests of 16 KB per follower | The default of 128 MB let a [catch-up](failover.md) cause elections. |
 | Entry checksums off | They halved the throughput of large entries. RocksDB and TLS have their own. |
 | Shared timers | Each unshared timer is a thread that wakes every millisecond. An idle replica used 5-11% of a core in its first two minutes, compiler included; the prototype used 13-25% just after a start and 6-10% later. |
 

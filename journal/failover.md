@@ -1,0 +1,104 @@
+# Failover: catch-up, leadership transfer and restart
+
+## Problem
+
+At [full scale](full-scale.md), a returning replica caused elections, and reports were refused for 21.7 s after a power
+loss everywhere. Five [fault scenarios](fault-testing.md#all-56-scenarios) timed out requests around a change of leader.
+
+All figures here are from 8 CPUs of a busy virtual machine, with data on `tmpfs`. "Before" is commit `be668ed`.
+
+## Catch-up
+
+JRaft sends a returning follower up to 256 requests of 512 KB at once. They shared a connection with the heartbeats. Its
+source also shows that it reads them under the follower's lock, for which a linearizable read waits while it holds the
+node's lock, for which commits wait.
+
+`benchmarks/wallet-recovery` partitions a follower for 10 s under the full-size load of synthetic cells, 1.5 MB/s of log,
+and limits the leader's outbound traffic to 6 MB/s. These are the 5 s after the heal, in alternating runs:
+
+| | elections | grants answered | grant p50 / p99, ms | report p99, ms |
+|---|---|---|---|---|
+| Before, run 1 | 2 | 39% | 0.7 / 188 | 2,517 |
+| Before, runs 2 and 3 | 1 each | A cell's connection timed out, which ends the benchmark | | |
+| Now, three runs | 0 | 99.8-99.9% | 5.6-5.8 / 8.8-9.4 | 16.5-17.4 |
+| Now, once the follower has caught up | 0 | 100% | 0.5 / 1.8 | 4.3 |
+
+Three changes went in together, and were not measured apart:
+
+- Heartbeats, votes and reads have their own connection to each peer.
+- A follower's window is 64 requests of at most 32 entries or 16 KB. Snapshot pieces are 16 KB too.
+- `CatchUpPacer` keeps one request of committed entries in flight. It sends more only to reach 1.25 times the log's
+  growth, so that the follower catches up on a long round trip, or when nothing has committed for 100 ms.
+
+The catch-up takes under 10 s. It still fills the link, so grants wait for about one request, 5 ms here. A window that
+follows the round trip time was rejected without a trial: on a network with jitter it would shrink until the follower
+never caught up.
+
+The first two attempts reproduced nothing useful. SIGSTOP of the follower ended the synthetic cells. A rate limit on the
+sender's own device caused no election: grants took 40 ms at the median before, and 6 ms after. Elections appeared with
+Reno in place of BBR and a queue outside the sender's socket accounting, as in a tunnel.
+
+## Leadership transfer
+
+A transfer took 48-65 ms from the old leader's last entry to the new leader's first, and bids under quorum durability
+waited longer still. `-Xlog:class+load` showed the new leader loading classes for all of that time, because a follower
+never runs the candidate's or the replicator's code.
+
+`RaftWarmUp` now runs an election, commits and a transfer in a temporary group before a replica reports ready. Three
+transfers then took 14-20 ms. It delays readiness by 1.1 s, but not elections or reports. A first version with four
+transfers took 2.6 s.
+
+Reading JRaft's source found a race that no run showed. An entry that it refused during a transfer made the leader raise
+its term, which could abort the transfer and cost an election timeout. A replica now does that only while it still leads.
+
+## Restart of everything
+
+A gateway's log settles its old lease only when the gateway and the successors of its bidders have registered, and they
+registered after their warm-up. They now register first, in the phase `WARMING_UP`, in which the wallet assigns no stream.
+A gateway opens its HTTP port only when it is warm.
+
+One run each, after `kill -9` of nine nodes with 40,000 campaigns, restarted with `--warm-up-ms 12000`. Seconds count from
+the restart command:
+
+| | wallet listens | reports current, nothing in doubt | gateway ready |
+|---|---|---|---|
+| Before | 5.0 | 17.2 | 18.2 |
+| Now | 4.8 | 7.7 | 18.4 |
+
+**The wallet's own restart is no faster.** With a full-size ledger, three replicas are ready after 5.9-6.8 s, against
+6.7-7.1 s before, which is within the noise. One start divided into 2.0 s for the JVM and its classes (0.7 s of it to
+pretouch the heap), 0.8 s for RocksDB, 0.5 s for the snapshot and 0.7 s for the election. Replaying the log since the last
+snapshot then takes up to 2.4 s. Loading JRaft's and the ledger's classes on other threads gained nothing, probably
+because the three JVMs already used all CPUs. Untried: an ahead-of-time class cache, and more frequent snapshots.
+
+## The five scenarios
+
+| scenario | cause | change |
+|---|---|---|
+| `quorum-rolling-restart` | The new leader's cold code | `RaftWarmUp` |
+| `quorum-partition-leader`, `quorum-pause-leader` | The old leader's catch-up delayed commits. | The smaller window and the pacer |
+| `partition-leader-inbound` | A request waited for a lost grant until 5 ms were left for its runner-up. | With a deadline above 50 ms it gives up earlier, with up to a quarter left. |
+| `pause-leader`, and later failures of the others | Probably CPU: scenarios shared their cores with the start of a neighbour's twelve JVMs. | The suite pins each scenario to its own CPUs. |
+
+| run | code | passed | failures |
+|---|---|---|---|
+| 1 | Before | 2 of 5 | `quorum-rolling-restart` 120 timeouts, `quorum-pause-leader` 646, `partition-leader-inbound` 2 |
+| 2 | Catch-up changes | 2 of 2 | |
+| 3 | Also the warm-up and the grant timeout | 3 of 5 | `quorum-pause-leader` 54 in the first 100 ms of load; `partition-leader-inbound` 7, while a neighbour started |
+| 4 | Pinned by hand | 2 of 2 | |
+| 5 | Pinned by the suite, and fewer quorum batches | 3 of 4 | `quorum-rolling-restart` 30, at one gateway, while a follower's JVM started |
+| 6, 7 | The same, to take profiles | 4 of 4 | |
+
+**A quorum scenario has little margin on four cores.** Its JVMs run without the optimizing compiler. They used 87% of the
+cores in the steady state, and all of them in the first 150 ms of load, a quarter for compilation. Pending receipts are now
+batched for a twentieth of the deadline, at least 1 and at most 5 ms, to save commits; that gain was not measured. The
+quorum rolling restart still averaged 89%, and the profiles of gateway and bidder are flat. Nothing was changed after the
+failure of run 5, so it can recur.
+
+## The verifier
+
+- The 16.6 s for a destroyed gateway was the time until some budget next ran out, which measures demand. In that run no
+  money was seen stranded and reports stayed current, which they cannot while a lost lease is open for over 2 s. `verify`
+  now also prints when reports showed the lease settled.
+- A stall whose money the ledger shows as available could be excused as late grants. That would also excuse a cell that
+  never learns of returned money, so the verdict stands, and the violation only says where the money was.
