@@ -47,7 +47,7 @@ final class ComparisonOptions {
     @Option(names = "--seed", paramLabel = "N", description = "Seed of the campaigns and requests.")
     long seed = 1;
 
-    @Option(names = "--gateways", paramLabel = "N", description = "Saltmarsh gateways; 0 is 3 for 8 CPUs.")
+    @Option(names = "--gateways", paramLabel = "N", description = "Saltmarsh gateways; 0 is 4 for 8 CPUs.")
     private int gatewayCount;
 
     @Option(names = "--bidders", paramLabel = "N", description = "Saltmarsh bidders; 0 is one for each gateway.")
@@ -84,7 +84,7 @@ final class ComparisonOptions {
     Path outputDirectory = root.resolve("benchmarks/target/compare");
 
     int getGatewayCount() {
-        return resolveCount(gatewayCount, 3);
+        return resolveCount(gatewayCount, 4);
     }
 
     int getBidderCount() {
