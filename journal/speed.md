@@ -66,9 +66,78 @@ The JDK's AOT cache took a bidder's start from 3.8 to 3.1 s with the serial coll
 closed, presumably because its log could not open the next segment. A port now leaves 512 descriptors free, and the same
 benchmark has 99.95% good answers.
 
+## What this machine charges for
+
+The changes above left Saltmarsh at 0.83 times the peer's goodput, with an unexplained tail. Small C loops and
+async-profiler then gave the machine's prices. Everything from here on is *shared*, so variants ran side by side: one
+gateway or bidder of each kind in the same cluster, under the same traffic.
+
+| operation | cost |
+|---|---|
+| A load that misses the 1 MB L2 cache. Other tenants leave almost nothing of L3. | 170-260 ns |
+| Waking a sleeping thread, for the waker and the sleeper | 18 and 27 µs |
+| One `fdatasync`, which sleeps twice | 130-170 µs of CPU time |
+| Sending one response over loopback; receiving a request and polling for it | 12 µs; 3.5 µs |
+| The first touch of a huge page | 8 ms |
+
+One pass through a cell (dispatch, bidder, sync, responses) thus has a fixed cost of 300 µs. With the gateway's loop held
+to one iteration per period, at 14,000 requests/s:
+
+| period | gateway loop | log writer | bidder | sum, µs per request | mean latency in the gateway |
+|---|---|---|---|---|---|
+| 0.5 ms | 45.6 | 13.2 | 27.6 | 86 | 1.7 ms |
+| 1.5 ms | 41.4 | 7.8 | 23.4 | 73 | 3.7 ms |
+| 5 ms | 37.5 | 3.9 | 18.6 | 60 | 11.3 ms |
+
+Even unlimited batching leaves 60 µs, and the saturated peer takes 78. **Twice the peer's goodput is therefore out of
+reach on this machine.** Both systems pay 15.5 µs in the kernel for the caller's exchange, and about 25 µs for the same
+HTTP decoder, parser and index. The peer adds two more exchanges and 8 µs of Valkey, so a Saltmarsh whose frames, TLS,
+receipts and wallet were free would reach 2.0 times. The prototype's 2.5 times had neither matching nor accounts, whose
+cost here is cache misses.
+
+## The tail
+
+| cause | evidence | change | gain by itself |
+|---|---|---|---|
+| A thread that wakes up waits behind a compiler, a collector or another node, for up to a 3 ms time slice | 20 µs of run-queue wait per request at 80,000/s on 8 CPUs, a fifth of which were idle | Event loops ask for a slice of 0.7 ms and the log writer for 0.2 ms | See below |
+| Linux doubles a descriptor table under an RCU grace period. A stall makes callers open connections, which causes the next. | Gateway loops in `expand_files` for 16-29 ms, and all of the generator's senders for up to 35 ms | The table is grown at the start | Those stalls; not timed apart |
+| A bidder's collection touches a new huge page | Pauses alternated between 4 and 12 ms during an import | A pre-touched heap, and 5 MB of young space | 2.4-3.9 ms during an import, 0.9 ms otherwise |
+| A bidder indexes a whole delta, and the gateway compresses one for each bidder, without a pause | Profile of an import | 16 campaigns between requests, and one delta per 6 ms | Within the noise at 90% of peak |
+
+Timeouts and `overload` answers in 3 s at 64,000 requests/s on 8 CPUs, with the setting changed in one running cluster:
+
+| setting | four rounds | kept |
+|---|---|---|
+| Default | 2,006; 3,984; 3,825; 1,418 | |
+| Each gateway loop pinned to its own CPU | 3,637; 4,203; 9,962; 1,115 | no |
+| All other threads under `SCHED_IDLE` | 2,184; 2,705; 1,845; 2,708 | no |
+| Short slices | 426; 638; 1,110; 1,551 | yes, for the peer too |
+| Short slices and pinning | 1,240; 2,244; 2,590; 1,665 | no |
+
+## More changes
+
+| change | without | with | kept |
+|---|---|---|---|
+| `LoopPacer`: one iteration per 0.8 ms while 12 requests are in flight and none is 3 ms old | see the periods above | | yes |
+| Dispatch and sync start before the responses are written; templates in flat arrays | not timed apart | | yes |
+| Gateway on io_uring with a buffer ring (`experiments/io-uring.patch`, for commit `be668ed`) | 40.5 µs | 41.1 µs | no |
+| Default inlining: gateway; bidder | 45.6; 29.1 µs | 44.4; 27.6 µs | no: it doubles compilation |
+| The same, and the serial collector on the gateway | 44.4 µs | 42.9 µs | no: pauses of 2-3 ms |
+| No uncommon traps: gateway; bidder | 38.8; 22.3 µs | 41.3; 24.1 µs | no: the first seconds were no better |
+| Gateway warm-up of 10 s instead of 2: failed requests in the first 9 s at 18,000/s | 28,904 | 11,182 | yes |
+
+The pacer succeeded where dispatch batching had failed, because it sleeps outside the selector, paces the syncs too, and
+stops as soon as a request is short of time. Its sleep counts against the deadline.
+
+## A fixed in-flight limit collapsed
+
+The limit was raised from 250 to 500, so that a short stall would cause no `overload` answers. On a host that then
+withheld 22 to 40% of all CPU time, 1 to 11% of 200,000 requests/s got a bid: nearly all were admitted and timed out.
+`InFlightLimit` now moves between 142 and 500 with the share of late answers. That host's state could not be reproduced,
+so the gain there is unmeasured.
+
 ## Open
 
-- The tail. At 60,000 requests/s, with most CPUs idle, p99 was 60 ms, although the generator was punctual and gateways
-  timed out only 0.4%. Record event-loop stalls, collector stalls and sync times next.
-- The cost below saturation. A minimum interval between syncs, and io_uring, were not tried in the product.
-- The first seconds of full load on cold JVMs still time out.
+- A gateway's event loop saturates first. Several HTTP threads for one cell would share its syncs, but add two wake-ups
+  to each batch; by the prices above that gains nothing on 8 CPUs, and it was not built.
+- The first overload deoptimizes the shedding and hedging code, which the warm-up does not reach.

@@ -86,7 +86,7 @@ production classes on real loopback TLS sockets and the node's own event loop. T
 name with a random id, so no real node can complete a handshake with them. A scripted peer would compile less unneeded
 code, but would be a second implementation of the protocol.
 
-The default of 2 s loads the classes and reaches first-tier code. It does not reach peak speed: a request cost about
+A warm-up of 2 s loads the classes and reaches first-tier code. It does not reach peak speed: a request cost about
 110 µs in the first 6 s, 30-46 µs in the next 6, and 16-18 µs after that. `--warm-up-ms` sets the trade against the
 time to join.
 
