@@ -29,8 +29,7 @@ public record LoadOptions(
         Duration responseTimeout,
         Duration settleTimeout) {
 
-    public static final LoadOptions DEFAULTS =
-            new LoadOptions(0, null, 0, 0, 0, 0, Routing.FAILOVER, Duration.ofSeconds(30), Duration.ofSeconds(15));
+    public static final LoadOptions DEFAULTS = createForSingleGenerator(0, Routing.FAILOVER, Duration.ofSeconds(30));
 
     public LoadOptions {
         requireRange("threadCount", threadCount, 0, 256);
@@ -39,42 +38,8 @@ public record LoadOptions(
         requireRange("responseTimeoutMillis", responseTimeout.toMillis(), 10, 300_000);
     }
 
-    public LoadOptions withWarmupSeconds(int newWarmupSeconds) {
-        return new LoadOptions(
-                generatorIndex,
-                startTime,
-                newWarmupSeconds,
-                threadCount,
-                maxConnections,
-                gatewaySkew,
-                routing,
-                responseTimeout,
-                settleTimeout);
-    }
-
-    public LoadOptions withRouting(Routing newRouting) {
-        return new LoadOptions(
-                generatorIndex,
-                startTime,
-                warmupSeconds,
-                threadCount,
-                maxConnections,
-                gatewaySkew,
-                newRouting,
-                responseTimeout,
-                settleTimeout);
-    }
-
-    public LoadOptions withResponseTimeout(Duration newResponseTimeout) {
-        return new LoadOptions(
-                generatorIndex,
-                startTime,
-                warmupSeconds,
-                threadCount,
-                maxConnections,
-                gatewaySkew,
-                routing,
-                newResponseTimeout,
-                settleTimeout);
+    /** Returns the options of a run's only generator, which starts when it is ready and loads all gateways evenly. */
+    public static LoadOptions createForSingleGenerator(int warmupSeconds, Routing routing, Duration responseTimeout) {
+        return new LoadOptions(0, null, warmupSeconds, 0, 0, 0, routing, responseTimeout, Duration.ofSeconds(15));
     }
 }

@@ -77,7 +77,10 @@ class LoadGeneratorTest {
         };
 
         LoadSummary summary = new LoadGenerator(
-                        workload, target, LoadOptions.DEFAULTS.withResponseTimeout(Duration.ofSeconds(4)), listener)
+                        workload,
+                        target,
+                        LoadOptions.createForSingleGenerator(0, Routing.FAILOVER, Duration.ofSeconds(4)),
+                        listener)
                 .runLoad(file);
 
         List<List<Exchange>> seconds = new ArrayList<>();

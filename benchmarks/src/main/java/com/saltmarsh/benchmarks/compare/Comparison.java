@@ -168,10 +168,7 @@ public final class Comparison implements Callable<Integer> {
         LoadTarget target = running.system()
                 .getTarget()
                 .withProcessRoles(running.processes().getRoles());
-        LoadOptions loadOptions = LoadOptions.DEFAULTS
-                .withWarmupSeconds(1)
-                .withRouting(Routing.FIXED)
-                .withResponseTimeout(Duration.ofSeconds(2));
+        LoadOptions loadOptions = LoadOptions.createForSingleGenerator(1, Routing.FIXED, Duration.ofSeconds(2));
         long startNanos = System.nanoTime();
         long startCpuNanos = sumIdleCpuNanos(running);
         LoadSummary summary = new LoadGenerator(

@@ -1,6 +1,7 @@
 package com.saltmarsh.load.workload;
 
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Everything that determines a {@link Workload}.
@@ -56,73 +57,52 @@ public record WorkloadSpec(
     }
 
     public WorkloadSpec withIdPrefix(String newIdPrefix) {
-        return new WorkloadSpec(
-                seed,
-                newIdPrefix,
-                campaignCount,
-                traffic,
-                zipfExponent,
-                correlated,
-                requestsPerSecond,
-                durationSeconds,
-                generatorCount,
-                phases);
+        return createCopy(copy -> copy.idPrefix = newIdPrefix);
     }
 
     public WorkloadSpec withTraffic(Traffic newTraffic) {
-        return new WorkloadSpec(
-                seed,
-                idPrefix,
-                campaignCount,
-                newTraffic,
-                zipfExponent,
-                correlated,
-                requestsPerSecond,
-                durationSeconds,
-                generatorCount,
-                phases);
+        return createCopy(copy -> copy.traffic = newTraffic);
     }
 
     public WorkloadSpec withDemand(double newZipfExponent, boolean newCorrelated) {
-        return new WorkloadSpec(
-                seed,
-                idPrefix,
-                campaignCount,
-                traffic,
-                newZipfExponent,
-                newCorrelated,
-                requestsPerSecond,
-                durationSeconds,
-                generatorCount,
-                phases);
+        return createCopy(copy -> {
+            copy.zipfExponent = newZipfExponent;
+            copy.correlated = newCorrelated;
+        });
     }
 
     public WorkloadSpec withGeneratorCount(int newGeneratorCount) {
-        return new WorkloadSpec(
-                seed,
-                idPrefix,
-                campaignCount,
-                traffic,
-                zipfExponent,
-                correlated,
-                requestsPerSecond,
-                durationSeconds,
-                newGeneratorCount,
-                phases);
+        return createCopy(copy -> copy.generatorCount = newGeneratorCount);
     }
 
     public WorkloadSpec withPhases(Phase... newPhases) {
+        return createCopy(copy -> copy.phases = List.of(newPhases));
+    }
+
+    private WorkloadSpec createCopy(Consumer<MutableCopy> edit) {
+        var copy = new MutableCopy();
+        edit.accept(copy);
         return new WorkloadSpec(
                 seed,
-                idPrefix,
+                copy.idPrefix,
                 campaignCount,
-                traffic,
-                zipfExponent,
-                correlated,
+                copy.traffic,
+                copy.zipfExponent,
+                copy.correlated,
                 requestsPerSecond,
                 durationSeconds,
-                generatorCount,
-                List.of(newPhases));
+                copy.generatorCount,
+                copy.phases);
+    }
+
+    /** The components that a {@code with} method can replace. */
+    private final class MutableCopy {
+        String idPrefix = idPrefix();
+        Traffic traffic = traffic();
+        double zipfExponent = zipfExponent();
+        boolean correlated = correlated();
+        int generatorCount = generatorCount();
+        List<Phase> phases = phases();
     }
 
     public static void requireRange(String name, Number value, long minimum, long maximum) {
