@@ -89,8 +89,9 @@ to one iteration per period, at 14,000 requests/s:
 | 1.5 ms | 41.4 | 7.8 | 23.4 | 73 | 3.7 ms |
 | 5 ms | 37.5 | 3.9 | 18.6 | 60 | 11.3 ms |
 
-Even unlimited batching leaves 60 µs, and the saturated peer takes 78. **Twice the peer's goodput is therefore out of
-reach on this machine.** Both systems pay 15.5 µs in the kernel for the caller's exchange, and about 25 µs for the same
+The saturated peer takes 78 µs. Only threads that never idle, and so keep their caches, get below 60: one overloaded
+cell took about 40 µs per answer, with no time left for a stall. **Twice the peer's goodput looks out of reach on this
+machine.** Both systems pay 15.5 µs in the kernel for the caller's exchange, and about 25 µs for the same
 HTTP decoder, parser and index. The peer adds two more exchanges and 8 µs of Valkey, so a Saltmarsh whose frames, TLS,
 receipts and wallet were free would reach 2.0 times. The prototype's 2.5 times had neither matching nor accounts, whose
 cost here is cache misses.
@@ -118,7 +119,7 @@ Timeouts and `overload` answers in 3 s at 64,000 requests/s on 8 CPUs, with the 
 
 | change | without | with | kept |
 |---|---|---|---|
-| `LoopPacer`: one iteration per 0.8 ms while 12 requests are in flight and none is 3 ms old | see the periods above | | yes |
+| `LoopPacer`: one iteration per 0.5 ms while 12 requests are in flight and none is 3 ms old | see below | | yes |
 | Dispatch and sync start before the responses are written; templates in flat arrays | not timed apart | | yes |
 | Gateway on io_uring with a buffer ring (`experiments/io-uring.patch`, for commit `be668ed`) | 40.5 µs | 41.1 µs | no |
 | Default inlining: gateway; bidder | 45.6; 29.1 µs | 44.4; 27.6 µs | no: it doubles compilation |
@@ -127,7 +128,16 @@ Timeouts and `overload` answers in 3 s at 64,000 requests/s on 8 CPUs, with the 
 | Gateway warm-up of 10 s instead of 2: failed requests in the first 9 s at 18,000/s | 28,904 | 11,182 | yes |
 
 The pacer succeeded where dispatch batching had failed, because it sleeps outside the selector, paces the syncs too, and
-stops as soon as a request is short of time. Its sleep counts against the deadline.
+stops as soon as a request is short of time. Its sleep counts against the deadline. The period was switched every 3 s
+at 60,000 requests/s on 8 CPUs:
+
+| period | callers' p50, ms | bad answers per second, 3 cells | the same, 4 cells |
+|---|---|---|---|
+| none | 2.3 | 343 | 911 |
+| 0.45 ms | 3.1 | 494 | 227 |
+| 0.8 ms | 3.8-4.1 | 764 | 524 |
+
+It buys CPU time with latency, and its effect on the tail is within the noise.
 
 ## A fixed in-flight limit collapsed
 
@@ -140,4 +150,6 @@ so the gain there is unmeasured.
 
 - A gateway's event loop saturates first. Several HTTP threads for one cell would share its syncs, but add two wake-ups
   to each batch; by the prices above that gains nothing on 8 CPUs, and it was not built.
+- On a shared host, bursts of the wallets' compilers, collectors, snapshots and spend reads take up to a third of a
+  gateway loop's CPU for 20 to 100 ms. Nearly every long run-queue wait that remains coincides with one.
 - The first overload deoptimizes the shedding and hedging code, which the warm-up does not reach.

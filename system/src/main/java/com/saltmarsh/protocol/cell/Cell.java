@@ -171,7 +171,7 @@ public final class Cell implements ProtocolNode {
         return lease == null ? Timeouts.TICK_NANOS : lease.poll(warmingUp);
     }
 
-    /** Returns whether batching pays, and every request in flight can afford to wait for about a millisecond. */
+    /** Returns whether batching pays, and every request in flight can afford to wait for half a millisecond. */
     public boolean canDelayEvents() {
         return lease != null && lease.pipeline.canDelayEvents();
     }
