@@ -71,6 +71,53 @@ budgets. Wrong guess: the first cells to start had taken the whole cap. In fact 
 The last row again gives up the bound of 5%: a cap of only 32 prices, for every campaign, raised the cascade's misses from
 0.012% to 0.47%.
 
+### Cold start
+
+The first 10 s of `zipf` stay above 0.5% on demand and 3,000 messages/s. In the earlier model these were limits for steady
+traffic, measured over 60 s. Its limit for the first 5 s was 1.5%, and it had none for the messages. Seed 2027 was first
+used after the last change to the policy. The model's requests had 8 independent Zipf candidates instead of targeting.
+
+| From a cold start | Model: on demand, % | Messages/s | Product, seed 2027: on demand, % | Messages/s |
+|---|---|---|---|---|
+| 5 s | 1.3 | 4,400 | 1.03 | 4,110 |
+| 10 s | not measured | | 0.78 | 3,378 |
+| 60 s | 0.41 | 2,600 | 0.33 | 2,071 |
+| 60 s, correlated | 0.083 | 1,600 | 0.057 | 1,298 |
+
+On seed 12, the 3,547 messages/s of the first 10 s are 2,029 grant batches, 805 bidder statuses and 713 reports. A cell
+requests 65 grants a second, so batching for 1 ms merges only 3% of them. 30% of the 20,888 requests fall in the first
+second, and 100 campaigns cause 79%.
+
+| State of the cell's slice at the request | Requests | % of bids |
+|---|---|---|
+| None, because 5% of the budget is less than one price for each cell | 10,907 | 0.44 |
+| Spent before its refill arrived | 7,683 | 0.31 |
+| None, although the budget is larger | 1,578 | 0.06 |
+| Its limit is below the impression's floor | 720 | 0.03 |
+
+**Lower bound.** A cap of `C < 32` prices leaves `32 - C` cells without a slice at every moment, and requests arrive at
+random cells. Even with instant refills, `1 - C / 32` of that campaign's bids need a grant. Summed over 372 such campaigns,
+that is 10,220 grants, or **0.41% of all bids**; they requested 11,781. With 800 statuses and 320 regular reports, the bound
+is about 2,100 messages/s. It does not exclude the targets, but leaves only 0.09% and 900 messages/s for all other causes,
+and a refill takes 7 ms and a message:
+
+| Variant, seed 12, 10 s | On demand, % | Reports/s | Messages/s | Misses at 1% left, % |
+|---|---|---|---|---|
+| Unchanged (chosen) | 0.85 | 713 | 3,547 | 0.008 |
+| Early reports after 7 ms instead of 25 ms | 0.82 | 1,147 | 3,946 | 0.001 |
+| ... and at 3 s of demand, so that every cell reports continuously | 0.68 | 4,529 | 7,007 | 0.013 |
+| Cap of the whole remainder instead of half, still within 5% | 0.98 | 774 | 3,904 | 0.21 |
+
+No variant had a miss at 5% left. Continuous reports are the fastest committed refills, so no report schedule reaches 0.5%,
+and they cost ten reports for each grant saved. Wrong guess: that a larger share of the last 10% in slices would save
+grants. Not built:
+
+- **Statuses every 750 ms** would save 267 messages/s, half of the excess, but halve the margin before a healthy bidder counts
+  as isolated.
+- **A slice with each memory grant** could remove part of the second cause. A new leader would then have to recover
+  uncommitted slices as well as single offers, to save under a fifth of a load that the wallet
+  [sustains three times over](wallet-ceiling.md).
+
 ### Cascade
 
 Full size, 2 s of cascade. Wrong guess: that the misses were only an effect of jitter. They remained with constant delays.
