@@ -109,13 +109,13 @@ and a refill takes 7 ms and a message:
 | Cap of the whole remainder instead of half, still within 5% | 0.98 | 774 | 3,904 | 0.21 |
 
 No variant had a miss at 5% left. Continuous reports are the fastest committed refills, so no report schedule reaches 0.5%,
-and they cost ten reports for each grant saved. Wrong guess: that a larger share of the last 10% in slices would save
+and they cost nine reports for each grant saved. Wrong guess: that a larger share of the last 10% in slices would save
 grants. Not built:
 
 - **Statuses every 750 ms** would save 267 messages/s, half of the excess, but halve the margin before a healthy bidder counts
   as isolated.
 - **A slice with each memory grant** could remove part of the second cause. A new leader would then have to recover
-  uncommitted slices as well as single offers, to save under a fifth of a load that the wallet
+  uncommitted slices as well as single offers, to save at most 22% of a load that the wallet
   [sustains three times over](wallet-ceiling.md).
 
 ### Cascade
