@@ -102,3 +102,25 @@ failure of run 5, so it can recur.
   now also prints when reports showed the lease settled.
 - A stall whose money the ledger shows as available could be excused as late grants. That would also excuse a cell that
   never learns of returned money, so the verdict stands, and the violation only says where the money was.
+
+## Final runs
+
+| run | commit | result |
+|---|---|---|
+| `simulator/mutate` | `9a67727` | All 17 mutations are caught. |
+| All 56 scenarios, two at a time | `9a67727` | 54 passed, the five above included. `money_ms` was at most 2,004, and `reports_ms` 1,027. |
+| `bin/simulate faults --count 100000` | `9e405d0` | No seed failed. |
+| 24 scenarios | `9e405d0` | 21 passed. `money_ms` was at most 1,298, and `reports_ms` 1,110. |
+
+In the whole run, `pause-gateway-and-bidder` and `pause-two-bidders` were not judged. The shell that had launched the suite
+exited while their nodes were stopped, and all four nodes drained at that instant, as SIGHUP to an orphaned process group
+would cause. Both passed in the later run, whose three failures were:
+
+| scenario | timeouts | circumstances |
+|---|---|---|
+| `rolling-restart` | 1 | While a replica's JVM started. The CPUs were 1% idle in that minute, against 9% in the whole run. |
+| `quorum-rolling-restart` | 208 | The same minutes. 193 were around two transfers, of which the first took 51 ms. |
+| `quorum-kill-leader` | 392 outside the election | An unrelated `saltmarsh verify` used three cores of an overlapping CPU set. |
+
+To look for a regression, `quorum-kill-leader` then ran on both commits side by side. Both passed. That does not replace
+the failure, and the rolling restarts were not repeated.
