@@ -118,7 +118,7 @@ would cause. Both passed in the later run, whose three failures were:
 
 | scenario | timeouts | circumstances |
 |---|---|---|
-| `rolling-restart` | 1 | While a replica's JVM started. The CPUs were 1% idle in that minute, against 9% in the whole run. |
+| `rolling-restart` | 1 | While a replica's JVM started. The CPUs were 1% idle in that minute, against 9% in the whole run. An unrelated `saltmarsh verify` was running, probably on the same CPUs. |
 | `quorum-rolling-restart` | 208 | The same minutes. 193 were around two transfers, of which the first took 51 ms. |
 | `quorum-kill-leader` | 392 outside the election | An unrelated `saltmarsh verify` used three cores of an overlapping CPU set. |
 
