@@ -489,10 +489,10 @@ components:
     AllowStale:
       name: allow_stale
       in: query
-      schema: {enum: ["false", "true", monotonic], default: "false"}
+      schema: {enum: ["false", "true", local], default: "false"}
       description: >-
-        Return the last known figures of a stale report. Without a quorum, true returns this replica's figures, which can
-        be below another replica's earlier report, and monotonic returns 503.
+        Return the last known figures of a stale report. Without a quorum, local returns this replica's figures, which can
+        be below another replica's earlier report, and true returns 503.
     DryRun: {name: dry_run, in: query, schema: {type: boolean, default: false}}
     AllowIncomplete:
       {name: allow_incomplete, in: query, schema: {type: boolean, default: false}, description: Accept missing receipts}

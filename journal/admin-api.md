@@ -19,12 +19,12 @@ any replica. A replica in a minority cannot keep both: the majority may have rep
 | Option | Result |
 |---|---|
 | Serve the local ledger, marked stale | The first sketch. A restarted replica has only its snapshot until it finds a leader, so it would go back by up to 30 s on its own reports, or to zero on an empty disk |
-| Require a read barrier for every report | Built first. It is monotonic, but `allow_stale` then fails in the outage for which an operator needs it |
+| Require a read barrier for every report | Chosen for `allow_stale=true`. It is monotonic, but fails in the outage for which an operator needs it |
 | Return a current report only when every replica has it | Not built: one dead replica would stop all current reports |
-| Serve the local ledger only if this process has caught up once, always marked stale | Chosen. The figures are committed, monotonic on each replica, and complete up to `as_of` |
+| Serve the local ledger only if this process has caught up once, always marked stale | Chosen for `allow_stale=local`. The figures are committed, monotonic on each replica, and complete up to `as_of` |
 
-`saltmarsh verify` holds stale reports to the cross-replica rule too. To keep that check as strict, the second option
-stays as `allow_stale=monotonic`, which `saltmarsh load` uses.
+The last option was first given to `allow_stale=true`. A review then read 2,500 micros from the leader and 0 from a
+resumed follower, which breaks P4.
 
 ## Acknowledging a pause or a lower budget
 

@@ -173,6 +173,24 @@ class ClusterScenarioTest {
     }
 
     @Test
+    void cellSettlesItsOldLeaseDuringTheWarmUpAfterPowerLoss() {
+        startCluster(Durability.LOCAL, GrantMode.MEMORY, LARGE_CAMPAIGN);
+        assertThat(sendRequest().awaitText()).isEqualTo("bid");
+        long oldLeaseId = ((GatewayProcess) gateway.getProcess())
+                .getProtocol()
+                .getStatus()
+                .leaseId();
+        List.of(gateway, bidder).forEach(node -> node.getProcess().cutPower());
+        List.of(gateway, bidder).forEach(cluster::startNode);
+        ((GatewayProcess) gateway.getProcess()).getProtocol().setWarmingUp(true);
+        ((BidderProcess) bidder.getProcess()).getProtocol().setWarmingUp(true);
+
+        scheduler.runFor(Duration.ofSeconds(5));
+        assertThat(cluster.getLedger().getLeaseTable().findLease(oldLeaseId)).isNull();
+        assertThat(getSpend().spentMicros()).isEqualTo(PRICE);
+    }
+
+    @Test
     void cutOffQuorumCellCannotBidAndIsReleasedWithoutItsBidders() {
         startCluster(Durability.QUORUM, GrantMode.COMMITTED, LARGE_CAMPAIGN);
         cluster.getNetwork().isolateNodes(List.of(gateway, bidder));

@@ -31,9 +31,10 @@ final class SpendEndpoints {
     /** The values of {@code allow_stale}. */
     private enum AllowStale {
         FALSE,
+        /** Allows stale figures only behind a read barrier, so that they never decrease. */
         TRUE,
-        /** Allows stale figures only behind a read barrier. */
-        MONOTONIC
+        /** Also allows this replica's own figures without a quorum. */
+        LOCAL
     }
 
     /**
@@ -111,7 +112,7 @@ final class SpendEndpoints {
     }
 
     private static AllowStale parseAllowStale(HttpExchange exchange) {
-        return AllowStale.valueOf(Exchanges.getChoice(exchange, "allow_stale", "false", "true", "false", "monotonic")
+        return AllowStale.valueOf(Exchanges.getChoice(exchange, "allow_stale", "false", "true", "false", "local")
                 .toUpperCase(Locale.ROOT));
     }
 
@@ -121,7 +122,7 @@ final class SpendEndpoints {
             ledgerClient.awaitReadBarrier(BARRIER_TIMEOUT);
             return new Barrier(startMillis, null);
         } catch (HttpProblem failure) {
-            if (allowStale == AllowStale.MONOTONIC) {
+            if (allowStale == AllowStale.TRUE) {
                 throw failure;
             }
             long lastQuorumMillis = wallet.getLastQuorumMillis();

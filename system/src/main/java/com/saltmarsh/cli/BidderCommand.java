@@ -74,10 +74,11 @@ final class BidderCommand implements Callable<Integer> {
         new HealthEndpoints(process.getRegistry(), bidder::isReady).addRoutes(router);
         HttpServer.start(EventLoops.createLoop("http"), process.getHttpBinding(), router, process.getTokens());
         bidder.setWarmingUp(true);
+        process.drainOnSigterm(() -> bidder.drain(drainTimeout));
         bidder.joinCluster();
         new WarmUp(context, warmUpLimit).warmBidder();
         bidder.setWarmingUp(false);
-        process.runUntilSigterm(() -> bidder.drain(drainTimeout));
+        process.awaitExit();
         return 0;
     }
 

@@ -101,15 +101,16 @@ final class GatewayCommand implements Callable<Integer> {
                                 TokenService.SERVICE,
                                 () -> tokenService));
         cell.setWarmingUp(true);
-        cell.joinCluster();
-        new WarmUp(context, warmUpLimit).warmGateway(process, durability);
         var gateway = new GatewayNode(context, cell, process.getHttpBinding(), process.getTokens());
-        cell.setWarmingUp(false);
-        process.runUntilSigterm(() -> {
+        process.drainOnSigterm(() -> {
             try (receipts) {
                 gateway.drain(drainGrace, drainTimeout);
             }
         });
+        cell.joinCluster();
+        new WarmUp(context, warmUpLimit).warmGateway(process, durability);
+        cell.setWarmingUp(false);
+        process.awaitExit();
         return 0;
     }
 }

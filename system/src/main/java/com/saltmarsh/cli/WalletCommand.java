@@ -76,7 +76,8 @@ final class WalletCommand implements Callable<Integer> {
                 electionTimeoutMillis,
                 snapshotIntervalSeconds);
         WalletNode node = WalletNode.start(process, raftConfig, timeoutOptions.toTimeouts());
-        process.runUntilSigterm(node::drain);
+        process.drainOnSigterm(node::drain);
+        process.awaitExit();
         return 0;
     }
 }

@@ -35,7 +35,7 @@ final class ClusterLayout {
 
     /** Reads {@code cluster.json}. Paths are derived from {@code directory}, so that a cluster can be moved. */
     static ClusterLayout load(Path directory) throws IOException {
-        ClusterManifest manifest = ClusterManifest.read(directory);
+        ClusterManifest manifest = ClusterManifest.readWithStoredTokens(directory);
         var layout = new ClusterLayout(directory);
         layout.nodeOptions.putAll(manifest.nodeOptions());
         manifest.nodes().forEach(layout::putNode);

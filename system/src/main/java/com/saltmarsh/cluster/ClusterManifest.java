@@ -45,6 +45,14 @@ public record ClusterManifest(
     }
 
     public static ClusterManifest read(Path clusterDirectory) throws IOException {
+        ClusterManifest manifest = readWithStoredTokens(clusterDirectory);
+        return Files.isDirectory(clusterDirectory.resolve(SECRETS_DIRECTORY_NAME))
+                ? manifest.withCurrentTokens(clusterDirectory)
+                : manifest;
+    }
+
+    /** Ignores the token file, so that a cluster can be stopped while that file is malformed. */
+    static ClusterManifest readWithStoredTokens(Path clusterDirectory) throws IOException {
         Path file = clusterDirectory.resolve(FILE_NAME);
         if (!exists(clusterDirectory)) {
             throw new IOException("%s does not exist; create a cluster with: saltmarsh cluster up --data-dir %s"
@@ -57,9 +65,7 @@ public record ClusterManifest(
             if (manifest.version != VERSION) {
                 throw new IOException("%s has version=%d, expected %d".formatted(file, manifest.version, VERSION));
             }
-            return Files.isDirectory(clusterDirectory.resolve(SECRETS_DIRECTORY_NAME))
-                    ? manifest.withCurrentTokens(clusterDirectory)
-                    : manifest;
+            return manifest;
         } catch (JsonProcessingException exception) {
             throw new IOException(
                     "%s is malformed: %s".formatted(file, JsonErrors.describeError(exception)), exception);

@@ -69,7 +69,7 @@ public final class LocalCluster {
     }
 
     public static LocalCluster open(Path directory, Consumer<String> progress) throws IOException {
-        var _ = ClusterManifest.read(directory);
+        var _ = ClusterManifest.readWithStoredTokens(directory);
         return new LocalCluster(directory.toRealPath(), progress);
     }
 

@@ -88,7 +88,7 @@ final class SpendPoller {
     }
 
     private SpendPoll pollAllCampaigns(Scope scope) throws IOException, InterruptedException {
-        return pollSpend(scope, "/v1/spend?allow_stale=monotonic", fullPollInterval);
+        return pollSpend(scope, "/v1/spend?allow_stale=true", fullPollInterval);
     }
 
     private SpendPoll pollSpend(Scope scope, String path, Duration timeout) throws IOException, InterruptedException {

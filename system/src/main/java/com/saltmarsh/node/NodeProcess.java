@@ -57,12 +57,16 @@ public final class NodeProcess {
     }
 
     /**
-     * Blocks for the life of the process. On SIGTERM or SIGINT it runs {@code drain}, which must have its own timeout,
+     * On SIGTERM or SIGINT, the process runs {@code drain}, which must have its own timeout,
      * and exits with status 0, or with status 1 if {@code drain} throws.
      */
-    public void runUntilSigterm(AutoCloseable drain) throws InterruptedException {
+    public void drainOnSigterm(AutoCloseable drain) {
         Runtime.getRuntime()
                 .addShutdownHook(new Thread(() -> Runtime.getRuntime().halt(runDrain(drain)), "drain"));
+    }
+
+    /** Blocks for the life of the process. */
+    public void awaitExit() throws InterruptedException {
         LOG.info(
                 "Started name={} pid={} http_url={}",
                 options.getName(),

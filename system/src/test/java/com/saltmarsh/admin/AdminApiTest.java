@@ -175,8 +175,8 @@ class AdminApiTest {
         putBudget(2_000_000).expectStatus(503);
         reader.sendGet("/v1/campaigns/sale").expectStatus(503);
         reader.sendGet("/v1/campaigns/sale/spend").expectStatus(503);
-        reader.sendGet("/v1/campaigns/unknown/spend?allow_stale=true").expectStatus(503);
-        reader.sendGet("/v1/spend?allow_stale=monotonic").expectStatus(503);
+        reader.sendGet("/v1/campaigns/unknown/spend?allow_stale=local").expectStatus(503);
+        reader.sendGet("/v1/spend?allow_stale=true").expectStatus(503);
     }
 
     @Test
@@ -191,7 +191,7 @@ class AdminApiTest {
 
         assertThat(reader.sendGet("/v1/spend").getBody()).isEqualTo("{\"campaign_id\":\"sale\",\"stale\":true}\n");
         for (String path : List.of("/v1/spend", "/v1/campaigns/sale/spend")) {
-            assertThat(reader.sendGet(path + "?allow_stale=true").getBody())
+            assertThat(reader.sendGet(path + "?allow_stale=local").getBody())
                     .contains("\"spent_micros\":5000,", asOf, "\"stale\":true");
         }
     }
@@ -200,8 +200,8 @@ class AdminApiTest {
     void refusesStaleFiguresUntilReplicaHasCaughtUp() {
         wallet.hasQuorum = false;
         wallet.lastQuorumMillis = 0;
-        reader.sendGet("/v1/spend?allow_stale=true").expectStatus(503);
-        reader.sendGet("/v1/campaigns/sale/spend?allow_stale=true").expectStatus(503);
+        reader.sendGet("/v1/spend?allow_stale=local").expectStatus(503);
+        reader.sendGet("/v1/campaigns/sale/spend?allow_stale=local").expectStatus(503);
     }
 
     @Test
