@@ -20,7 +20,7 @@ final class CatchUpPacer {
     static final long COMMIT_STALL_NANOS = 100_000_000;
 
     private static final double CREDIT_PER_COMMITTED_ENTRY = 1.25;
-    private static final double MAX_ENTRY_CREDIT = 2 * MAX_ENTRIES_PER_REQUEST;
+    private static final double MAX_UNUSED_CREDIT = 2 * MAX_ENTRIES_PER_REQUEST;
 
     private record QueuedRequest(
             long lastIndex,
@@ -41,12 +41,13 @@ final class CatchUpPacer {
 
     synchronized void recordCommittedIndex(long index) {
         if (index > committedIndex) {
-            entryCredit =
-                    Math.min(MAX_ENTRY_CREDIT, entryCredit + CREDIT_PER_COMMITTED_ENTRY * (index - committedIndex));
+            entryCredit += CREDIT_PER_COMMITTED_ENTRY * (index - committedIndex);
             committedIndex = index;
             lastCommitNanos = nanoClock.getAsLong();
         }
         sendDueRequests();
+        // Only unused credit is limited, because one commit of a busy log covers hundreds of entries.
+        entryCredit = Math.min(MAX_UNUSED_CREDIT, entryCredit);
     }
 
     /** Calls {@code sender}, which must not block, when {@code request} is due. Heartbeats must bypass this method. */

@@ -60,6 +60,15 @@ class CatchUpPacerTest {
     }
 
     @Test
+    void outpacesALogThatCommitsManyEntriesAtOnce() {
+        submitRequests(0);
+
+        pacer.recordCommittedIndex(COMMITTED_INDEX + 8 * ENTRY_COUNT);
+
+        assertThat(sentIndexes).hasSize(BURST_REQUEST_COUNT + 10);
+    }
+
+    @Test
     void sendsEveryRequestInOrderWhenCommitsStall() {
         submitRequests(0);
         submitRequests(COMMITTED_INDEX);
