@@ -75,7 +75,7 @@ The weights overload the good machines by as much as they relieve the bad ones, 
 ## Hedging
 
 The first rule hedged after 4 ms, with a credit of 5% of requests and at most 128 at once. Ordinary jitter used up the
-credit on every machine, so none was left when a bidder paused. The present rule has no credit: it hedges after 30% of
+credit on most machines, so none was left when a bidder paused. The present rule has no credit: it hedges after 30% of
 the deadline, once a request has waited twice the estimated latency of another bidder. A cell that is slow as a whole
 then hedges 0.8% of its requests in place of 5%. Its timeouts equal those without hedging (7.0% and 6.9%). A factor of 1.5 with
 a second bidder on another host gave 6.5% against 7.0% in one trial, and no gain in another.
