@@ -147,7 +147,8 @@ final class Scenarios {
                 "fill-leader-disk",
                 Requirement.NAMESPACES,
                 RecoveryLimits.ONE_NODE,
-                35,
+                // The Raft log is preallocated, so the first write to fail can be a snapshot, 30 s later.
+                60,
                 injector -> fillDisk(injector, LEADER));
     }
 
