@@ -124,3 +124,14 @@ would cause. Both passed in the later run, whose three failures were:
 
 To look for a regression, `quorum-kill-leader` then ran on both commits side by side. Both passed. That does not replace
 the failure, and the rolling restarts were not repeated.
+
+Two more whole runs gave each scenario five cores:
+
+| commit | machine | result |
+|---|---|---|
+| `d4bc314` | An unrelated `saltmarsh verify` used four cores among CPUs 13-23 | 51 passed. `pause-leader` (116), `pause-follower` (6), `kill-leader` (11) and `quorum-kill-leader` (7) had timeouts; the first three had a median of 10 ms or more, instead of 2, even before their fault. `fill-leader-disk` outlasted its load. |
+| `eebc763` | Idle | All 56 passed, and so did 100,000 simulator seeds. |
+
+`fill-leader-disk` was itself wrong. The Raft log is preallocated, so the leader met its full disk only at its next
+snapshot, 29 s later, and then halted as it should. Its load now lasts 60 s instead of 35, with the same limits. No product
+change addressed the other four, so the last run shows only that they pass on idle cores.

@@ -153,3 +153,9 @@ so the gain there is unmeasured.
 - On a shared host, bursts of the wallets' compilers, collectors, snapshots and spend reads take up to a third of a
   gateway loop's CPU for 20 to 100 ms. Nearly every long run-queue wait that remains coincides with one.
 - The first overload deoptimizes the shedding and hedging code, which the warm-up does not reach.
+- On 32 CPUs at 150,000 requests/s, gateway loops wait for a CPU a fifth of the time although some CPUs idle. Pinning each
+  cell to two CPUs gained nothing.
+- With deal traffic on CPUs 16-23, beside another comparison, Saltmarsh failed windows even at 19,000 requests/s while the
+  peer passed. The commit before these changes did so in 2 of 18 windows, and this one in 10. On another machine both halves
+  behaved alike. The cause is unknown. An earlier comparison of deal traffic, *shared*, gave 32,000, 54,400 and no passing
+  rate, against the peer's 47,600, 64,600 and 59,000.
