@@ -156,6 +156,9 @@ so the gain there is unmeasured.
 - On 32 CPUs at 150,000 requests/s, gateway loops wait for a CPU a fifth of the time although some CPUs idle. Pinning each
   cell to two CPUs gained nothing.
 - With deal traffic on CPUs 16-23, beside another comparison, Saltmarsh failed windows even at 19,000 requests/s while the
-  peer passed. The commit before these changes did so in 2 of 18 windows, and this one in 10. On another machine both halves
+  peer passed. Under 92% were good in 8 of 18 windows, against 2 before these changes. On another machine both halves
   behaved alike. The cause is unknown. An earlier comparison of deal traffic, *shared*, gave 32,000, 54,400 and no passing
   rate, against the peer's 47,600, 64,600 and 59,000.
+- **Overload has probably regressed.** Two gateways kept a goodput of 25,700, against 71,000 in the run under
+  [Overload](#overload); the versions were not run alternately. Suspect the higher in-flight limit, the later test of the
+  send queue, and 64 responses per poll instead of 32, which all let admitted requests pass 10 ms at the caller.
