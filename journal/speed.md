@@ -162,3 +162,5 @@ so the gain there is unmeasured.
 - **Overload has probably regressed.** Two gateways kept a goodput of 25,700, against 71,000 in the run under
   [Overload](#overload); the versions were not run alternately. Suspect the higher in-flight limit, the later test of the
   send queue, and 64 responses per poll instead of 32, which all let admitted requests pass 10 ms at the caller.
+- Deal traffic was compared again alone, on a host that withheld so much CPU time that both systems failed windows under
+  10,000 requests/s. Saltmarsh reached 18,800, no rate and 18,800, and the peer 1,200, no rate and 14,500. That settles nothing.
