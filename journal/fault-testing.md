@@ -180,3 +180,40 @@ Each cell below is local / quorum. Times count from the fault.
   cluster answered 84.7% correctly within 10 ms. After six of its 13 faults, goodput did not return to 95% of its earlier
   level before the next fault or the end.
 - Rolling restarts and token changes were checked only by the local suite.
+
+## Independent check of eebc763
+
+Eleven machines ran a local cluster (10 ms deadline) and a quorum cluster (40 ms), each with 3 wallets, 3 gateways,
+6 bidders and about 5,200 requests/s. Traffic was tunnelled, with round trips of at least 2 ms. Each record was judged
+once. P1, P2, P4, P5 of steady campaigns and edits held in both, and no money stayed stranded. Each of the 1,027,475
+(local) and 998,604 (quorum) bids that the recording client received has a receipt, and receipts equal the ledger.
+
+**The local cluster violated two checks.** Neither cause was established.
+
+- P5: flash crowds on 2.40 USD budgets missed 20,671 of 279,210 impressions (7.4%). The quorum cluster missed none.
+- The rolling restart refused 6 of 174,407 requests with `overload`, at one gateway within 3 ms, during a bidder
+  machine's restart. Another 5.2% timed out, against 2.1% failed without a fault (quorum: 0.053% and 0.025%).
+
+| Fault (local / quorum) | Money spendable, upper bound, s | Longest report gap, s | Presumed, micros |
+|---|---|---|---|
+| Partition, cell; local counts from the heal | 0.78 / 0.85 | 0.69 / 0.05 | 0 / 154,528 |
+| Kill, bidder machine | 0.69 / 0.60 | 0.06 / 0.06 | 0 / 0 |
+| Partition, bidder machine | 1.43 / 0.78 | 0.06 / 0.06 | 0 / 0 |
+| Kill, gateway | 0.85 / 0.92 | 0.08 / 0.09 | 22,581 / 108,747 |
+| 20 s pause, gateway | 0.85 / 0.82 | 0.09 / 0.08 | 32,274 / 60,843 |
+| Power loss, gateway | 0.87 / 0.86 | 0.05 / 0.07 | 71,828 / 214,648 |
+| Gateway destroyed | not measured | 0.06 / 0.04 | 44,925 / 130,309 |
+| 20 s pause, leader | 1.49 / 1.30 | 0.33 / 0.50 | 0 / 0 |
+| Partition, leader | 1.52 / 1.09 | 0.42 / 0.44 | 0 / 0 |
+| Leader killed and its disk wiped | 1.10 / 1.49 | 0.50 / 0.49 | 0 / 0 |
+| Power loss everywhere; from readiness (22 s) and listening (13-14 s) | 1.75 / 1.04 | 0.78 / 0.95 | 12,601 / 466,949 |
+| Rolling restart | 0.73 / 0.61 | 0.09 / 0.08 | 0 / 0 |
+
+The check had failures of its own:
+
+- The bulk load's first start failed, so the first 220 healthy seconds had only 1,200 requests/s.
+- Nine of 21 planned faults were dropped for time, before the first began: all four of a follower, a bidder machine's
+  pause and power loss, the leader's plain kill and power loss, and a gateway's partition from its own bidders.
+- The probe budgets ended 10 s before the gateway was destroyed, so the judge marked that P3 limit as violated in both.
+- Token rotation passed under quorum and failed to start under local, probably because both clusters shared a token file
+  and a token name.
