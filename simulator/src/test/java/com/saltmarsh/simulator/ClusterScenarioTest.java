@@ -216,10 +216,7 @@ class ClusterScenarioTest {
 
     @Test
     void runnerUpBidsAfterALostGrantAlthoughItsSyncIsSlowerThanAverage() {
-        startCluster(Durability.LOCAL, GrantMode.MEMORY, LARGE_CAMPAIGN);
-        cluster.putCampaigns(List.of(SyntheticMatcher.createCampaign(1, 10 * PRICE, 2 * PRICE, 2 * PRICE)));
-        scheduler.runFor(Duration.ofMillis(500));
-        cluster.getNetwork().isolateNodes(List.of(cluster.getConsensus().getLeaderNode()));
+        startClusterWithUnreachableGrants();
         Answer answer = sendRequest();
         scheduler.runFor(Duration.ofMillis(10));
 
@@ -231,10 +228,7 @@ class ClusterScenarioTest {
 
     @Test
     void runnerUpBidsAfterALostGrantAlthoughItsSyncTakesAFifthOfALongDeadline() {
-        startCluster(Durability.LOCAL, GrantMode.MEMORY, LARGE_CAMPAIGN);
-        cluster.putCampaigns(List.of(SyntheticMatcher.createCampaign(1, 10 * PRICE, 2 * PRICE, 2 * PRICE)));
-        scheduler.runFor(Duration.ofMillis(500));
-        cluster.getNetwork().isolateNodes(List.of(cluster.getConsensus().getLeaderNode()));
+        startClusterWithUnreachableGrants();
         syncDelay = DEADLINE.dividedBy(5);
 
         assertThat(sendRequest().awaitText()).isEqualTo("bid");
@@ -379,6 +373,14 @@ class ClusterScenarioTest {
         iterationDelay = Duration.ZERO;
 
         assertThat(answer.awaitText()).isEqualTo(expectedText);
+    }
+
+    /** The best campaign is too small for a slice, and the leader that would grant its bids is isolated. */
+    private void startClusterWithUnreachableGrants() {
+        startCluster(Durability.LOCAL, GrantMode.MEMORY, LARGE_CAMPAIGN);
+        cluster.putCampaigns(List.of(SyntheticMatcher.createCampaign(1, 10 * PRICE, 2 * PRICE, 2 * PRICE)));
+        scheduler.runFor(Duration.ofMillis(500));
+        cluster.getNetwork().isolateNodes(List.of(cluster.getConsensus().getLeaderNode()));
     }
 
     private void startCluster(Durability durability, GrantMode grantMode, Campaign campaign) {
