@@ -1,10 +1,8 @@
 package com.saltmarsh.protocol;
 
-import com.saltmarsh.protocol.message.Message.CatalogDelta;
 import com.saltmarsh.protocol.message.Message.CatalogRequest;
 import com.saltmarsh.protocol.model.Catalog;
 import com.saltmarsh.protocol.model.CatalogEntry;
-import java.util.List;
 
 /** A gateway's end of catalog replication to one bidder. One delta is in flight at a time. */
 public final class CatalogFeed {
@@ -17,12 +15,24 @@ public final class CatalogFeed {
     private static final long PACED_INTERVAL_NANOS = 6_000_000;
 
     private final Connection connection;
+    private final CatalogDeltaCache deltaCache;
     private int followerVersion = NO_REQUEST;
     private long lastSendNanos;
 
-    public CatalogFeed(Connection connection, long nowNanos) {
+    public CatalogFeed(Connection connection, CatalogDeltaCache deltaCache, long nowNanos) {
         lastSendNanos = nowNanos;
         this.connection = connection;
+        this.deltaCache = deltaCache;
+    }
+
+    /** Creates the cache that the feeds of one gateway share. Bidders need no markup. */
+    public static CatalogDeltaCache createDeltaCache() {
+        return new CatalogDeltaCache(
+                DELTA_SIZE,
+                entry -> new CatalogEntry(
+                        entry.campaignIndex(),
+                        entry.revision(),
+                        entry.definition().withoutMarkup()));
     }
 
     public void onRequest(CatalogRequest request) {
@@ -42,13 +52,7 @@ public final class CatalogFeed {
 
     public void sendDelta(Catalog catalog, long nowNanos) {
         lastSendNanos = nowNanos;
-        List<CatalogEntry> entries = catalog.listChanges(followerVersion, DELTA_SIZE).stream()
-                .map(entry -> new CatalogEntry(
-                        entry.campaignIndex(),
-                        entry.revision(),
-                        entry.definition().withoutMarkup()))
-                .toList();
-        connection.send(new CatalogDelta(entries));
+        connection.send(deltaCache.getDelta(catalog, followerVersion));
         followerVersion = NO_REQUEST;
     }
 }

@@ -30,7 +30,7 @@ public final class CatalogFollower {
 
     /** Queues the new entries for {@link #applyEntries}. */
     public void onDelta(Connection source, CatalogDelta delta) {
-        for (CatalogEntry entry : delta.entries()) {
+        for (CatalogEntry entry : delta.getEntries()) {
             if (entry.revision()
                     > (pendingEntries.isEmpty()
                             ? version

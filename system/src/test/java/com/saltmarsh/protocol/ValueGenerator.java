@@ -1,6 +1,7 @@
 package com.saltmarsh.protocol;
 
 import com.saltmarsh.protocol.ledger.Accounts;
+import com.saltmarsh.protocol.message.Message.CatalogDelta;
 import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.CampaignDefinition;
 import com.saltmarsh.protocol.model.Catalog;
@@ -23,6 +24,8 @@ import java.util.stream.Stream;
 final class ValueGenerator {
     private static final List<String> STRINGS = List.of("", "a", "gateway-1", "Zürich \"東京\" 🦀", "x".repeat(200));
     private static final List<Long> BOUNDARIES = List.of(0L, -1L, 127L, 128L, Long.MIN_VALUE, Long.MAX_VALUE);
+
+    public record DeltaContent(List<CatalogEntry> entries) {}
 
     private ValueGenerator() {}
 
@@ -64,6 +67,7 @@ final class ValueGenerator {
                 }
                 yield amounts;
             }
+            case "CatalogDelta" -> new CatalogDelta(((DeltaContent) createValue(DeltaContent.class, seed)).entries());
             case "LongColumn" -> createColumn(random);
             case "Accounts" ->
                 Accounts.read(

@@ -1,5 +1,6 @@
 package com.saltmarsh.protocol.cell;
 
+import com.saltmarsh.protocol.CatalogDeltaCache;
 import com.saltmarsh.protocol.CatalogFeed;
 import com.saltmarsh.protocol.Connection;
 import com.saltmarsh.protocol.EventListener;
@@ -26,6 +27,7 @@ final class StreamTable {
     private final LeaseLog log;
     private final Ticker ticker;
     private final EventListener listener;
+    private final CatalogDeltaCache deltaCache = CatalogFeed.createDeltaCache();
     private final Map<Connection, BidderStream> byConnection = new HashMap<>();
     /** Keeps a delayed hello from reopening a stream whose close is reported. */
     private final LongOpenHashSet knownStreamIds = new LongOpenHashSet();
@@ -52,7 +54,7 @@ final class StreamTable {
             if (stream.id == streamId && stream.state == BidderStream.State.ASSIGNED) {
                 stream.state = BidderStream.State.LOADING;
                 stream.connection = connection;
-                stream.catalogFeed = new CatalogFeed(connection, nowNanos);
+                stream.catalogFeed = new CatalogFeed(connection, deltaCache, nowNanos);
                 byConnection.put(connection, stream);
                 wallet.addBidder(stream.slices);
                 stream.sendUpdate(nowNanos);

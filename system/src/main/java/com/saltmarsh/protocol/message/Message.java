@@ -10,6 +10,7 @@ import com.saltmarsh.wire.WireReader;
 import com.saltmarsh.wire.WireWriter;
 import com.saltmarsh.wire.Writable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Anything that one node sends to another. Messages are immutable. */
 public sealed interface Message
@@ -29,17 +30,38 @@ public sealed interface Message
     /** Asks for one {@link CatalogDelta}, which is sent as soon as the source is past {@code afterVersion}. */
     record CatalogRequest(int afterVersion) implements Message {}
 
-    /** Catalog entries in revision order, compressed on the wire. */
-    record CatalogDelta(List<CatalogEntry> entries) implements Message, Writable {
+    /** Catalog entries in revision order. They are compressed once, however many connections send this delta. */
+    final class CatalogDelta implements Message, Writable {
         private static final Codec<CatalogEntry> ENTRY_CODEC = Codecs.deriveCodec(CatalogEntry.class);
         private static final int MAX_UNCOMPRESSED_BYTES = 32 << 20;
 
+        private final List<CatalogEntry> entries;
+        private int uncompressedSize;
+        private byte @Nullable [] compressedEntries;
+
+        public CatalogDelta(List<CatalogEntry> entries) {
+            this.entries = entries;
+        }
+
+        public List<CatalogEntry> getEntries() {
+            return entries;
+        }
+
         @Override
         public void write(WireWriter output) {
-            var uncompressed = new WireWriter();
-            uncompressed.writeList(entries, ENTRY_CODEC.writer());
-            output.writeInt(uncompressed.size());
-            output.writeBytes(Zstd.compress(uncompressed.toByteArray(), 1));
+            if (compressedEntries == null) {
+                var uncompressed = new WireWriter();
+                uncompressed.writeList(entries, ENTRY_CODEC.writer());
+                uncompressedSize = uncompressed.size();
+                compressedEntries = Zstd.compress(uncompressed.toByteArray(), 1);
+            }
+            output.writeInt(uncompressedSize);
+            output.writeBytes(compressedEntries);
+        }
+
+        @Override
+        public String toString() {
+            return "CatalogDelta" + entries;
         }
 
         public static CatalogDelta read(WireReader input) {

@@ -1,16 +1,16 @@
 package com.saltmarsh.protocol.wallet;
 
+import com.saltmarsh.protocol.CatalogDeltaCache;
 import com.saltmarsh.protocol.Connection;
 import com.saltmarsh.protocol.Ticker;
 import com.saltmarsh.protocol.message.Message.CatalogDelta;
 import com.saltmarsh.protocol.message.Message.CatalogRequest;
 import com.saltmarsh.protocol.model.Catalog;
-import com.saltmarsh.protocol.model.CatalogEntry;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 
 /**
  * Sends catalog deltas to the gateways in request order. Few deltas of a large import are in flight at a time, so that
@@ -22,6 +22,7 @@ final class CatalogService {
     /** After this time a gateway that has not asked for its next delta no longer delays the others. */
     private static final Duration DELTA_TIMEOUT = Duration.ofMillis(50);
 
+    private final CatalogDeltaCache deltaCache = new CatalogDeltaCache(DELTA_SIZE, UnaryOperator.identity());
     private final Map<Connection, CatalogRequest> requests = new LinkedHashMap<>();
     private final Map<Connection, Long> bulkSendNanos = new HashMap<>();
 
@@ -42,9 +43,9 @@ final class CatalogService {
             Map.Entry<Connection, CatalogRequest> request = iterator.next();
             int afterVersion = request.getValue().afterVersion();
             if (afterVersion < catalog.getVersion()) {
-                List<CatalogEntry> entries = catalog.listChanges(afterVersion, DELTA_SIZE);
-                request.getKey().send(new CatalogDelta(entries));
-                if (entries.getLast().revision() < catalog.getVersion()) {
+                CatalogDelta delta = deltaCache.getDelta(catalog, afterVersion);
+                request.getKey().send(delta);
+                if (delta.getEntries().getLast().revision() < catalog.getVersion()) {
                     bulkSendNanos.put(request.getKey(), ticker.getRunningNanos());
                 }
                 iterator.remove();
