@@ -54,6 +54,12 @@ final class VerifyCommand implements Callable<Integer> {
     private @Nullable Path timelineFile;
 
     @Option(
+            names = "--failures",
+            paramLabel = "FILE",
+            description = "Write each miss, timeout and other incorrect answer as CSV.")
+    private @Nullable Path failuresFile;
+
+    @Option(
             names = "--clock-skew-ms",
             paramLabel = "MS",
             description = "The most by which the machines' clocks differ. Default: ${DEFAULT-VALUE}.")
@@ -91,7 +97,10 @@ final class VerifyCommand implements Callable<Integer> {
                 Duration.ofMillis(maxReportRefusalMillis),
                 Duration.ofMillis(latencyLimitMillis));
         System.err.println("Judging " + recordFiles);
-        VerificationReport report = Verifier.verifyRecords(recordFiles, options);
+        VerificationReport report;
+        try (Writer writer = failuresFile == null ? Writer.nullWriter() : Files.newBufferedWriter(failuresFile)) {
+            report = Verifier.verifyRecords(recordFiles, options, writer);
+        }
         System.out.println(isJson ? ApiJson.MAPPER.writeValueAsString(report) : report.formatText());
         if (timelineFile != null) {
             try (Writer writer = Files.newBufferedWriter(timelineFile)) {
