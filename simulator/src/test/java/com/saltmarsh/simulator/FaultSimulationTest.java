@@ -3,6 +3,7 @@ package com.saltmarsh.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.saltmarsh.protocol.ledger.ClosedStream.Closer;
+import com.saltmarsh.protocol.message.CellMessage.CellPhase;
 import com.saltmarsh.protocol.model.InvariantViolation;
 import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;
 import com.saltmarsh.simulator.fault.FaultSimulation;
@@ -25,6 +26,7 @@ class FaultSimulationTest {
         }
 
         assertThat(Closer.values()).allMatch(closer -> exercised.contains("streams closed by " + closer));
+        assertThat(CellPhase.values()).allMatch(phase -> exercised.contains("cell reports " + phase));
         assertThat(Kind.values()).allMatch(kind -> exercised.contains("recovered receipts " + kind));
     }
 

@@ -29,6 +29,11 @@ public final class BidderProcess extends SimulatedProcess {
     }
 
     @Override
+    public void setWarmingUp(boolean warmingUp) {
+        submitInput(() -> bidder.setWarmingUp(warmingUp));
+    }
+
+    @Override
     public void startDrain() {
         super.startDrain();
         submitInput(bidder::startDrain);

@@ -33,6 +33,11 @@ public final class GatewayProcess extends SimulatedProcess {
     }
 
     @Override
+    public void setWarmingUp(boolean warmingUp) {
+        submitInput(() -> cell.setWarmingUp(warmingUp));
+    }
+
+    @Override
     public void startDrain() {
         super.startDrain();
         submitInput(cell::startDrain);

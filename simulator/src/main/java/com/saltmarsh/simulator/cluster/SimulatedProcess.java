@@ -82,6 +82,9 @@ public abstract sealed class SimulatedProcess permits WalletProcess, GatewayProc
         return draining;
     }
 
+    /** A gateway or bidder that is warming up takes part in recovery, but takes no stream. */
+    public void setWarmingUp(boolean warmingUp) {}
+
     /** Starts a graceful shutdown. The process exits by itself when it is drained. */
     public void startDrain() {
         draining = true;

@@ -65,7 +65,7 @@ final class FaultInjector {
         switch (fault) {
             case KILL -> {
                 process.kill();
-                scheduleRepair(duration, () -> cluster.startNode(node));
+                scheduleRepair(duration, () -> startNode(node));
             }
             case POWER_LOSS -> cutPower(node, duration, () -> {});
             case PAUSE -> {
@@ -154,11 +154,29 @@ final class FaultInjector {
                         || (destination.equals(node) && source.getRole() == role)));
     }
 
+    /** Keeps half of the new processes in their warm-up for a random time. */
+    void startWarmUp(SimulatedNode node) {
+        if (node.getRole() != Role.WALLET && random.nextBoolean()) {
+            Duration duration = pickDelay();
+            trace.accept("warm-up of " + node + " for " + duration.toMillis() + " ms");
+            SimulatedProcess process = node.getProcess();
+            process.setWarmingUp(true);
+            scheduleRepair(duration, () -> process.setWarmingUp(false));
+        }
+    }
+
+    private void startNode(SimulatedNode node) {
+        if (!node.isUp()) {
+            cluster.startNode(node);
+            startWarmUp(node);
+        }
+    }
+
     private void cutPower(SimulatedNode node, Duration downtime, Runnable diskChange) {
         if (node.isUp()) {
             node.getProcess().cutPower();
             diskChange.run();
-            scheduleRepair(downtime, () -> cluster.startNode(node));
+            scheduleRepair(downtime, () -> startNode(node));
         }
     }
 
@@ -199,7 +217,7 @@ final class FaultInjector {
 
     private void restartProcess(SimulatedProcess process) {
         process.kill();
-        cluster.startNode(process.getNode());
+        startNode(process.getNode());
     }
 
     /** A wallet derives its wall time from its monotonic clock, so a step of the system clock does not reach it. */

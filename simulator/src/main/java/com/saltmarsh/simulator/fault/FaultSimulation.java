@@ -7,6 +7,8 @@ import com.saltmarsh.protocol.ledger.CellLease;
 import com.saltmarsh.protocol.ledger.Command;
 import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.LeaderCommand.FenceLease;
+import com.saltmarsh.protocol.message.CellMessage.CellReport;
+import com.saltmarsh.protocol.message.Message;
 import com.saltmarsh.protocol.model.LeaseTerms.Durability;
 import com.saltmarsh.protocol.model.LeaseTerms.GrantMode;
 import com.saltmarsh.protocol.model.NodeInfo.Role;
@@ -81,10 +83,18 @@ public final class FaultSimulation {
 
     /** Runs the seed, and returns counts that show what it exercised. It throws if a check fails. */
     public Map<String, Long> runSeed() {
+        Map<String, Long> counts = new TreeMap<>();
+        cluster.addObserver(new ClusterObserver() {
+            @Override
+            public void onMessageReceived(SimulatedProcess receiver, Message message) {
+                if (message instanceof CellReport report) {
+                    counts.merge("cell reports " + report.phase(), 1L, Long::sum);
+                }
+            }
+        });
         startCluster();
         runFaults();
         requireProgress();
-        Map<String, Long> counts = new TreeMap<>();
         counts.put("events", scheduler.getEventCount());
         counts.put("simulated seconds", scheduler.getNanos() / 1_000_000_000);
         counts.put("bids", (long) moneyChecker.getBidCount());

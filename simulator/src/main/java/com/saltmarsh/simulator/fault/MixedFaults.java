@@ -177,9 +177,9 @@ final class MixedFaults implements ClusterObserver {
 
     /** A gateway comes with a bidder, so that every cell can have one. */
     private void scaleOut() {
-        cluster.addNode(Role.BIDDER, "host-" + random.nextInt(6));
+        injector.startWarmUp(cluster.addNode(Role.BIDDER, "host-" + random.nextInt(6)));
         if (random.nextInt(3) == 0) {
-            cluster.addNode(Role.GATEWAY, "host-" + random.nextInt(6));
+            injector.startWarmUp(cluster.addNode(Role.GATEWAY, "host-" + random.nextInt(6)));
         }
     }
 
