@@ -15,6 +15,7 @@ import com.saltmarsh.security.Scope;
 import com.saltmarsh.security.Token;
 import com.saltmarsh.security.TokenFile;
 import com.saltmarsh.transport.Transport;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -76,23 +77,30 @@ public final class TokenApi {
                 Scope.parse(Exchanges.requireParameter(exchange, "scope"))));
         List<NodeInfo> nodes = listNodes();
         Map<String, Reply> replies = sendToNodes(nodes, new TokenService.ListTokens());
-        if (hasToken(replies, token.name())) {
-            throw new HttpProblem(409, "a token with name=%s already exists".formatted(token.name()));
-        }
+        requireUnusedName(replies, token.name());
         if (mergeTokens(replies).size() >= MAX_TOKEN_COUNT) {
             throw new HttpProblem(409, "the cluster has the maximum of %d tokens".formatted(MAX_TOKEN_COUNT));
         }
         requireSuccess(replies, "no token was created");
-        replies = sendToNodes(nodes, new TokenService.AddToken(token));
-        if (!listErrors(replies).isEmpty()) {
-            // A copy that this does not remove grants nothing, because no caller learns its secret.
-            var _ = sendToNodes(nodes, new TokenService.UndoAddition(token));
-        }
-        requireSuccess(replies, "no token was created");
+        storeToken(nodes, token);
         LOG.warn("Added {} token_name={}", token, exchange.getTokenName());
         exchange.setHeader("Cache-Control", "no-store");
         Exchanges.sendJson(
                 exchange, 201, describeToken(token.name(), token.scope()).put("secret", token.secret()));
+    }
+
+    /** Every replica writes to the same node first, which therefore decides between concurrent additions of a name. */
+    private void storeToken(List<NodeInfo> nodes, Token token) {
+        List<NodeInfo> firstNode = nodes.stream().min(Comparator.comparing(NodeInfo::name)).stream()
+                .toList();
+        for (List<NodeInfo> targets : List.of(firstNode, nodes)) {
+            Map<String, Reply> replies = sendToNodes(targets, new TokenService.AddToken(token));
+            if (!listErrors(replies).isEmpty()) {
+                // A copy that this does not remove grants nothing, because no caller learns its secret.
+                requireUnusedName(sendToNodes(targets, new TokenService.UndoAddition(token)), token.name());
+            }
+            requireSuccess(replies, "no token was created");
+        }
     }
 
     private void revokeToken(HttpExchange exchange) {
@@ -143,6 +151,12 @@ public final class TokenApi {
                 .filter(entry -> !entry.getValue().error().isEmpty())
                 .map(entry -> entry.getKey() + ": " + entry.getValue().error())
                 .toList();
+    }
+
+    private static void requireUnusedName(Map<String, Reply> replies, String name) {
+        if (hasToken(replies, name)) {
+            throw new HttpProblem(409, "a token with name=%s already exists".formatted(name));
+        }
     }
 
     private static void requireSuccess(Map<String, Reply> replies, String consequence) {

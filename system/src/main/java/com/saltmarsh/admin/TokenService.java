@@ -102,9 +102,8 @@ public final class TokenService implements ConnectionListener {
                 case RevokeToken(String name) ->
                     file.removeTokens(token -> token.name().equals(name));
             }
-            store.reloadTokens(file);
             return new Reply(
-                    file.readTokens().stream()
+                    store.reloadTokens(file).stream()
                             .map(token -> new TokenSummary(token.name(), token.scope()))
                             .toList(),
                     "");

@@ -48,13 +48,14 @@ public final class TokenStore implements AutoCloseable {
         return null;
     }
 
-    /** Applies the content of {@code file} now, without waiting for the next periodic reload. */
-    public synchronized void reloadTokens(TokenFile file) throws IOException {
+    /** Applies and returns the tokens of {@code file} now, without waiting for the next periodic reload. */
+    public synchronized List<Token> reloadTokens(TokenFile file) throws IOException {
         List<Token> newTokens = file.readTokens();
         if (!newTokens.equals(List.of(tokens))) {
             tokens = newTokens.toArray(Token[]::new);
             LOG.info("Reloaded tokens={}", newTokens);
         }
+        return newTokens;
     }
 
     @Override

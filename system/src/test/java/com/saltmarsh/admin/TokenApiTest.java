@@ -3,6 +3,7 @@ package com.saltmarsh.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.saltmarsh.admin.ApiCaller.Reply;
 import com.saltmarsh.http.HttpBinding;
 import com.saltmarsh.http.HttpServer;
 import com.saltmarsh.http.Router;
@@ -25,6 +26,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -82,6 +85,23 @@ class TokenApiTest {
         JsonNode list = admin.getJson("/v1/tokens");
         assertThat(list.findValuesAsText("name")).containsExactly("read-only", "admin", "exchange");
         assertThat(list.toString()).doesNotContain(newSecret);
+    }
+
+    @Test
+    void acceptsConcurrentAdditionsOncePerName() {
+        for (int round = 0; round < 10; round++) {
+            List<Reply> replies = Stream.of("same-" + round, "same-" + round, "other-" + round)
+                    .gather(Gatherers.mapConcurrent(
+                            3, name -> admin.sendRequest("POST", "/v1/tokens?scope=bid&name=" + name, "")))
+                    .toList();
+
+            assertThat(replies).map(Reply::getStatus).containsExactlyInAnyOrder(201, 409, 201);
+            assertThat(replies)
+                    .filteredOn(reply -> reply.getStatus() == 201)
+                    .map(reply ->
+                            "Bearer " + reply.expectStatus(201).path("secret").asText())
+                    .allMatch(header -> stores.stream().allMatch(store -> store.authenticate(header) != null));
+        }
     }
 
     @Test
