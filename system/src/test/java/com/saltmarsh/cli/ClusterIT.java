@@ -13,6 +13,9 @@ import com.saltmarsh.cluster.ClusterNode;
 import com.saltmarsh.cluster.LocalCluster;
 import com.saltmarsh.cluster.NodeRole;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -22,6 +25,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -270,11 +274,66 @@ class ClusterIT {
 
     @Test
     @Order(8)
-    void namesTheCauseOfFailedStartAndLeavesNoProcess(@TempDir Path otherDirectory) throws Exception {
+    void gatewayBindsItsPortsBeforeTheWarmUpAndDrainsDuringIt() throws Exception {
+        ClusterNode gateway = readManifest().getNodes(NodeRole.GATEWAY).getLast();
+        gateway.findProcess().orElseThrow().destroy();
+        awaitResult(gateway::findProcess, process -> process.isEmpty());
+        assertThat(listLeaseStates(gateway)).isEmpty();
+        Path logFile = directory.resolve("warm-up.log");
+        Process process = new ProcessBuilder(gateway.command().stream()
+                        .map(argument -> argument.replace("--warm-up-ms=0", "--warm-up-ms=600000"))
+                        .toList())
+                .redirectErrorStream(true)
+                .redirectOutput(logFile.toFile())
+                .start();
+        awaitResult(() -> Path.of(gateway.dataDir(), "warm-up.tmp"), Files::exists);
+
+        var caller = new ApiCaller(gateway.httpUrl(), readManifest().bidToken());
+        assertThat(caller.sendRequest("GET", "/healthz", "").getStatus()).isEqualTo(200);
+        assertThat(caller.sendRequest("GET", "/readyz", "").getStatus()).isEqualTo(503);
+        new Socket(
+                        InetAddress.getLoopbackAddress(),
+                        URI.create(gateway.httpUrl()).getPort() + 1)
+                .close();
+        awaitResult(() -> listLeaseStates(gateway), List.of("open")::equals);
+
+        process.destroy();
+
+        assertThat(process.onExit().get(30, TimeUnit.SECONDS).exitValue()).isZero();
+        assertThat(logFile).content().contains("Drained").doesNotContain("Warmed up", "warm-up failed", "ERROR");
+        assertThat(listLeaseStates(gateway)).isEmpty();
+    }
+
+    @Test
+    @Order(9)
+    void refusesPortsOfRunningCluster(@TempDir Path otherDirectory) throws Exception {
         assertThat(runCommand("cluster up --base-port", basePort, "--data-dir", otherDirectory)
                         .expectFailure())
                 .contains("port " + basePort, "--base-port");
-        runCommand("cluster down").expectSuccess();
+    }
+
+    @Test
+    @Order(10)
+    void stopsClusterWithMalformedTokenFile() throws Exception {
+        List<ClusterNode> nodes = readManifest().nodes();
+        assertThat(nodes).anyMatch(node -> node.findProcess().isPresent());
+        Path tokenFile = directory.resolve("secrets/tokens");
+        String tokens = Files.readString(tokenFile);
+        Files.writeString(tokenFile, tokens + "malformed line\n");
+        try {
+            assertThat(runCommand("spend").expectFailure()).contains("line 5 of", "secrets/tokens");
+
+            runCommand("cluster down").expectSuccess();
+
+            assertThat(nodes).allMatch(node -> node.findProcess().isEmpty());
+        } finally {
+            Files.writeString(tokenFile, tokens);
+        }
+    }
+
+    @Test
+    @Order(11)
+    void namesTheCauseOfFailedStartAndLeavesNoProcess() throws Exception {
         assertThat(runCommand("cluster up --node-option gateway:--unknown=1").expectFailure())
                 .contains("exited with status 2", "--unknown=1");
         assertThat(readManifest().nodes()).allMatch(node -> node.findProcess().isEmpty());
@@ -303,6 +362,16 @@ class ClusterIT {
 
     private ApiCaller selectWallet() throws IOException {
         return new ApiCaller(selectUrl(NodeRole.WALLET), readManifest().adminToken());
+    }
+
+    private List<String> listLeaseStates(ClusterNode gateway) throws IOException {
+        return selectWallet()
+                .getJson("/v1/cluster")
+                .path("leases")
+                .valueStream()
+                .filter(lease -> lease.path("gateway").asText().equals(gateway.name()))
+                .map(lease -> lease.path("state").asText())
+                .toList();
     }
 
     private Reply sendBidRequest(String body, String... headers) throws IOException {
