@@ -21,6 +21,15 @@ public final class ReplicaAdministrator {
     record ReplicaRow(
             String address, String name, String state, long term, long lastLogIndex, List<String> awaitedPeers) {}
 
+    /** The replicas to add and to remove in one commit. */
+    public record MemberChange(List<Address> added, List<Address> removed) {
+        public MemberChange {
+            if (added.isEmpty() && removed.isEmpty()) {
+                throw new IllegalArgumentException("at least one replica to add or remove is required");
+            }
+        }
+    }
+
     private final RaftClient client;
     private final List<String> knownAddresses;
 
@@ -53,14 +62,11 @@ public final class ReplicaAdministrator {
         return ApiJson.MAPPER.valueToTree(Map.of("replicas", rows.values()));
     }
 
-    public void changeReplicas(List<Address> added, List<Address> removed) throws InterruptedException {
-        if (added.isEmpty() && removed.isEmpty()) {
-            throw new IllegalArgumentException("at least one replica to add or remove is required");
-        }
+    public void changeReplicas(MemberChange change) throws InterruptedException {
         client.changeMembers(
                 knownAddresses,
-                added.stream().map(Address::toString).toList(),
-                removed.stream().map(Address::toString).toList());
+                change.added().stream().map(Address::toString).toList(),
+                change.removed().stream().map(Address::toString).toList());
     }
 
     /** Returns once {@code target}, or any follower if it is null, is the leader. */

@@ -3,6 +3,7 @@ package com.saltmarsh.admin;
 import static com.saltmarsh.security.Scope.ADMIN;
 import static com.saltmarsh.security.Scope.READ_ONLY;
 
+import com.saltmarsh.admin.ReplicaAdministrator.MemberChange;
 import com.saltmarsh.http.HttpExchange;
 import com.saltmarsh.http.HttpHandler;
 import com.saltmarsh.http.HttpProblem;
@@ -42,26 +43,25 @@ public final class ReplicaApi {
 
     private void changeReplicas(HttpExchange exchange) throws InterruptedException {
         Exchanges.requireKnownParameters(exchange, "add", "remove");
-        administrator.changeReplicas(parseAddresses(exchange, "add"), parseAddresses(exchange, "remove"));
+        administrator.changeReplicas(Exchanges.parseInput(
+                () -> new MemberChange(parseAddresses(exchange, "add"), parseAddresses(exchange, "remove"))));
     }
 
     private void transferLeadership(HttpExchange exchange) throws InterruptedException {
         Exchanges.requireKnownParameters(exchange, "to");
         String target = exchange.getQueryParameter("to");
-        administrator.transferLeadership(target == null ? null : Address.parse(target));
+        administrator.transferLeadership(target == null ? null : parseAddress(target));
     }
 
     private void overrideVoteFilter(HttpExchange exchange) {
         Exchanges.requireKnownParameters(exchange, "replica");
-        administrator.overrideVoteFilter(Address.parse(Exchanges.requireParameter(exchange, "replica")));
+        administrator.overrideVoteFilter(parseAddress(Exchanges.requireParameter(exchange, "replica")));
     }
 
     private HttpHandler createHandler(HttpHandler change) {
         return exchange -> {
             try {
                 change.handle(exchange);
-            } catch (IllegalArgumentException exception) {
-                throw new HttpProblem(400, String.valueOf(exception.getMessage()));
             } catch (RaftRequestException exception) {
                 throw new HttpProblem(exception.isInvalidRequest() ? 409 : 503, String.valueOf(exception.getMessage()));
             }
@@ -72,6 +72,10 @@ public final class ReplicaApi {
                     exchange.getTokenName());
             sendReplicas(exchange);
         };
+    }
+
+    private static Address parseAddress(String text) {
+        return Exchanges.parseInput(() -> Address.parse(text));
     }
 
     /** Accepts both a comma-separated list and a repeated parameter. */

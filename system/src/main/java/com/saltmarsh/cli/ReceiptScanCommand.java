@@ -2,8 +2,8 @@ package com.saltmarsh.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MappingIterator;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import com.saltmarsh.admin.client.AdminClient;
+import com.saltmarsh.http.ApiJson;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -19,7 +19,7 @@ abstract class ReceiptScanCommand extends AdminApiCommand {
         try (InputStream body = client.sendRequest(method, target, Map.of(), BodyPublishers.noBody())
                         .body();
                 MappingIterator<JsonNode> lines =
-                        new ObjectMapper().readerFor(JsonNode.class).readValues(body)) {
+                        ApiJson.MAPPER.readerFor(JsonNode.class).readValues(body)) {
             JsonNode line = lines.nextValue();
             for (; line.has("records_read"); line = lines.nextValue()) {
                 long recordCount = line.path("records_read").asLong();

@@ -3,6 +3,7 @@ package com.saltmarsh.cli;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.saltmarsh.admin.ReplicaAdministrator;
+import com.saltmarsh.admin.ReplicaAdministrator.MemberChange;
 import com.saltmarsh.admin.client.AdminClient;
 import com.saltmarsh.node.DataDirectory;
 import com.saltmarsh.raft.ClusterIdentity;
@@ -191,7 +192,7 @@ final class ReplicaCommands {
 
         @Override
         void callRaftPorts(ReplicaAdministrator administrator) throws InterruptedException {
-            administrator.changeReplicas(added, removed);
+            administrator.changeReplicas(new MemberChange(added, removed));
         }
 
         @Override

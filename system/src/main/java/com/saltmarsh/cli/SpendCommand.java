@@ -2,8 +2,8 @@ package com.saltmarsh.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MappingIterator;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import com.saltmarsh.admin.client.AdminClient;
+import com.saltmarsh.http.ApiJson;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -30,7 +30,7 @@ final class SpendCommand extends AdminApiCommand {
                 new TextTable("CAMPAIGN", "BUDGET", "SPENT", "LEASED", "IN_DOUBT", "AVAILABLE", "PRESUMED", "AS_OF");
         int staleCount = 0;
         try (MappingIterator<JsonNode> reports =
-                new ObjectMapper().readerFor(JsonNode.class).readValues(client.openStream(target))) {
+                ApiJson.MAPPER.readerFor(JsonNode.class).readValues(client.openStream(target))) {
             while (reports.hasNextValue()) {
                 JsonNode report = reports.nextValue();
                 staleCount += report.path("stale").asBoolean() ? 1 : 0;

@@ -4,10 +4,10 @@ import com.alibaba.fastjson2.JSON;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.saltmarsh.campaign.JsonErrors;
+import com.saltmarsh.http.ApiJson;
 import com.saltmarsh.security.PrivateFiles;
 import com.saltmarsh.security.Scope;
 import com.saltmarsh.security.Token;
@@ -34,8 +34,8 @@ public record ClusterManifest(
     static final int VERSION = 1;
     static final String FILE_NAME = "cluster.json";
     static final String SECRETS_DIRECTORY_NAME = "secrets";
-    private static final ObjectMapper JSON = new ObjectMapper()
-            .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+    private static final ObjectMapper JSON = ApiJson.MAPPER
+            .copy()
             .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
             .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
             .enable(SerializationFeature.INDENT_OUTPUT);

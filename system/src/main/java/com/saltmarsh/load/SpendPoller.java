@@ -2,10 +2,8 @@ package com.saltmarsh.load;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.MappingIterator;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
-import com.fasterxml.jackson.databind.PropertyNamingStrategies;
-import com.fasterxml.jackson.datatype.jsr310.JavaTimeModule;
+import com.saltmarsh.http.ApiJson;
 import com.saltmarsh.load.BlockingHttpClient.Reply;
 import com.saltmarsh.load.record.RecordWriter;
 import com.saltmarsh.load.record.SpendPoll;
@@ -30,11 +28,9 @@ final class SpendPoller {
     /** The permitted report lag, plus the rounding of recorded latencies. */
     private static final Duration FINAL_POLL_DELAY = Duration.ofMillis(2_100);
 
-    private static final ObjectReader REPORT_READER = new ObjectMapper()
-            .registerModule(new JavaTimeModule())
-            .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-            .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-            .readerFor(ReportJson.class);
+    private static final ObjectReader REPORT_READER = ApiJson.createTimeMapper()
+            .readerFor(ReportJson.class)
+            .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 
     record ReportJson(
             String campaignId,

@@ -3,10 +3,9 @@ package com.saltmarsh.verify;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.MappingIterator;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
-import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.saltmarsh.campaign.JsonErrors;
+import com.saltmarsh.http.ApiJson;
 import com.saltmarsh.load.record.Bid;
 import com.saltmarsh.load.record.Exchange;
 import com.saltmarsh.load.workload.Workload;
@@ -24,11 +23,10 @@ import java.util.HexFormat;
 
 /** Checks that each received bid has one receipt, and that no other request that was answered has a confirmed one. */
 final class ReceiptChecker {
-    private static final ObjectReader RECEIPT_READER = new ObjectMapper()
-            .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-            .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-            .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
-            .readerFor(ReceiptJson.class);
+    private static final ObjectReader RECEIPT_READER = ApiJson.MAPPER
+            .readerFor(ReceiptJson.class)
+            .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+            .with(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES);
 
     record ReceiptJson(String bidId, String campaignId, String requestId, long priceMicros, String status) {}
 
