@@ -5,7 +5,7 @@ package com.saltmarsh.protocol.cell;
  * early, so that a gateway that gets little CPU time sheds requests instead of letting all of them time out.
  */
 final class InFlightLimit {
-    static final int MAX_LIMIT = 8192;
+    private static final int MAX_LIMIT = 8192;
 
     /** The range of a request's work after its dispatch. The upper end keeps a slow network from causing shedding. */
     private static final long MIN_SERVICE_NANOS = 20_000;

@@ -23,7 +23,7 @@ final class RequestPipeline {
     private static final int MAX_DISPATCH_COUNT = 3;
 
     /** Each response is a system call. Between these many, the event loop serves the bidders and the log. */
-    private static final int MAX_RESPONSES_PER_POLL = 64;
+    private static final int MAX_RESPONSES_PER_POLL = 32;
     /** Each batch of pending receipts costs a commit on every replica, so a longer deadline gets fewer batches. */
     private static final long MAX_PENDING_INTERVAL_NANOS = 5_000_000;
 
@@ -55,11 +55,7 @@ final class RequestPipeline {
     /** Requests whose bids are stored and not sent yet. */
     private final ArrayDeque<PendingRequest> sendQueue = new ArrayDeque<>();
 
-    /**
-     * Callers that get an overload no-bid. It costs almost as much as a bid, so it waits until no bid does, which also
-     * slows callers that have a bounded number of connections.
-     */
-    private final ArrayDeque<Caller> shedQueue = new ArrayDeque<>();
+    private final ShedQueue shedQueue = new ShedQueue();
 
     private final InFlightLimit inFlightLimit;
     /** The moving average of the time from appending a receipt until its bid may be sent. */
@@ -121,7 +117,7 @@ final class RequestPipeline {
         } else if (nowNanos - request.cutoffNanos >= 0) {
             caller.sendNoBid(NoBidReason.OVERLOAD);
         } else if (isOverloaded(nowNanos)) {
-            shedRequest(caller);
+            shedQueue.addCaller(caller);
         } else {
             startAuction(request, nowNanos);
         }
@@ -133,20 +129,13 @@ final class RequestPipeline {
                         && nowNanos - sendQueue.getFirst().arrivalNanos > deadlineNanos / 2);
     }
 
-    private void shedRequest(Caller caller) {
-        shedQueue.add(caller);
-        if (shedQueue.size() > InFlightLimit.MAX_LIMIT) {
-            shedQueue.remove().sendNoBid(NoBidReason.OVERLOAD);
-        }
-    }
-
     private void startAuction(PendingRequest request, long nowNanos) {
         inFlightCount++;
         if (tryDispatch(request, nowNanos)) {
             hedger.addRequest(request);
             cutoffQueue.add(request);
         } else if (router.countRoutableStreams() > 0) {
-            shedRequest(finishRequest(request));
+            shedQueue.addCaller(finishRequest(request));
         } else {
             sendNoBid(request, NoBidReason.UNAVAILABLE);
         }
@@ -234,15 +223,12 @@ final class RequestPipeline {
         }
     }
 
-    /** Sends bids first, and at least one overload no-bid. Returns the delay until the next response is due. */
+    /** Returns the delay until the next response is due. */
     long sendResponses() {
-        int remainingCount = MAX_RESPONSES_PER_POLL;
-        for (; remainingCount > 1 && !sendQueue.isEmpty(); remainingCount--) {
+        for (int count = 0; count < MAX_RESPONSES_PER_POLL && !sendQueue.isEmpty(); count++) {
             answerStoredRequest(sendQueue.remove());
         }
-        for (; remainingCount > 0 && !shedQueue.isEmpty(); remainingCount--) {
-            shedQueue.remove().sendNoBid(NoBidReason.OVERLOAD);
-        }
+        shedQueue.sendNextNoBids();
         return sendQueue.isEmpty() && shedQueue.isEmpty() ? Long.MAX_VALUE : 0;
     }
 
@@ -291,8 +277,7 @@ final class RequestPipeline {
 
     /** Answers every request in flight with a no-bid. */
     void abortRequests() {
-        shedQueue.forEach(caller -> caller.sendNoBid(NoBidReason.OVERLOAD));
-        shedQueue.clear();
+        shedQueue.sendAllNoBids();
         cutoffQueue.stream()
                 .filter(request -> !request.isAnswered())
                 .forEach(request -> sendNoBid(request, NoBidReason.UNAVAILABLE));
