@@ -20,6 +20,9 @@ final class AuctionOracle {
     private static final long EDIT_DELAY_NANOS = 50_000_000;
 
     final MissCounter missesAtFivePercent;
+    /** Omits timeout, overload and unavailable no-bids, as {@code saltmarsh verify} does. */
+    final MissCounter missesWithoutTimeouts;
+
     /** Omits a miss if the campaign's last 5% is reached by responses that are already on their way. */
     final MissCounter settledMisses;
 
@@ -46,6 +49,7 @@ final class AuctionOracle {
         lastLossNanos = new long[campaigns.length];
         editEffectiveNanos = new long[campaigns.length];
         missesAtFivePercent = new MissCounter(campaigns.length, 5);
+        missesWithoutTimeouts = new MissCounter(campaigns.length, 5);
         settledMisses = new MissCounter(campaigns.length, 5);
         missesWithEditDelay = new MissCounter(campaigns.length, 5);
         missesAtOnePercent = new MissCounter(campaigns.length, 1);
@@ -73,7 +77,7 @@ final class AuctionOracle {
      * Charges {@code winner}, which is null for a no-bid. The best campaign with a higher price and 5% (1%) left has a
      * miss, even if a still better one with less left should have won.
      */
-    void recordResponse(BidRequest request, @Nullable Candidate winner) {
+    void recordResponse(BidRequest request, @Nullable Candidate winner, boolean answered) {
         long winningMicros = winner == null ? 0 : winner.priceMicros();
         MatchCursor cursor = index.match(request, 0, scheduler.getEpochMillis());
         boolean lossCounted = false;
@@ -93,6 +97,9 @@ final class AuctionOracle {
                 countedAtOnePercent =
                         countedAtOnePercent || tryCountImpression(missesAtOnePercent, campaignIndex, true);
                 countedAtFivePercent = tryCountImpression(missesAtFivePercent, campaignIndex, true);
+                if (answered) {
+                    tryCountImpression(missesWithoutTimeouts, campaignIndex, true);
+                }
                 if (countedAtFivePercent) {
                     scheduler.scheduleAfter(
                             REORDERING_NANOS, () -> tryCountImpression(settledMisses, campaignIndex, true));
@@ -132,6 +139,7 @@ final class AuctionOracle {
 
     private void chargeWinner(int campaignIndex, long priceMicros) {
         tryCountImpression(missesAtFivePercent, campaignIndex, false);
+        tryCountImpression(missesWithoutTimeouts, campaignIndex, false);
         tryCountImpression(settledMisses, campaignIndex, false);
         tryCountImpression(missesWithEditDelay, campaignIndex, false);
         tryCountImpression(missesAtOnePercent, campaignIndex, false);

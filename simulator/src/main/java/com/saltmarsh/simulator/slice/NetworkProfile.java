@@ -2,8 +2,11 @@ package com.saltmarsh.simulator.slice;
 
 import com.saltmarsh.simulator.cluster.Latencies;
 import com.saltmarsh.simulator.cluster.Latencies.Distribution;
+import com.saltmarsh.simulator.cluster.Scheduler;
 import com.saltmarsh.simulator.cluster.SimulatedNode;
 import java.time.Duration;
+import java.util.function.LongConsumer;
+import java.util.random.RandomGenerator;
 
 /** How the delays of a {@link SliceSimulation} vary around their configured values. */
 enum NetworkProfile {
@@ -14,7 +17,9 @@ enum NetworkProfile {
     /** As {@link #UNIFORM}, but every eighth gateway is too far from the wallet for any grant to fit the deadline. */
     DISTANT,
     /** As {@link #DISTANT}, with a long tail on every delay, and a limit on the wallet's packet rate. */
-    TUNNELED;
+    TUNNELED,
+    /** Every delay has a long tail, and each process and disk stalls at random, as on a busy virtual machine. */
+    STALLING;
 
     private static final long SYNC_MICROS = 500;
     private static final int GATEWAYS_PER_DISTANT_GATEWAY = 8;
@@ -23,6 +28,12 @@ enum NetworkProfile {
     private static final int WALLET_PACKETS_PER_CELL_SECOND = 250;
 
     private static final double STALL_PROBABILITY = 0.01;
+
+    // Pareto-distributed stalls: about 40 a minute exceed 7 ms, and 2.5 exceed 40 ms. See journal/stalls.md.
+    private static final long MEAN_STALL_INTERVAL_NANOS = 200_000_000;
+    private static final long MIN_STALL_NANOS = 2_000_000;
+    private static final double MAX_STALL_NANOS = 100_000_000;
+    private static final double STALL_SHAPE = 1.6;
 
     Latencies createLatencies(long roundTripMicros, long commitMicros) {
         return new Latencies(
@@ -44,11 +55,29 @@ enum NetworkProfile {
         }
     }
 
+    void scheduleStalls(SimulatedNode node, Scheduler scheduler) {
+        if (this == STALLING) {
+            scheduleNextStall(node, scheduler, nanos -> node.getProcess().pauseFor(Duration.ofNanos(nanos)));
+            scheduleNextStall(node, scheduler, nanos -> node.getDisk().stallUntil(scheduler.getNanos() + nanos));
+        }
+    }
+
+    private static void scheduleNextStall(SimulatedNode node, Scheduler scheduler, LongConsumer stall) {
+        RandomGenerator random = scheduler.getRandom();
+        scheduler.scheduleAfter((long) (MEAN_STALL_INTERVAL_NANOS * random.nextExponential()), () -> {
+            if (node.isUp()) {
+                stall.accept((long) Math.min(
+                        MAX_STALL_NANOS, MIN_STALL_NANOS * StrictMath.exp(random.nextExponential() / STALL_SHAPE)));
+                scheduleNextStall(node, scheduler, stall);
+            }
+        });
+    }
+
     private Distribution createDistribution(long micros) {
         return switch (this) {
             case CONSTANT -> _ -> micros * 1000;
             case UNIFORM, DISTANT -> Distribution.createUniform(micros * 9 / 10, micros * 11 / 10);
-            case TUNNELED ->
+            case TUNNELED, STALLING ->
                 random -> {
                     double tailScale = random.nextDouble() < STALL_PROBABILITY ? 2 : 0.25;
                     return (long) (micros * 1000 * (1 + tailScale * random.nextExponential()));

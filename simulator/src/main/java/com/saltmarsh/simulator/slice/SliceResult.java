@@ -10,6 +10,7 @@ import java.util.Map;
 /**
  * What one {@link SliceSimulation} measured.
  *
+ * @param missesWithoutTimeouts those of {@code missesAtFivePercent} that are not lost requests
  * @param settledMisses those of {@code missesAtFivePercent} whose campaign still had 5% left 1 ms later
  * @param missesWithEditDelay {@code missesAtFivePercent} plus those within 50 ms of a raise or a resumption
  * @param exhaustedCount the campaigns that had enough demand for their budgets one second before the end
@@ -21,6 +22,7 @@ record SliceResult(
         SliceWorkload workload,
         SliceConfig config,
         MissCounter.Summary missesAtFivePercent,
+        MissCounter.Summary missesWithoutTimeouts,
         MissCounter.Summary settledMisses,
         MissCounter.Summary missesWithEditDelay,
         MissCounter.Summary missesAtOnePercent,
@@ -84,6 +86,7 @@ record SliceResult(
                 %s, %s grants, seed %d: %s
                   misses     at 5%% left %s; net of responses in flight %s
                              with the delay of edits %s; at 1%% left %s
+                             without lost requests %s
                   exhausted  %d campaigns, at most %.2f prices left; paused or ended campaigns hold %d micros
                   requests   %d, %d lost, %.2f%% bid for %d USD; funded by bidder %.2f%%, cell %.2f%%, on demand %.3f%%
                   wallet     %d messages/s %s
@@ -98,6 +101,7 @@ record SliceResult(
                 formatMisses(settledMisses),
                 formatMisses(missesWithEditDelay),
                 formatMisses(missesAtOnePercent),
+                formatMisses(missesWithoutTimeouts),
                 exhaustedCount,
                 maxRemainingPrices,
                 inactiveLeasedMicros,

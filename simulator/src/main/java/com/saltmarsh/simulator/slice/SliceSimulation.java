@@ -115,6 +115,7 @@ final class SliceSimulation {
                 kind,
                 config,
                 oracle.missesAtFivePercent.createSummary(),
+                oracle.missesWithoutTimeouts.createSummary(),
                 oracle.settledMisses.createSummary(),
                 oracle.missesWithEditDelay.createSummary(),
                 oracle.missesAtOnePercent.createSummary(),
@@ -144,6 +145,7 @@ final class SliceSimulation {
 
     private void configureNetwork() {
         cluster.listNodes(Role.WALLET).forEach(wallet -> config.network().configureWallet(wallet, config.cellCount()));
+        cluster.listNodes().forEach(node -> config.network().scheduleStalls(node, scheduler));
         List<SimulatedNode> nodes = cluster.listNodes(Role.GATEWAY);
         for (int index = 0; index < nodes.size(); index++) {
             config.network().configureGateway(nodes.get(index), index);
@@ -262,16 +264,14 @@ final class SliceSimulation {
 
         @Override
         public void sendBids(String requestId, List<Bid> bids) {
-            answeredCount++;
             bidCounts.merge(bids.getFirst().source(), 1L, Long::sum);
 
-            recordResponse(bids.getFirst().candidate());
+            recordResponse(bids.getFirst().candidate(), true);
         }
 
         @Override
         public void sendNoBid(NoBidReason reason) {
-            answeredCount += reason == NoBidReason.NO_MATCH || reason == NoBidReason.BUDGET ? 1 : 0;
-            recordResponse(null);
+            recordResponse(null, reason == NoBidReason.NO_MATCH || reason == NoBidReason.BUDGET);
         }
 
         @Override
@@ -279,9 +279,10 @@ final class SliceSimulation {
             throw new CheckFailure("answers: a valid request was rejected with error=%s", error);
         }
 
-        private void recordResponse(@Nullable Candidate winner) {
+        private void recordResponse(@Nullable Candidate winner, boolean answered) {
+            answeredCount += answered ? 1 : 0;
             sharedIndex.removeRequest(body);
-            oracle.recordResponse(request, winner);
+            oracle.recordResponse(request, winner, answered);
         }
     }
 }
