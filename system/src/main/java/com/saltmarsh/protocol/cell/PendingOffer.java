@@ -6,7 +6,7 @@ import com.saltmarsh.protocol.model.Offer;
 import com.saltmarsh.protocol.model.Receipt;
 import org.jspecify.annotations.Nullable;
 
-/** An offer from its arrival at the gateway until it is reported. */
+/** An offer from its arrival at the gateway until two nodes have its outcome. */
 final class PendingOffer {
     /** The money that is set aside for the offer. */
     record Funding(

@@ -20,6 +20,13 @@ final class UnreportedOffers {
     private final LeaseLog log;
     private final ArrayDeque<PendingOffer> offers = new ArrayDeque<>();
     private final ArrayDeque<Checkpoint> committedCheckpoints = new ArrayDeque<>();
+
+    // The spend of the unreported offers below summedSequence. Summing early spares a collection from copying them.
+    private Amounts sliceSpend = new Amounts();
+    private Amounts grantSpend = new Amounts();
+    private long summedSequence;
+    private long summedPosition;
+
     private long reportedSequence;
     private long reportedPosition;
     private long committedSequence;
@@ -37,9 +44,9 @@ final class UnreportedOffers {
     }
 
     void addOffer(PendingOffer pending) {
-        if (pending.offer.sequence() != reportedSequence + offers.size()) {
+        if (pending.offer.sequence() != summedSequence + offers.size()) {
             throw new InvariantViolation("streamId=%d: sequence=%d, expected %d"
-                    .formatted(streamId, pending.offer.sequence(), reportedSequence + offers.size()));
+                    .formatted(streamId, pending.offer.sequence(), summedSequence + offers.size()));
         }
         offers.add(pending);
     }
@@ -50,40 +57,58 @@ final class UnreportedOffers {
 
     void onAcknowledged(long decidedSequence) {
         acknowledgedSequence = decidedSequence;
+        sumReplicatedOffers();
     }
 
     /** Removes the longest reportable prefix, and returns its spend. */
     StreamRange takeRange(boolean streamEnded) {
-        long fromSequence = reportedSequence;
-        var sliceSpend = new Amounts();
-        var grantSpend = new Amounts();
+        sumReplicatedOffers();
         List<Receipt> unsyncedBids = new ArrayList<>();
-        while (!offers.isEmpty() && isReportable(offers.getFirst())) {
-            PendingOffer pending = offers.remove();
-            reportedSequence++;
-            reportedPosition = Math.max(reportedPosition, pending.outcomePosition);
-            PendingOffer.Funding funding = pending.funding;
-            if (funding != null) {
-                (funding.source() == FundingSource.ON_DEMAND ? grantSpend : sliceSpend)
-                        .addMerged(funding.account().campaignIndex, funding.priceMicros());
-                if (pending.outcomePosition > log.getSyncedPosition()) {
-                    unsyncedBids.add(Objects.requireNonNull(pending.receipt));
-                }
+        // A stalled disk must not hide sent bids from spend reports. Their receipts are synced already.
+        while (log.isStalled() && summedSequence < Math.min(acknowledgedSequence, sentSequence)) {
+            PendingOffer pending = sumOldestOffer();
+            if (pending.funding != null && pending.outcomePosition > log.getSyncedPosition()) {
+                unsyncedBids.add(Objects.requireNonNull(pending.receipt));
             }
         }
-        boolean closed = streamEnded && offers.isEmpty() && reportedPosition <= log.getBackedUpPosition();
-        return new StreamRange(streamId, fromSequence, reportedSequence, sliceSpend, grantSpend, unsyncedBids, closed);
+        boolean closed = streamEnded && offers.isEmpty() && summedPosition <= log.getBackedUpPosition();
+        var range =
+                new StreamRange(streamId, reportedSequence, summedSequence, sliceSpend, grantSpend, unsyncedBids, closed);
+        reportedSequence = summedSequence;
+        reportedPosition = summedPosition;
+        sliceSpend = new Amounts();
+        grantSpend = new Amounts();
+        return range;
+    }
+
+    private void sumReplicatedOffers() {
+        while (!offers.isEmpty() && isOutcomeReplicated(offers.getFirst())) {
+            sumOldestOffer();
+        }
     }
 
     /** The ledger must stay reconcilable with the receipts, so an outcome is reported only once two nodes have it. */
-    private boolean isReportable(PendingOffer pending) {
-        if (!pending.decided || pending.outcomePosition <= log.getBackedUpPosition()) {
-            return pending.decided;
+    private boolean isOutcomeReplicated(PendingOffer pending) {
+        long storedPosition = summedSequence < acknowledgedSequence
+                ? Math.max(log.getSyncedPosition(), log.getBackedUpPosition())
+                : log.getBackedUpPosition();
+        return pending.decided && pending.outcomePosition <= storedPosition;
+    }
+
+    private PendingOffer sumOldestOffer() {
+        PendingOffer pending = offers.remove();
+        if (!pending.decided) {
+            throw new InvariantViolation(
+                    "streamId=%d: sequence=%d is acknowledged, but undecided".formatted(streamId, summedSequence));
         }
-        // A stalled disk must not hide sent bids from spend reports. Their receipts are synced already.
-        return reportedSequence < acknowledgedSequence
-                && (pending.outcomePosition <= log.getSyncedPosition()
-                        || (log.isStalled() && reportedSequence < sentSequence));
+        summedSequence++;
+        summedPosition = Math.max(summedPosition, pending.outcomePosition);
+        PendingOffer.Funding funding = pending.funding;
+        if (funding != null) {
+            (funding.source() == FundingSource.ON_DEMAND ? grantSpend : sliceSpend)
+                    .addMerged(funding.account().campaignIndex, funding.priceMicros());
+        }
+        return pending;
     }
 
     void onReportCommitted() {
@@ -103,7 +128,7 @@ final class UnreportedOffers {
     }
 
     long countRetainedOffers() {
-        return reportedSequence + offers.size() - releasedSequence;
+        return summedSequence + offers.size() - releasedSequence;
     }
 
     /** Remembers the bids that have been sent so far, for {@link #isBarrierReported}. */
