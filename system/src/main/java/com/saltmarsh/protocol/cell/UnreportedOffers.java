@@ -72,8 +72,8 @@ final class UnreportedOffers {
             }
         }
         boolean closed = streamEnded && offers.isEmpty() && summedPosition <= log.getBackedUpPosition();
-        var range =
-                new StreamRange(streamId, reportedSequence, summedSequence, sliceSpend, grantSpend, unsyncedBids, closed);
+        var range = new StreamRange(
+                streamId, reportedSequence, summedSequence, sliceSpend, grantSpend, unsyncedBids, closed);
         reportedSequence = summedSequence;
         reportedPosition = summedPosition;
         sliceSpend = new Amounts();
