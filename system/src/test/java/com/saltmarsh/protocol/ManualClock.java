@@ -3,7 +3,7 @@ package com.saltmarsh.protocol;
 import java.time.Duration;
 
 /** A clock that only a test advances. */
-final class ManualClock implements Clock {
+public final class ManualClock implements Clock {
     private long nanos;
 
     @Override
@@ -14,6 +14,10 @@ final class ManualClock implements Clock {
     @Override
     public long getEpochMillis() {
         return 1_000_000 + nanos / 1_000_000;
+    }
+
+    public void advanceTime(Duration duration) {
+        nanos += duration.toNanos();
     }
 
     /** Advances tick by tick, so that {@code node} does not take the time for a local pause. */

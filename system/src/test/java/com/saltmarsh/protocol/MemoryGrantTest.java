@@ -28,6 +28,7 @@ class MemoryGrantTest {
     private final WalletFixture.Gateway first = wallet.openLease("first", GrantMode.MEMORY);
     private final WalletFixture.Gateway second = wallet.openLease("second", GrantMode.MEMORY);
     private final LedgerStream firstStream = first.openStream("first-bidder");
+    private final LedgerStream siblingStream = first.openStream("sibling-bidder");
     private final LedgerStream secondStream = second.openStream("second-bidder");
 
     @Test
@@ -63,6 +64,44 @@ class MemoryGrantTest {
 
         wallet.commitAll();
         assertThat(second.requestGrants(secondStream, 1)).hasSize(1);
+    }
+
+    @Test
+    void reportMovesCancelledGrantsToTheOffersThatUsedThem() {
+        switchBothCells();
+        first.requestGrants(firstStream, 3);
+        second.requestGrants(secondStream, 297);
+        var sentOffer = new StreamRange(
+                siblingStream.getId(), 0, 1, new Amounts(), WalletFixture.createAmounts(PRICE), List.of(), false);
+        List<Grant> grants = List.of(
+                Grant.createCancellation(firstStream.getId(), 0, 0),
+                Grant.createCancellation(firstStream.getId(), 1, 0),
+                Grant.createCancellation(firstStream.getId(), 2, 0),
+                new Grant(siblingStream.getId(), 1, 0, PRICE));
+
+        wallet.replica.onMessage(
+                first.connection, first.createReport(1, first.lease.getGrantTerm(), List.of(sentOffer), grants));
+        var voidOffers = new StreamRange(firstStream.getId(), 0, 3, new Amounts(), new Amounts(), List.of(), false);
+        wallet.replica.onMessage(
+                first.connection, first.createReport(1, first.lease.getGrantTerm(), List.of(voidOffers), List.of()));
+        wallet.commitAll();
+
+        assertThat(wallet.getSpend().spentMicros()).isEqualTo(PRICE);
+        assertThat(first.lease.getHeldMicros(0)).isEqualTo(PRICE);
+        assertThat(wallet.getSpend().availableMicros()).isEqualTo(PRICE);
+    }
+
+    @Test
+    void cancellationOfALostGrantReleasesNothing() {
+        first.leaseSlice(PRICE, 1);
+        switchBothCells();
+        first.requestGrants(firstStream, 1);
+        wallet.startTerm();
+
+        first.sendSwitchReport(List.of(Grant.createCancellation(firstStream.getId(), 0, 0)));
+        wallet.commitAll();
+
+        assertThat(wallet.getSpend().leasedMicros()).isEqualTo(PRICE);
     }
 
     @Test

@@ -55,20 +55,23 @@ enum NetworkProfile {
         }
     }
 
-    void scheduleStalls(SimulatedNode node, Scheduler scheduler) {
+    /** {@code random} is not the scheduler's, so that two versions of the protocol get the same stalls. */
+    void scheduleStalls(SimulatedNode node, Scheduler scheduler, RandomGenerator random) {
         if (this == STALLING) {
-            scheduleNextStall(node, scheduler, nanos -> node.getProcess().pauseFor(Duration.ofNanos(nanos)));
-            scheduleNextStall(node, scheduler, nanos -> node.getDisk().stallUntil(scheduler.getNanos() + nanos));
+            scheduleNextStall(
+                    node, scheduler, random, nanos -> node.getProcess().pauseFor(Duration.ofNanos(nanos)));
+            scheduleNextStall(
+                    node, scheduler, random, nanos -> node.getDisk().stallUntil(scheduler.getNanos() + nanos));
         }
     }
 
-    private static void scheduleNextStall(SimulatedNode node, Scheduler scheduler, LongConsumer stall) {
-        RandomGenerator random = scheduler.getRandom();
+    private static void scheduleNextStall(
+            SimulatedNode node, Scheduler scheduler, RandomGenerator random, LongConsumer stall) {
         scheduler.scheduleAfter((long) (MEAN_STALL_INTERVAL_NANOS * random.nextExponential()), () -> {
             if (node.isUp()) {
                 stall.accept((long) Math.min(
                         MAX_STALL_NANOS, MIN_STALL_NANOS * StrictMath.exp(random.nextExponential() / STALL_SHAPE)));
-                scheduleNextStall(node, scheduler, stall);
+                scheduleNextStall(node, scheduler, random, stall);
             }
         });
     }

@@ -32,6 +32,7 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -145,7 +146,10 @@ final class SliceSimulation {
 
     private void configureNetwork() {
         cluster.listNodes(Role.WALLET).forEach(wallet -> config.network().configureWallet(wallet, config.cellCount()));
-        cluster.listNodes().forEach(node -> config.network().scheduleStalls(node, scheduler));
+        var stallRandom = new SplittableRandom(config.seed()).split();
+        cluster.listNodes().stream()
+                .sorted(Comparator.comparing(SimulatedNode::getName))
+                .forEach(node -> config.network().scheduleStalls(node, scheduler, stallRandom));
         List<SimulatedNode> nodes = cluster.listNodes(Role.GATEWAY);
         for (int index = 0; index < nodes.size(); index++) {
             config.network().configureGateway(nodes.get(index), index);

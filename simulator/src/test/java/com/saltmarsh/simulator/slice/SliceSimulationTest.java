@@ -64,9 +64,24 @@ class SliceSimulationTest {
     }
 
     @Test
+    void missesFewerImpressionsThanTimeOutWhenNodesStall() {
+        var config = new SliceConfig(1, GrantMode.MEMORY, 20_000, 5, 8, 16, 20_000, 500, 2500, NetworkProfile.STALLING);
+
+        SliceResult result = new SliceSimulation(SliceWorkload.CASCADE, config).runWorkload();
+
+        assertThat(result.exhaustedCount()).isPositive();
+        assertThat(result.missesWithoutTimeouts().missCount())
+                .as(result::formatReport)
+                .isLessThan(result.lostRequestCount());
+        assertThat(result.maxRemainingPrices()).isLessThanOrEqualTo(1);
+    }
+
+    @Test
     void spendsBudgetToLastPriceWhenNoGrantFitsDeadline() {
         SliceResult result = runSmallCluster(SliceWorkload.SCALING, GrantMode.COMMITTED, 20_000);
-        assertThat(result.bidCounts()).doesNotContainKey(FundingSource.ON_DEMAND);
+        assertThat(result.computeFundedPercent(FundingSource.ON_DEMAND))
+                .as("late grants that other offers used")
+                .isLessThan(0.01);
         assertThat(result.exhaustedCount()).isPositive();
         assertThat(result.maxRemainingPrices()).as(result::formatReport).isLessThan(1);
     }

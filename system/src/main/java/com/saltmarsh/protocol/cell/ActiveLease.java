@@ -47,22 +47,23 @@ final class ActiveLease {
         ticker = new Ticker(clock);
         wallet = new CellWallet(ticker);
         log = new LeaseLog(id, receiptLog, ticker);
-        throttle = new GrantThrottle(ticker);
-        runnerUpDelay = new RunnerUpDelay(clock, config.deadline().toNanos());
+        throttle = new GrantThrottle(ticker, clock);
+        runnerUpDelay = new RunnerUpDelay(wallet, clock, config.deadline().toNanos());
         var planner = new AdvancePlanner(wallet, throttle, clock);
-        reporter = new SpendReporter(id, config, clock, link, wallet, planner, log, streams);
+        var unusedGrants = new UnusedGrants(wallet);
+        reporter = new SpendReporter(id, config, clock, link, wallet, unusedGrants, planner, log, streams);
         router = new StreamRouter(streams, config.deadline().toNanos());
         var funder = new OfferFunder(
                 id,
                 wallet,
+                unusedGrants,
                 throttle,
                 planner,
-                runnerUpDelay,
                 reporter,
                 link,
                 ticker,
                 config.deadline().toNanos());
-        pipeline = new RequestPipeline(id, config, clock, link, router, funder, reporter, log);
+        pipeline = new RequestPipeline(id, config, clock, link, router, funder, runnerUpDelay, reporter, log);
         streamTable = new StreamTable(streams, wallet, pipeline, log, ticker, listener);
         for (int campaignIndex = 0; campaignIndex < catalog.size(); campaignIndex++) {
             if (catalog.getEntry(campaignIndex).revision() != 0) {
@@ -96,6 +97,7 @@ final class ActiveLease {
     }
 
     void applyReply(ReportReply reply) {
+        throttle.onWalletReply();
         requiredCatalogVersion = Math.min(requiredCatalogVersion, reply.catalogVersion());
         if (isServing()) {
             streamTable.updateStreams(reply);
@@ -103,10 +105,10 @@ final class ActiveLease {
     }
 
     void applyNotice(BudgetNotice notice) {
-        wallet.applyNotice(notice);
         if (!notice.complete() && !throttle.isActive()) {
             runnerUpDelay.recordExhaustions(notice.exhaustionChanges());
         }
+        wallet.applyNotice(notice);
     }
 
     long poll(boolean warmingUp) {

@@ -18,11 +18,17 @@ final class CellAccount {
     long heldMicros;
     /** The part of {@link #heldMicros} that is in bidders' slices. */
     long subleasedMicros;
+    /** This campaign's part of the {@link UnusedGrants}, which is not in {@link #heldMicros}. */
+    long unusedGrantMicros;
+
     /** The most that the wallet last allowed the cell to hold. */
     long limitMicros;
 
     /** The wallet has no money left for the campaign. */
     boolean exhausted;
+
+    /** The campaign has just run out. Bidders still list it, so that {@link RunnerUpDelay} recognizes its runners-up. */
+    boolean delaysRunnersUp;
     /** The balance includes an advance, so no recall applies before {@link #advanceEndNanos}. */
     boolean advanced;
 
@@ -68,7 +74,8 @@ final class CellAccount {
     }
 
     boolean isHiddenFromBidders() {
-        return suspended || (exhausted && !(advanced && canPayBidPrice()));
+        return unusedGrantMicros < getBidPriceMicros()
+                && (suspended || (exhausted && !delaysRunnersUp && !(advanced && canPayBidPrice())));
     }
 
     boolean canPayBidPrice() {

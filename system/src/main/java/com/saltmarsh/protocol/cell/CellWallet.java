@@ -144,6 +144,12 @@ final class CellWallet {
         }
     }
 
+    void changeUnusedGrants(int campaignIndex, long deltaMicros) {
+        CellAccount account = getAccount(campaignIndex);
+        account.unusedGrantMicros += deltaMicros;
+        updateVisibility(account);
+    }
+
     /** Counts an offer as demand, and starts the refills that it makes necessary at both levels. */
     void recordDemand(BidderSlices bidder, CellAccount account, long priceMicros) {
         account.addDemand(getDemandPeriod(), priceMicros);
@@ -271,7 +277,7 @@ final class CellWallet {
         }
     }
 
-    private void updateVisibility(CellAccount account) {
+    void updateVisibility(CellAccount account) {
         setHidden(account.campaignIndex, account.isHiddenFromBidders());
     }
 
@@ -383,7 +389,7 @@ final class CellWallet {
         return ticker.getRunningNanos() / SlicePolicy.DEMAND_HALF_LIFE_NANOS;
     }
 
-    private CellAccount getAccount(int campaignIndex) {
+    CellAccount getAccount(int campaignIndex) {
         return Objects.requireNonNull(accounts.get(campaignIndex));
     }
 }

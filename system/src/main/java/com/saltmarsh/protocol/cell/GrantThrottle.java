@@ -1,30 +1,41 @@
 package com.saltmarsh.protocol.cell;
 
+import com.saltmarsh.protocol.Clock;
 import com.saltmarsh.protocol.Ticker;
 
 /**
  * Detects that a cell's on-demand grants are late, and then limits their rate, because they may be what overloads the
  * leader. A throttled cell cannot tell whether the full rate would be late again, so it retries with exponential backoff.
+ *
+ * <p>A stall of the wallet or the gateway makes many grants late at once, and is over when their replies arrive. Grants
+ * are therefore sampled when a reply arrives, and all late grants of one sample count as one.
  */
 final class GrantThrottle {
     /** Out of the latest 32 grants. */
     private static final int LATE_GRANT_THRESHOLD = 4;
 
+    private static final long MIN_SAMPLE_INTERVAL_NANOS = 5_000_000;
     private static final long MIN_DURATION_NANOS = 250_000_000;
     private static final long MAX_DURATION_NANOS = 16_000_000_000L;
     private static final long GRANT_INTERVAL_NANOS = 20_000_000;
     private static final int GRANT_BURST_SIZE = 4;
 
     private final Ticker ticker;
+    private final Clock clock;
     /** One bit for each of the latest grants, which is set if it was late. */
     private int lateGrantBits;
 
+    private int timelyGrantCount;
+    private int lateGrantCount;
+    private long lastSampleNanos;
     private long durationNanos;
     private long endNanos;
     private long nextGrantNanos;
 
-    GrantThrottle(Ticker ticker) {
+    GrantThrottle(Ticker ticker, Clock clock) {
         this.ticker = ticker;
+        this.clock = clock;
+        this.lastSampleNanos = clock.getNanos();
     }
 
     boolean isActive() {
@@ -32,14 +43,32 @@ final class GrantThrottle {
     }
 
     void recordTimelyGrant() {
-        lateGrantBits <<= 1;
+        timelyGrantCount++;
     }
 
     void recordLateGrant() {
-        lateGrantBits = (lateGrantBits << 1) | 1;
-        if (Integer.bitCount(lateGrantBits) < LATE_GRANT_THRESHOLD) {
+        lateGrantCount++;
+    }
+
+    void onWalletReply() {
+        int grantCount = timelyGrantCount + lateGrantCount;
+        if (grantCount == 0 || clock.getNanos() - lastSampleNanos < MIN_SAMPLE_INTERVAL_NANOS) {
             return;
         }
+        if (lateGrantCount * Integer.SIZE < grantCount * LATE_GRANT_THRESHOLD) {
+            lateGrantBits = grantCount < Integer.SIZE ? lateGrantBits << grantCount : 0;
+        } else {
+            lateGrantBits = (lateGrantBits << 1) | 1;
+            if (Integer.bitCount(lateGrantBits) >= LATE_GRANT_THRESHOLD) {
+                extendThrottle();
+            }
+        }
+        lastSampleNanos = clock.getNanos();
+        timelyGrantCount = 0;
+        lateGrantCount = 0;
+    }
+
+    private void extendThrottle() {
         long nowNanos = ticker.getRunningNanos();
         if (!isActive()) {
             boolean recurred =

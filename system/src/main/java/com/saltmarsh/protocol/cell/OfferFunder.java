@@ -28,12 +28,15 @@ final class OfferFunder {
     /** This many grants in flight predict a refusal, which would arrive too late to lengthen the next offers. */
     private static final int GRANT_BURST_SIZE = 8;
 
+    /** A grant that arrives within this time after the deadline can still fund another offer. */
+    private static final long MAX_REUSABLE_DELAY_NANOS = 100_000_000;
+
     private record AwaitedGrant(PendingRequest request, PendingOffer pending, GrantRequest message) {}
 
     private final CellWallet wallet;
+    private final UnusedGrants unusedGrants;
     private final AdvancePlanner planner;
     private final GrantThrottle throttle;
-    private final RunnerUpDelay runnerUpDelay;
     private final SpendReporter reporter;
     private final Ticker ticker;
     private final WalletBatcher<AwaitedGrant> batcher;
@@ -43,22 +46,22 @@ final class OfferFunder {
     OfferFunder(
             long leaseId,
             CellWallet wallet,
+            UnusedGrants unusedGrants,
             GrantThrottle throttle,
             AdvancePlanner planner,
-            RunnerUpDelay runnerUpDelay,
             SpendReporter reporter,
             WalletLink link,
             Ticker ticker,
             long deadlineNanos) {
         this.wallet = wallet;
+        this.unusedGrants = unusedGrants;
         this.planner = planner;
         this.throttle = throttle;
-        this.runnerUpDelay = runnerUpDelay;
         this.reporter = reporter;
         this.ticker = ticker;
         this.batcher = new WalletBatcher<>(
                 link,
-                deadlineNanos,
+                deadlineNanos + MAX_REUSABLE_DELAY_NANOS,
                 (batchId, items) -> new GrantBatch(
                         leaseId,
                         batchId,
@@ -84,13 +87,12 @@ final class OfferFunder {
         }
         boolean fromBidder = collectDebit(pending);
         List<Candidate> candidates = pending.offer.candidates();
-        int localIndex = findLocalCandidate(candidates);
+        int localIndex = findLocalCandidate(pending);
         // Waiting for a wallet that does not answer would only delay the runner-up's bid.
         if (localIndex == 0
                 || (localIndex < candidates.size() && !reporter.isWalletResponsive())
                 || listGrantablePrices(candidates.subList(0, localIndex)).isEmpty()) {
             fundLocally(pending, localIndex, fromBidder && localIndex == 0 ? FundingSource.BIDDER : FundingSource.CELL);
-            runnerUpDelay.delayIfOvertaking(request, pending);
         } else if (!planner.isAwaitingPrice(candidates.getFirst()) && throttle.tryAcquireGrant()) {
             requestGrant(request, pending);
         } else {
@@ -171,7 +173,9 @@ final class OfferFunder {
 
     void voidOffer(PendingOffer pending) {
         PendingOffer.Funding funding = pending.funding;
-        if (funding != null && funding.source() != FundingSource.ON_DEMAND) {
+        if (funding != null && funding.source() == FundingSource.ON_DEMAND) {
+            unusedGrants.addGrant(pending, funding.account().campaignIndex, funding.priceMicros());
+        } else if (funding != null) {
             wallet.creditAccount(funding.account(), funding.priceMicros());
         }
         pending.funding = null;
@@ -189,16 +193,24 @@ final class OfferFunder {
                             ? grants.remove()
                             : null;
             if (pending.decided || !pending.awaitingGrant) {
-                reporter.requestEarlyReport(); // The grant stays leased until the offer is reported.
+                keepUnusedGrant(pending, grant);
                 continue;
             }
+            pending.awaitingGrant = false;
             throttle.recordTimelyGrant();
             cacheRefusals(pending.offer.candidates(), grant);
             if (grant == null || !tryUseGrant(pending, grant)) {
-                fundLocally(pending, findLocalCandidate(pending.offer.candidates()), FundingSource.CELL);
+                keepUnusedGrant(pending, grant);
+                fundLocally(pending, findLocalCandidate(pending), FundingSource.CELL);
             }
-            runnerUpDelay.delayIfOvertaking(awaited.request(), pending);
             stopAwaitingGrant(awaited, continuation);
+        }
+        throttle.onWalletReply();
+    }
+
+    private void keepUnusedGrant(PendingOffer pending, @Nullable Grant grant) {
+        if (grant != null) {
+            unusedGrants.addGrant(pending, grant.campaignIndex(), grant.priceMicros());
         }
     }
 
@@ -208,7 +220,6 @@ final class OfferFunder {
      * @param storedNanos the time by which a receipt that is appended now will be stored
      */
     long fundOverdueOffers(long storedNanos, Consumer<PendingRequest> continuation) {
-        long releaseDelayNanos = runnerUpDelay.releaseRequests(storedNanos, continuation);
         for (; !fallbackQueue.isEmpty(); fallbackQueue.remove()) {
             AwaitedGrant awaited = fallbackQueue.element();
             PendingOffer pending = awaited.pending();
@@ -217,10 +228,12 @@ final class OfferFunder {
             }
             long delayNanos = awaited.request().cutoffNanos - storedNanos;
             if (delayNanos > 0) {
-                return Math.min(delayNanos, releaseDelayNanos);
+                return delayNanos;
             }
-            throttle.recordLateGrant();
-            int localIndex = findLocalCandidate(pending.offer.candidates());
+            if (!batcher.tryRemoveItem(awaited)) {
+                throttle.recordLateGrant();
+            }
+            int localIndex = findLocalCandidate(pending);
             // This includes exhausted campaigns, because the late grant may be what exhausted them.
             pending.offer
                     .candidates()
@@ -231,7 +244,7 @@ final class OfferFunder {
                 stopAwaitingGrant(awaited, continuation);
             }
         }
-        return releaseDelayNanos;
+        return Long.MAX_VALUE;
     }
 
     private static void stopAwaitingGrant(AwaitedGrant awaited, Consumer<PendingRequest> continuation) {
@@ -252,10 +265,13 @@ final class OfferFunder {
     }
 
     /** Returns the index of the first candidate that the cell can pay for, or the number of candidates. */
-    private int findLocalCandidate(List<Candidate> candidates) {
+    private int findLocalCandidate(PendingOffer pending) {
+        List<Candidate> candidates = pending.offer.candidates();
         for (int index = 0; index < candidates.size(); index++) {
             CellAccount account = findCurrentAccount(candidates.get(index));
-            if (account != null && account.heldMicros >= candidates.get(index).priceMicros()) {
+            if (account != null
+                    && Math.max(account.heldMicros, pending.awaitingGrant ? 0 : account.unusedGrantMicros)
+                            >= candidates.get(index).priceMicros()) {
                 return index;
             }
         }
@@ -273,9 +289,16 @@ final class OfferFunder {
         }
         Candidate candidate = pending.offer.candidates().get(candidateIndex);
         CellAccount account = Objects.requireNonNull(findCurrentAccount(candidate));
-        wallet.debitAccount(account, candidate.priceMicros());
-        pending.funding =
-                new PendingOffer.Funding(account, account.entry, candidateIndex, candidate.priceMicros(), source);
+        boolean usesGrant = !pending.awaitingGrant && unusedGrants.tryDebit(account, candidate.priceMicros());
+        if (!usesGrant) {
+            wallet.debitAccount(account, candidate.priceMicros());
+        }
+        pending.funding = new PendingOffer.Funding(
+                account,
+                account.entry,
+                candidateIndex,
+                candidate.priceMicros(),
+                usesGrant ? FundingSource.ON_DEMAND : source);
     }
 
     private void suspendCampaigns(List<Candidate> candidates) {
@@ -287,6 +310,7 @@ final class OfferFunder {
         }
     }
 
+    /** Fails if the campaign has changed, or if a better candidate has an unused grant by now. */
     private boolean tryUseGrant(PendingOffer pending, Grant grant) {
         List<Candidate> candidates = pending.offer.candidates();
         for (int index = 0; index < candidates.size(); index++) {
@@ -296,6 +320,10 @@ final class OfferFunder {
                 pending.funding = new PendingOffer.Funding(
                         account, account.entry, index, grant.priceMicros(), FundingSource.ON_DEMAND);
                 return true;
+            }
+            if (account != null
+                    && account.unusedGrantMicros >= candidates.get(index).priceMicros()) {
+                return false;
             }
         }
         return false;

@@ -41,6 +41,7 @@ final class RequestPipeline {
     private final boolean quorumDurability;
     private final StreamRouter router;
     private final OfferFunder funder;
+    private final RunnerUpDelay runnerUpDelay;
     private final SpendReporter reporter;
     private final LeaseLog log;
     private final WalletBatcher<PendingRequest> pendingBatcher;
@@ -70,6 +71,7 @@ final class RequestPipeline {
             WalletLink link,
             StreamRouter router,
             OfferFunder funder,
+            RunnerUpDelay runnerUpDelay,
             SpendReporter reporter,
             LeaseLog log) {
         this.clock = clock;
@@ -77,6 +79,7 @@ final class RequestPipeline {
         this.quorumDurability = config.terms().durability() == LeaseTerms.Durability.QUORUM;
         this.router = router;
         this.funder = funder;
+        this.runnerUpDelay = runnerUpDelay;
         this.reporter = reporter;
         this.log = log;
 
@@ -219,7 +222,9 @@ final class RequestPipeline {
     private void onStored(PendingRequest request) {
         if (--request.awaitedStoreCount == 0 && !request.isAnswered()) {
             averageStoreNanos += (clock.getNanos() - request.appendNanos - averageStoreNanos) / 64;
-            sendQueue.add(request);
+            if (!runnerUpDelay.tryDelayResponse(request)) {
+                sendQueue.add(request);
+            }
         }
     }
 
@@ -294,8 +299,18 @@ final class RequestPipeline {
                 deadlineNanos / 20,
                 deadlineNanos / 4);
         delayNanos = Math.min(delayNanos, funder.fundOverdueOffers(nowNanos + storeNanos, this::recordReceipts));
+        delayNanos = Math.min(delayNanos, runnerUpDelay.releaseResponses(nowNanos, sendQueue));
         router.endBatch();
-        return Math.min(delayNanos, Math.min(funder.sendBatchIfDue(nowNanos), pendingBatcher.sendBatchIfDue(nowNanos)));
+        if (!isSyncOverdue(nowNanos)) {
+            delayNanos = Math.min(delayNanos, funder.sendBatchIfDue(nowNanos));
+        }
+        return Math.min(delayNanos, pendingBatcher.sendBatchIfDue(nowNanos));
+    }
+
+    /** Grants would wait for a stalled disk, while the other cells found the campaign exhausted. */
+    private boolean isSyncOverdue(long nowNanos) {
+        return !syncQueue.isEmpty()
+                && nowNanos - syncQueue.getFirst().appendNanos > Math.max(deadlineNanos / 5, 2 * averageStoreNanos);
     }
 
     private long expireRequests(Queue<PendingRequest> queue, long nowNanos) {

@@ -31,6 +31,7 @@ final class SpendReporter {
     private final Clock clock;
     private final WalletLink link;
     private final CellWallet wallet;
+    private final UnusedGrants unusedGrants;
     private final AdvancePlanner planner;
     private final LeaseLog log;
     private final List<BidderStream> streams;
@@ -40,7 +41,6 @@ final class SpendReporter {
     private long sendNanos;
     private long renewalNanos;
     private boolean renewed;
-    private boolean earlyReportRequested;
     private long grantTerm;
     /** A leader timestamp that can be echoed once every stream's barrier is reported; 0 if there is none. */
     private long barrierMillis;
@@ -51,6 +51,7 @@ final class SpendReporter {
             Clock clock,
             WalletLink link,
             CellWallet wallet,
+            UnusedGrants unusedGrants,
             AdvancePlanner planner,
             LeaseLog log,
             List<BidderStream> streams) {
@@ -59,6 +60,7 @@ final class SpendReporter {
         this.clock = clock;
         this.link = link;
         this.wallet = wallet;
+        this.unusedGrants = unusedGrants;
         this.planner = planner;
         this.log = log;
         this.streams = streams;
@@ -86,10 +88,6 @@ final class SpendReporter {
         return link.isConnected() && (unanswered == null || clock.getNanos() - sendNanos < timeoutNanos);
     }
 
-    void requestEarlyReport() {
-        earlyReportRequested = true;
-    }
-
     void resendReport() {
         if (unanswered != null) {
             sendReport(unanswered);
@@ -114,7 +112,6 @@ final class SpendReporter {
             return delayNanos;
         }
         sendNanos = nowNanos;
-        earlyReportRequested = false;
         unanswered = createReport(phase, catalogVersion);
         advanceRequest = planner.takeRequest();
         sendReport(unanswered);
@@ -146,7 +143,7 @@ final class SpendReporter {
                 && log.getSyncedPosition() > progress.replayPosition()) {
             return QUORUM_INTERVAL_NANOS;
         }
-        boolean urgent = earlyReportRequested
+        boolean urgent = !unusedGrants.isEmpty()
                 || wallet.isReportUrgent()
                 || phase == CellPhase.DRAINING
                 || catalogVersion != progress.catalogVersion()
@@ -160,7 +157,8 @@ final class SpendReporter {
 
     private CellReport createReport(CellPhase phase, int catalogVersion) {
         List<StreamRange> ranges = new ArrayList<>();
-        List<Grant> receivedGrants = new ArrayList<>();
+        List<Grant> receivedGrants = unusedGrants.cancelGrants();
+        boolean listsGrants = !receivedGrants.isEmpty() || getCurrentGrantTerm() != grantTerm;
         long replayPosition = log.getSyncedPosition();
         boolean barrierReported = true;
         for (Iterator<BidderStream> iterator = streams.iterator(); iterator.hasNext(); ) {
@@ -172,7 +170,7 @@ final class SpendReporter {
             if (range.closed()) {
                 iterator.remove();
             }
-            if (getCurrentGrantTerm() != grantTerm) {
+            if (listsGrants) {
                 stream.unreported.collectGrants(receivedGrants);
             }
             replayPosition = Math.min(replayPosition, stream.unreported.findReplayPosition());

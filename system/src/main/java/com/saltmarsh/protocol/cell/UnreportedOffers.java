@@ -60,6 +60,10 @@ final class UnreportedOffers {
         sumReplicatedOffers();
     }
 
+    boolean isReported(long sequence) {
+        return sequence < reportedSequence;
+    }
+
     /** Removes the longest reportable prefix, and returns its spend. */
     StreamRange takeRange(boolean streamEnded) {
         sumReplicatedOffers();

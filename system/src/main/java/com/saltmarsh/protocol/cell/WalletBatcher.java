@@ -42,6 +42,11 @@ final class WalletBatcher<T> {
         queued.add(item);
     }
 
+    /** Returns false if {@code item} has been sent. */
+    boolean tryRemoveItem(T item) {
+        return queued.remove(item);
+    }
+
     /** Returns the items of an answered batch, or none if it has timed out. */
     List<T> takeBatch(long batchId) {
         Batch<T> batch = unanswered.remove(batchId);

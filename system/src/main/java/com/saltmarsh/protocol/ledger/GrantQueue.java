@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 
 /** One stream's on-demand grants in sequence order, which is also the order in which almost all of them arrive. */
 final class GrantQueue {
@@ -24,6 +25,12 @@ final class GrantQueue {
     /** The queue must have no grant with the same sequence. */
     void addGrant(Grant grant) {
         grants.add(~searchGrant(grant), grant);
+    }
+
+    /** Removes and returns the grant with the sequence of {@code cancellation}. An election may have lost it. */
+    Optional<Grant> removeGrant(Grant cancellation) {
+        int index = searchGrant(cancellation);
+        return index < 0 ? Optional.empty() : Optional.of(grants.remove(index));
     }
 
     /** Removes the grants below {@code sequence}, and returns their prices. */

@@ -32,11 +32,16 @@ final class ReportRules {
         }
         lease.updateProgress(report.progress(), report.progress().logPosition());
         lease.lastRefills = new Amounts();
+        if (lease.isOpen()) {
+            report.receivedGrants().stream().filter(Grant::isCancellation).forEach(grant -> cancelGrant(lease, grant));
+        }
         report.ranges().forEach(range -> applyRange(lease, range));
         if (report.phase() == CellPhase.FINISHED) {
             leases.closeLease(lease, Closer.GATEWAY);
         } else if (lease.isOpen()) {
-            report.receivedGrants().forEach(grant -> tryRecordGrant(lease, grant, true));
+            report.receivedGrants().stream()
+                    .filter(grant -> !grant.isCancellation())
+                    .forEach(grant -> tryRecordGrant(lease, grant, true));
             lease.grantTerm = report.grantTerm();
             report.returns().forEach((campaignIndex, micros) -> escrow.releaseMoney(lease, campaignIndex, micros));
             refills.forEach((campaignIndex, micros) -> {
@@ -48,6 +53,15 @@ final class ReportRules {
             leases.closeLeaseIfSettled(lease);
         }
         return new CommandResult.Refilled(lease.lastRefills);
+    }
+
+    private void cancelGrant(CellLease lease, Grant cancellation) {
+        LedgerStream stream = lease.streams.get(cancellation.streamId());
+        if (stream != null) {
+            stream.grants
+                    .removeGrant(cancellation)
+                    .ifPresent(grant -> escrow.releaseMoney(lease, grant.campaignIndex(), grant.priceMicros()));
+        }
     }
 
     private void applyRange(CellLease lease, StreamRange range) {

@@ -68,7 +68,8 @@ public sealed interface CellMessage extends Message {
      *
      * @param balances what the cell holds now of each campaign that it requests or was asked to return; for sizing only
      * @param grantTerm the term from which the cell accepts uncommitted grants; 0 if it accepts none
-     * @param receivedGrants when {@code grantTerm} changes, the grants of all offers that are still unreported
+     * @param receivedGrants the cancellations of grants that their offers did not use; if there are any, or if {@code
+     *     grantTerm} changes, also the grants of all offers that are still unreported
      */
     record CellReport(
             long leaseId,

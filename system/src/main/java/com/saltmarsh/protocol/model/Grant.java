@@ -6,6 +6,15 @@ import com.saltmarsh.wire.Writable;
 
 /** An on-demand grant, which funds exactly one offer. */
 public record Grant(long streamId, long sequence, int campaignIndex, long priceMicros) implements Writable {
+    /** Creates the report entry that releases an offer's grant, whatever the offer's outcome. */
+    public static Grant createCancellation(long streamId, long sequence, int campaignIndex) {
+        return new Grant(streamId, sequence, campaignIndex, 0);
+    }
+
+    public boolean isCancellation() {
+        return priceMicros == 0;
+    }
+
     @Override
     public void write(WireWriter output) {
         output.writeLong(streamId);
