@@ -43,7 +43,7 @@ import java.util.function.Supplier;
  * decoding: Raft, the peer connections and the admin API pass it decoded values.
  */
 final class ReplicatedWallet implements WalletAccess {
-    private final EventLoop loop = EventLoops.createLoop("wallet");
+    private final EventLoop loop = EventLoops.createLowLatencyGroup("wallet", 1).next();
     private final SecureRandom random = new SecureRandom();
     private final Map<Long, CompletableFuture<CommandResult>> pendingProposals = new ConcurrentHashMap<>();
     private final AtomicLong lastQuorumMillis = new AtomicLong();

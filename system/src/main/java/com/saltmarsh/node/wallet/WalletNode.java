@@ -73,7 +73,7 @@ public final class WalletNode {
                 .start(new Address(
                         peerAddress.host(), Address.parse(raftConfig.address()).port()));
         int peerThreadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 3, 1, 4);
-        var transport = new Transport(EventLoops.createGroup("peer-io", peerThreadCount), process.getTls());
+        var transport = new Transport(EventLoops.createLowLatencyGroup("peer-io", peerThreadCount), process.getTls());
         var tokenService = new TokenService(options.getSecretsDirectory(), process.getTokens());
         transport.listen(
                 peerAddress,
