@@ -23,7 +23,10 @@ public final class LogAppender implements AutoCloseable {
     private static final int FIRST_SEGMENT_BYTES = 1 << 20;
 
     /** Zeros are synced in pieces of this size, so that a block's sync never queues behind much of them. */
-    private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(256 << 10).asReadOnlyBuffer();
+    private static final int ZERO_SYNC_BYTES = 256 << 10;
+
+    /** Linux caches a write in a folio of its size, and each later write and sync visits all blocks of its folio. */
+    private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(16 << 10).asReadOnlyBuffer();
 
     private record PreparedFile(Path path, FileChannel channel, SegmentHeader.FileIdentity identity, int byteCount) {}
 
@@ -87,7 +90,9 @@ public final class LogAppender implements AutoCloseable {
         try {
             for (long offset = 0; offset < byteCount; offset += ZEROS.capacity()) {
                 FileAccess.writeBytes(channel, offset, ZEROS);
-                channel.force(false);
+                if ((offset + ZEROS.capacity()) % ZERO_SYNC_BYTES == 0) {
+                    channel.force(false);
+                }
             }
             var identity = SegmentHeader.FileIdentity.read(path);
             new SegmentHeader(leaseId, identity, false).write(channel);
