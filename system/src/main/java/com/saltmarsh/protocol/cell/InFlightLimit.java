@@ -1,13 +1,13 @@
 package com.saltmarsh.protocol.cell;
 
 /**
- * The number of requests that a gateway takes at a time. It falls while answers are late and rises while they are
- * early, so that a gateway that gets little CPU time sheds requests instead of letting all of them time out.
+ * The number of requests that a gateway takes at a time. It falls while answers are late at a rate that can saturate
+ * the event loop, so that the gateway sheds requests instead of letting all of them time out. Otherwise it rises.
  */
 final class InFlightLimit {
     private static final int MAX_LIMIT = 8192;
 
-    /** The range of a request's work after its dispatch. The upper end keeps a slow network from causing shedding. */
+    /** The range of a request's work after its dispatch. */
     private static final long MIN_SERVICE_NANOS = 20_000;
 
     private static final long MAX_SERVICE_NANOS = 70_000;
@@ -17,10 +17,15 @@ final class InFlightLimit {
 
     private static final double DECREASE = 0.5;
 
+    private static final long RATE_WINDOW_NANOS = 100_000_000;
+
     private final long lateNanos;
     private final double minLimit;
     private final double maxLimit;
     private double limit;
+    private long windowIndex;
+    private int arrivalCount;
+    private int previousArrivalCount;
 
     InFlightLimit(long deadlineNanos) {
         lateNanos = deadlineNanos * 6 / 10;
@@ -33,7 +38,23 @@ final class InFlightLimit {
         return (int) limit;
     }
 
+    void recordArrival(long nowNanos) {
+        long newWindowIndex = Math.floorDiv(nowNanos, RATE_WINDOW_NANOS);
+        if (newWindowIndex != windowIndex) {
+            previousArrivalCount = newWindowIndex == windowIndex + 1 ? arrivalCount : 0;
+            arrivalCount = 0;
+            windowIndex = newWindowIndex;
+        }
+        arrivalCount++;
+    }
+
+    /** At a lower rate, late answers come from a stall or the network, and shedding would not prevent them. */
+    boolean isRateHigh() {
+        return Math.max(arrivalCount, previousArrivalCount) > RATE_WINDOW_NANOS / MAX_SERVICE_NANOS;
+    }
+
     void recordAnswer(long latencyNanos) {
-        limit = Math.clamp(limit + (latencyNanos > lateNanos ? -DECREASE : INCREASE), minLimit, maxLimit);
+        limit = Math.clamp(
+                limit + (latencyNanos > lateNanos && isRateHigh() ? -DECREASE : INCREASE), minLimit, maxLimit);
     }
 }

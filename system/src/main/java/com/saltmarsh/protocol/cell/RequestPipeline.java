@@ -115,6 +115,7 @@ final class RequestPipeline {
     void onRequest(byte[] body, long arrivalNanos, Caller caller) {
         long nowNanos = clock.getNanos();
         var request = new PendingRequest(body, arrivalNanos, deadlineNanos, caller);
+        inFlightLimit.recordArrival(nowNanos);
         if (!reporter.isLeaseValid(nowNanos) || log.isStalled()) {
             caller.sendNoBid(NoBidReason.UNAVAILABLE);
         } else if (nowNanos - request.cutoffNanos >= 0) {
@@ -128,7 +129,8 @@ final class RequestPipeline {
 
     private boolean isOverloaded(long nowNanos) {
         return inFlightCount >= inFlightLimit.getLimit()
-                || (sendQueue.size() > inFlightLimit.getLimit() / 4
+                || (inFlightLimit.isRateHigh()
+                        && sendQueue.size() > inFlightLimit.getLimit() / 4
                         && nowNanos - sendQueue.getFirst().arrivalNanos > deadlineNanos / 2);
     }
 

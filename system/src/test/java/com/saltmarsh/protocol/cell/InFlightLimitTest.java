@@ -6,25 +6,36 @@ import org.junit.jupiter.api.Test;
 
 class InFlightLimitTest {
     private final InFlightLimit limit = new InFlightLimit(10_000_000);
+    private long nowNanos;
 
     @Test
     void fallsToItsMinimumUnderOverloadAndRecovers() {
-        recordAnswers(10_000, 9_000_000);
+        recordAnswers(10_000, 40_000, 9_000_000);
         assertThat(limit.getLimit()).isEqualTo(142);
 
-        recordAnswers(2_000, 3_000_000);
+        recordAnswers(2_000, 20_000, 3_000_000);
         assertThat(limit.getLimit()).isEqualTo(500);
     }
 
     @Test
     void staysHighAfterOneStall() {
-        recordAnswers(100, 15_000_000);
+        recordAnswers(2_000, 20_000, 3_000_000);
+        recordAnswers(100, 20_000, 15_000_000);
 
-        assertThat(limit.getLimit()).isGreaterThan(400);
+        assertThat(limit.getLimit()).isEqualTo(450);
     }
 
-    private void recordAnswers(int count, long latencyNanos) {
+    @Test
+    void ignoresLateAnswersAtALowRate() {
+        recordAnswers(10_000, 8_000, 9_000_000);
+
+        assertThat(limit.getLimit()).isEqualTo(500);
+    }
+
+    private void recordAnswers(int count, int requestsPerSecond, long latencyNanos) {
         for (int index = 0; index < count; index++) {
+            nowNanos += 1_000_000_000 / requestsPerSecond;
+            limit.recordArrival(nowNanos);
             limit.recordAnswer(latencyNanos);
         }
     }
