@@ -5,6 +5,7 @@ import com.saltmarsh.node.NodeProcess;
 import com.saltmarsh.node.TimeoutOptions;
 import com.saltmarsh.node.wallet.WalletNode;
 import com.saltmarsh.raft.RaftConfig;
+import com.saltmarsh.raft.RaftLibraries;
 import com.saltmarsh.transport.Address;
 import java.io.IOException;
 import java.util.concurrent.Callable;
@@ -66,6 +67,7 @@ final class WalletCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        RaftLibraries.startLoading();
         NodeProcess process = NodeProcess.start(nodeOptions);
         var raftConfig = new RaftConfig(
                 nodeOptions.getName(),

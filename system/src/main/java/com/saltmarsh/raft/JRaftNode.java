@@ -16,15 +16,12 @@ import com.alipay.sofa.jraft.storage.LogManager;
 import com.alipay.sofa.jraft.util.Utils;
 import com.saltmarsh.security.PrivateFiles;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.reflect.Field;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.Lock;
-import org.apache.commons.io.FileUtils;
-import org.rocksdb.NativeLibraryLoader;
 
 /** Configures a JRaft node, and confines the use of its internals to one class. */
 final class JRaftNode {
@@ -63,24 +60,6 @@ final class JRaftNode {
         if (!node.init(options)) {
             throw new IOException("cannot open the Raft storage in directory=%s; the preceding log lines name the cause"
                     .formatted(directory));
-        }
-    }
-
-    /** Must run before any JRaft class is initialized. */
-    static void configureProcess() {
-        // JRaft sizes its global pools for hundreds of groups per process. This process has one group.
-        System.getProperties().putIfAbsent("jraft.available_processors", "1");
-        System.getProperties().putIfAbsent("jraft.append.entries.threads.send", "4");
-        // RocksDB deletes its extracted 13 MB library only at a normal exit, so each crash would leak one copy.
-        try {
-            Path directory = Files.createTempDirectory("saltmarsh-rocksdb");
-            try {
-                NativeLibraryLoader.getInstance().loadLibrary(directory.toString());
-            } finally {
-                FileUtils.deleteQuietly(directory.toFile());
-            }
-        } catch (IOException exception) {
-            throw new UncheckedIOException(exception);
         }
     }
 

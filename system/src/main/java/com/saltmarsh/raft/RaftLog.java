@@ -33,7 +33,7 @@ public final class RaftLog implements AutoCloseable {
     private static final long FORWARD_TIMEOUT_MILLIS = 10_000;
 
     static {
-        JRaftNode.configureProcess();
+        RaftLibraries.loadJRaft();
     }
 
     /** The leader that this replica is or follows. */

@@ -1,0 +1,46 @@
+package com.saltmarsh.raft;
+
+import com.alipay.sofa.jraft.rpc.ProtobufMsgFactory;
+import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.apache.commons.io.FileUtils;
+import org.rocksdb.NativeLibraryLoader;
+
+/** Initializes the libraries behind the Raft log, once in each process. */
+public final class RaftLibraries {
+    private static boolean isLoaded;
+
+    private RaftLibraries() {}
+
+    /** Does on other threads what the first {@link RaftLog} would do, which shortens a start. See journal/failover.md. */
+    public static void startLoading() {
+        Thread.ofPlatform().daemon().name("load-jraft").start(RaftLibraries::loadJRaft);
+        Thread.ofPlatform().daemon().name("load-zstd").start(ZstdInputStreamNoFinalizer::recommendedDInSize);
+    }
+
+    /** Must run before any JRaft class is initialized. */
+    static synchronized void loadJRaft() {
+        if (isLoaded) {
+            return;
+        }
+        // JRaft sizes its global pools for hundreds of groups per process. This process has one group.
+        System.getProperties().putIfAbsent("jraft.available_processors", "1");
+        System.getProperties().putIfAbsent("jraft.append.entries.threads.send", "4");
+        // RocksDB deletes its extracted 13 MB library only at a normal exit, so each crash would leak one copy.
+        try {
+            Path directory = Files.createTempDirectory("saltmarsh-rocksdb");
+            try {
+                NativeLibraryLoader.getInstance().loadLibrary(directory.toString());
+            } finally {
+                FileUtils.deleteQuietly(directory.toFile());
+            }
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+        ProtobufMsgFactory.load();
+        isLoaded = true;
+    }
+}
