@@ -9,8 +9,10 @@ import com.saltmarsh.node.NodeProcess;
 import com.saltmarsh.node.TimeoutOptions;
 import com.saltmarsh.node.bidder.BidderNode;
 import com.saltmarsh.node.bidder.BidderProcesses;
+import com.saltmarsh.node.bidder.IncarnationFile;
 import com.saltmarsh.node.warmup.WarmUp;
 import com.saltmarsh.protocol.Timeouts;
+import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.NodeInfo.Role;
 import com.saltmarsh.transport.EventLoops;
 import java.io.IOException;
@@ -69,12 +71,18 @@ final class BidderCommand implements Callable<Integer> {
         }
         NodeProcess process = NodeProcess.start(nodeOptions);
         NodeContext context = NodeContext.create(process, "bidder", memberOptions.getWalletAddresses());
-        var bidder = new BidderNode(context, nodeOptions.createIdentity(Role.BIDDER), timeouts);
+        NodeInfo identity = nodeOptions.createIdentity(Role.BIDDER);
+        var incarnationFile = new IncarnationFile(nodeOptions.getDataDirectory());
+        incarnationFile.writeIncarnation(identity.incarnation());
+        var bidder = new BidderNode(context, identity, timeouts);
         var router = new Router();
         new HealthEndpoints(process.getRegistry(), bidder::isReady).addRoutes(router);
         HttpServer.start(EventLoops.createLoop("http"), process.getHttpBinding(), router, process.getTokens());
         bidder.setWarmingUp(true);
-        process.drainOnSigterm(() -> bidder.drain(drainTimeout));
+        process.drainOnSigterm(() -> {
+            bidder.drain(drainTimeout);
+            incarnationFile.deleteFile();
+        });
         bidder.joinCluster();
         new WarmUp(context, warmUpLimit).warmBidder();
         bidder.setWarmingUp(false);
@@ -82,7 +90,7 @@ final class BidderCommand implements Callable<Integer> {
         return 0;
     }
 
-    private int runProcesses(int processCount) throws IOException {
+    private int runProcesses(int processCount) throws IOException, InterruptedException {
         if (processCount < 1 || processCount > MAX_COUNT) {
             throw new IllegalArgumentException("--count=%d must be from 1 to %d".formatted(processCount, MAX_COUNT));
         }
@@ -93,6 +101,7 @@ final class BidderCommand implements Callable<Integer> {
                         ? Stream.of(option.longestName())
                         : option.originalStringValues().stream().map(value -> option.longestName() + "=" + value))
                 .toList();
-        return BidderProcesses.runBidders(nodeOptions, processCount, sharedArguments);
+        return BidderProcesses.runBidders(
+                nodeOptions, memberOptions.getWalletAddresses(), processCount, sharedArguments);
     }
 }

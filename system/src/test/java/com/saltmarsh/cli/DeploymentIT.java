@@ -2,9 +2,11 @@ package com.saltmarsh.cli;
 
 import static com.saltmarsh.receipt.TestNode.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 
 import com.saltmarsh.admin.ApiCaller;
 import com.saltmarsh.cluster.LocalCluster;
+import com.saltmarsh.node.bidder.IncarnationFile;
 import com.saltmarsh.security.Token;
 import com.saltmarsh.security.TokenFile;
 import io.netty.pkitesting.CertificateBuilder;
@@ -58,7 +60,7 @@ class DeploymentIT {
                         .strip());
         runCommand("wallet format", "--data-dir=" + directory + "/wallet").expectSuccess();
         startNode("wallet", port, "--raft-port=" + (port + 2));
-        startNode("gateway", port + 3, "--warm-up-ms=0 --deadline-ms=2000");
+        startNode("gateway", port + 3, "--warm-up-ms=1 --deadline-ms=2000");
         startNode("bidder", port + 5, "--warm-up-ms=0 --count=1");
         portsByRole.keySet().forEach(role -> waitUntil(() -> getStatus(createRequest(role, "/readyz")) == 200));
     }
@@ -133,6 +135,28 @@ class DeploymentIT {
                 .filteredOn(line -> line.startsWith("### Saltmarsh"))
                 .map(line -> line.replace("### ", ""))
                 .containsExactlyElementsOf(AlertRules.listFieldValues("alert"));
+    }
+
+    @Test
+    void gatewayCompletesEveryStageOfItsWarmUp() {
+        assertThat(directory.resolve("gateway.log"))
+                .content()
+                .contains("Warmed up")
+                .doesNotContain("ERROR");
+        assertThat(directory.resolve("gateway/warm-up.tmp")).doesNotExist();
+    }
+
+    @Test
+    void restartedBidderHostReportsItsCrashedBidder() throws IOException {
+        var incarnationFile = new IncarnationFile(directory.resolve("bidder/bidder-0"));
+        assertThat(incarnationFile.findCrashedIncarnation()).isEmpty();
+        processes.getLast().children().forEach(ProcessHandle::destroyForcibly);
+        processes.getLast().onExit().join();
+
+        startNode("bidder", portsByRole.get("bidder"), "--warm-up-ms=0 --count=1");
+
+        waitUntil(() -> contentOf(directory.resolve("bidder.log").toFile()).contains("Reported crashedBidderCount=1"));
+        waitUntil(() -> getStatus(createRequest("bidder", "/readyz")) == 200);
     }
 
     private void createCertificate() throws Exception {

@@ -10,6 +10,7 @@ import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.LeaderCommand.RecoverLog;
 import com.saltmarsh.protocol.ledger.LeaderCommand.RecoverStream;
 import com.saltmarsh.protocol.ledger.LedgerStream;
+import com.saltmarsh.protocol.message.BidderMessage.CrashedBidders;
 import com.saltmarsh.protocol.message.BidderMessage.RecoveryReport;
 import com.saltmarsh.protocol.message.BidderMessage.RecoveryRequest;
 import com.saltmarsh.protocol.message.CellMessage.LogOrigin;
@@ -118,6 +119,16 @@ class WalletRecoveryTest {
     }
 
     @Test
+    void rule5LogIsRequestedOnceEveryBiddersIncarnationIsReportedAsCrashed() {
+        connectRestartedGateway();
+        reportCrashes(first.getBidder().incarnation(), second.getBidder().incarnation() + 100);
+        assertThat(restarted.connection.takeMessages(LogRequest.class)).isEmpty();
+
+        reportCrashes(second.getBidder().incarnation());
+        assertThat(restarted.connection.takeMessages(LogRequest.class)).hasSize(1);
+    }
+
+    @Test
     void rule5LogIsRequestedOnceTheBiddersHaveBeenSilentForALease() {
         connectRestartedGateway();
         wallet.runFor(Timeouts.DEFAULT.leaseTtl().minus(SEVERAL_TICKS));
@@ -161,6 +172,11 @@ class WalletRecoveryTest {
                 new RecoveryReport(first.getId(), first.getBidder().incarnation(), REPORTED_POSITION + 1, List.of())));
 
         assertThat(wallet.events).contains(Event.LOG_LOST_WRITES);
+    }
+
+    private void reportCrashes(Long... incarnations) {
+        wallet.replica.onMessage(new RecordingConnection(), new CrashedBidders(List.of(incarnations)));
+        wallet.runFor(SEVERAL_TICKS.multipliedBy(2));
     }
 
     private void connectRestartedGateway() {

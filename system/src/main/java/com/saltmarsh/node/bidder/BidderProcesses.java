@@ -1,13 +1,26 @@
 package com.saltmarsh.node.bidder;
 
 import com.saltmarsh.node.JvmCommand;
+import com.saltmarsh.node.NodeContext;
 import com.saltmarsh.node.NodeOptions;
+import com.saltmarsh.node.ProtocolDriver;
+import com.saltmarsh.node.WalletDialer;
+import com.saltmarsh.protocol.bidder.CrashReporter;
+import com.saltmarsh.security.ClusterTls;
 import com.saltmarsh.security.PrivateFiles;
+import com.saltmarsh.transport.Address;
+import com.saltmarsh.transport.EventLoops;
+import com.saltmarsh.transport.Transport;
+import io.netty.channel.EventLoop;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -15,23 +28,38 @@ import org.slf4j.LoggerFactory;
 public final class BidderProcesses {
     private static final Logger LOG = LoggerFactory.getLogger(BidderProcesses.class);
 
+    /** How long the remaining bidders wait for a wallet leader to receive the crash report. */
+    private static final Duration CRASH_REPORT_TIMEOUT = Duration.ofSeconds(5);
+
+    private final NodeOptions options;
+    private final List<String> sharedArguments;
     private final List<Process> processes = new ArrayList<>();
 
-    private BidderProcesses() {}
+    private BidderProcesses(NodeOptions options, List<String> sharedArguments) {
+        this.options = options;
+        this.sharedArguments = sharedArguments;
+    }
 
     /**
      * Blocks until every bidder has exited, and returns 0 if all exited with status 0.
      *
      * @param sharedArguments the options of each bidder other than its name, data directory and HTTP port
      */
-    public static int runBidders(NodeOptions options, int count, List<String> sharedArguments) throws IOException {
-        var bidders = new BidderProcesses();
+    public static int runBidders(
+            NodeOptions options, List<Address> walletAddresses, int count, List<String> sharedArguments)
+            throws IOException, InterruptedException {
+        var bidders = new BidderProcesses(options, sharedArguments);
         PrivateFiles.createDirectory(options.getDataDirectory());
         var drainHook = new Thread(bidders::drainAndExit, "drain");
         Runtime.getRuntime().addShutdownHook(drainHook);
         try {
-            for (int index = 0; index < count; index++) {
-                bidders.startBidder(options, index, sharedArguments);
+            List<Long> crashedIncarnations = bidders.listCrashedIncarnations(count);
+            if (!crashedIncarnations.isEmpty()) {
+                bidders.startBidder(0);
+                bidders.reportCrashes(walletAddresses, crashedIncarnations);
+            }
+            for (int index = bidders.processes.size(); index < count; index++) {
+                bidders.startBidder(index);
             }
         } catch (IOException exception) {
             Runtime.getRuntime().removeShutdownHook(drainHook);
@@ -41,9 +69,41 @@ public final class BidderProcesses {
         return bidders.waitForExitStatus();
     }
 
-    private synchronized void startBidder(NodeOptions options, int index, List<String> sharedArguments)
-            throws IOException {
-        String name = options.getName() + "-" + index;
+    private List<Long> listCrashedIncarnations(int count) {
+        return IntStream.range(0, count)
+                .mapToObj(
+                        index -> new IncarnationFile(options.getDataDirectory().resolve(formatName(index))))
+                .flatMap(file -> file.findCrashedIncarnation().stream().boxed())
+                .toList();
+    }
+
+    /**
+     * Precedes the start of all bidders but one, which saturates the host for many seconds. If their gateways crashed too, spend
+     * reports are stale until the wallet knows. See journal/failover.md.
+     */
+    private void reportCrashes(List<Address> walletAddresses, List<Long> incarnations)
+            throws IOException, InterruptedException {
+        EventLoop loop = EventLoops.createLoop("crash-report");
+        var transport = new Transport(loop, ClusterTls.load(options.getSecretsDirectory()));
+        var context = new NodeContext(loop, transport, walletAddresses, new PrometheusRegistry(), (_, _) -> {});
+        var reporter = new CrashReporter(incarnations);
+        var driver = new ProtocolDriver(loop, reporter);
+        try (var dialer = WalletDialer.create(context, driver)) {
+            dialer.startDialing();
+            driver.waitUntil(reporter::hasReported, CRASH_REPORT_TIMEOUT, "a wallet leader answered");
+            LOG.info("Reported crashedBidderCount={} to the wallet", incarnations.size());
+        } catch (TimeoutException exception) {
+            LOG.warn("Cannot report crashedBidderCount={}: {}", incarnations.size(), exception.getMessage());
+        }
+        driver.stopPolling();
+    }
+
+    private String formatName(int index) {
+        return options.getName() + "-" + index;
+    }
+
+    private synchronized void startBidder(int index) throws IOException {
+        String name = formatName(index);
         Path logFile = options.getDataDirectory().resolve(name + ".log");
         List<String> command = new ArrayList<>(JvmCommand.createCommand("bidder"));
         command.add("--name=" + name);

@@ -34,6 +34,9 @@ public sealed interface BidderMessage extends Message {
             long unreachableLeaseId)
             implements BidderMessage {}
 
+    /** From a restarted bidder host: these incarnations have crashed, so they will never send a recovery report. */
+    record CrashedBidders(List<Long> incarnations) implements BidderMessage {}
+
     /** Assigns a committed stream to the bidder. */
     record StreamAssignment(long leaseId, long streamId, String gatewayAddress) implements BidderMessage {}
 

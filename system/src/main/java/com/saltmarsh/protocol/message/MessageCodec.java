@@ -39,7 +39,8 @@ public final class MessageCodec {
             BidderMessage.RecoveryReport.class,
             BidderMessage.StreamRelease.class,
             Message.ReplicaList.class,
-            CellMessage.AdvanceRequest.class));
+            CellMessage.AdvanceRequest.class,
+            BidderMessage.CrashedBidders.class));
 
     private MessageCodec() {}
 }

@@ -11,6 +11,7 @@ import com.saltmarsh.protocol.ledger.LeaseTable;
 import com.saltmarsh.protocol.ledger.LedgerStream;
 import com.saltmarsh.protocol.message.BidderMessage.BidderPhase;
 import com.saltmarsh.protocol.message.BidderMessage.BidderStatus;
+import com.saltmarsh.protocol.message.BidderMessage.CrashedBidders;
 import com.saltmarsh.protocol.message.BidderMessage.RecoveryReport;
 import com.saltmarsh.protocol.message.BidderMessage.StreamAssignment;
 import com.saltmarsh.protocol.message.BidderMessage.StreamRelease;
@@ -32,6 +33,10 @@ final class BidderService {
     private final Timeouts timeouts;
     private final Map<Long, BidderSession> byIncarnation = new LinkedHashMap<>();
     private final Map<Connection, BidderSession> byConnection = new HashMap<>();
+
+    /** When each incarnation was reported as crashed. After one lease TTL, its silence has the same effect. */
+    private final Map<Long, Long> crashReportNanos = new HashMap<>();
+
     private long lastRebalanceNanos;
     private int rebalanceCount;
 
@@ -87,6 +92,10 @@ final class BidderService {
         });
     }
 
+    void onCrashedBidders(CrashedBidders crashed) {
+        crashed.incarnations().forEach(incarnation -> crashReportNanos.put(incarnation, ticker.getRunningNanos()));
+    }
+
     void onClosed(Connection connection) {
         BidderSession session = byConnection.remove(connection);
         if (session != null) {
@@ -106,11 +115,12 @@ final class BidderService {
         return isSilent(stream, timeouts.streamTimeout());
     }
 
-    /** Returns whether the stream's bidder has a successor, or has been silent for a whole lease. */
+    /** Returns whether the stream's bidder has crashed, has a successor, or has been silent for a whole lease. */
     boolean isGone(LedgerStream stream) {
         NodeInfo bidder = stream.getBidder();
         BidderSession session = byIncarnation.get(bidder.incarnation());
         return isSilent(stream, timeouts.leaseTtl())
+                || crashReportNanos.containsKey(bidder.incarnation())
                 || ((session == null || session.connection == null)
                         && byConnection.values().stream()
                                 .anyMatch(other -> other.getNode().name().equals(bidder.name())));
@@ -142,6 +152,7 @@ final class BidderService {
                 .values()
                 .removeIf(session ->
                         session.connection == null && ticker.hasElapsed(session.lastContactNanos, timeouts.leaseTtl()));
+        crashReportNanos.values().removeIf(reportNanos -> ticker.hasElapsed(reportNanos, timeouts.leaseTtl()));
         List<CellSession> servingCells = cells.listServingSessions();
         if (servingCells.isEmpty()) {
             return;

@@ -12,6 +12,7 @@ import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.LeaderCommand;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.message.BidderMessage.BidderStatus;
+import com.saltmarsh.protocol.message.BidderMessage.CrashedBidders;
 import com.saltmarsh.protocol.message.BidderMessage.RecoveryReport;
 import com.saltmarsh.protocol.message.CellMessage;
 import com.saltmarsh.protocol.message.Message;
@@ -69,6 +70,7 @@ final class WalletLeader implements ProtocolNode {
         switch (message) {
             case CellMessage cellMessage -> cellService.onMessage(connection, cellMessage);
             case BidderStatus status -> bidderService.onStatus(connection, status);
+            case CrashedBidders crashed -> bidderService.onCrashedBidders(crashed);
             case RecoveryReport report -> bidderService.onRecoveryReport(connection, report);
             case CatalogRequest request -> catalogService.onRequest(connection, request);
             default -> connection.close();
