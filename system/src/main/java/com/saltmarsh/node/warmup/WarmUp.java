@@ -18,7 +18,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.apache.commons.io.FileUtils;
 import org.slf4j.Logger;
@@ -34,10 +33,18 @@ public final class WarmUp {
     static final int MIN_ROUND_COUNT = 4;
     private static final int MAX_IN_FLIGHT_REQUESTS = 10;
 
+    /** Many requests miss this deadline, so they take the paths of hedges, timeouts and late grants. */
+    private static final Duration SHORT_DEADLINE = Duration.ofMillis(2);
+
+    static final int GATEWAY_BIDDER_COUNT = 2;
+
     /** Sends every body of the traffic once, and waits for the answers. */
     private interface Round {
         void sendRequests() throws IOException, InterruptedException;
     }
+
+    /** The life of one {@link WarmUpCluster}. */
+    private record Stage(Duration deadline, Duration duration, int minRoundCount) {}
 
     private final NodeContext context;
     private final Duration duration;
@@ -54,9 +61,9 @@ public final class WarmUp {
         }
         WarmUpTraffic traffic = WarmUpTraffic.generate();
         var caller = new ReleasingCaller(new Semaphore(MAX_IN_FLIGHT_REQUESTS));
-        try (var cluster =
-                new WarmUpCluster(context, traffic.campaigns(), Durability.LOCAL, DiscardingReceiptLog::new)) {
-            runRounds(cluster, () -> {
+        try (var cluster = new WarmUpCluster(
+                context, traffic.campaigns(), Durability.LOCAL, WarmUpCluster.DEADLINE, 1, DiscardingReceiptLog::new)) {
+            int roundCount = runRounds(cluster, duration, MIN_ROUND_COUNT, () -> {
                 for (byte[] body : traffic.bodies()) {
                     caller.permits().acquire();
                     context.loop().execute(() -> cluster.getCell().submitRequest(body, System.nanoTime(), caller));
@@ -64,47 +71,77 @@ public final class WarmUp {
                 caller.permits().acquire(MAX_IN_FLIGHT_REQUESTS);
                 caller.permits().release(MAX_IN_FLIGHT_REQUESTS);
             });
+            LOG.info("Warmed up with roundCount={}", roundCount);
         } catch (IOException | TimeoutException exception) {
             logFailure(exception);
         }
     }
 
-    public void warmGateway(NodeProcess process, Durability durability) throws IOException, InterruptedException {
+    /**
+     * Uses three clusters in turn. The first close of a TLS connection, and the first handshake after compilation,
+     * deoptimize the transport, which must not happen just before the first real request.
+     */
+    public void warmGateway(NodeProcess process, Durability durability) throws InterruptedException {
         if (duration.isZero()) {
             return;
         }
         WarmUpTraffic traffic = WarmUpTraffic.generate();
+        Duration sixth = duration.dividedBy(6);
+        try {
+            int roundCount = 0;
+            for (Stage stage : List.of(
+                    new Stage(WarmUpCluster.DEADLINE, sixth, MIN_ROUND_COUNT),
+                    new Stage(SHORT_DEADLINE, sixth, 1),
+                    new Stage(WarmUpCluster.DEADLINE, sixth.multipliedBy(4), 1))) {
+                roundCount += runGatewayStage(process, durability, traffic, stage);
+            }
+            LOG.info("Warmed up with roundCount={}", roundCount);
+        } catch (IOException | TimeoutException exception) {
+            logFailure(exception);
+        }
+    }
+
+    private int runGatewayStage(NodeProcess process, Durability durability, WarmUpTraffic traffic, Stage stage)
+            throws IOException, InterruptedException, TimeoutException {
         var token = new Token("warm-up", Scope.BID, UUID.randomUUID().toString());
         var binding = new HttpBinding(
                 WarmUpCluster.ANY_LOOPBACK_PORT, process.getHttpBinding().tlsContext());
         Path directory = process.getOptions().getDataDirectory().resolve("warm-up.tmp");
         FileUtils.deleteDirectory(directory.toFile());
-        try (ReceiptNode receipts = ReceiptNode.open(directory, process.getTls(), new PrometheusRegistry());
-                var cluster = new WarmUpCluster(context, traffic.campaigns(), durability, receipts::startLog);
+        // The previous stage's log may still be creating a segment, so each stage has its own store.
+        Path storeDirectory = directory.resolve(UUID.randomUUID().toString());
+        try (ReceiptNode receipts = ReceiptNode.open(storeDirectory, process.getTls(), new PrometheusRegistry());
+                var cluster = new WarmUpCluster(
+                        context,
+                        traffic.campaigns(),
+                        durability,
+                        stage.deadline(),
+                        GATEWAY_BIDDER_COUNT,
+                        receipts::startLog);
                 var gateway = new GatewayNode(
                         cluster.createContext(), cluster.getCell(), binding, new TokenStore(List.of(token)))) {
             var client = new WarmUpHttpClient(
                     gateway.getHttpPort(), binding.tlsContext() != null, token.secret(), traffic.bodies());
-            runRounds(cluster, client::sendRequests);
-        } catch (IOException | TimeoutException exception) {
-            logFailure(exception);
+            return runRounds(cluster, stage.duration(), stage.minRoundCount(), client::sendRequests);
+        } finally {
+            FileUtils.deleteQuietly(directory.toFile());
         }
-        FileUtils.deleteQuietly(directory.toFile());
     }
 
-    private void runRounds(WarmUpCluster cluster, Round round)
+    /** Returns the number of rounds. */
+    private static int runRounds(WarmUpCluster cluster, Duration minDuration, int minRoundCount, Round round)
             throws IOException, InterruptedException, TimeoutException {
         cluster.getCell().waitUntilReady(WarmUpCluster.TIMEOUT);
         long startNanos = System.nanoTime();
         long elapsedNanos = 0;
         int roundCount = 0;
-        while (elapsedNanos < duration.toNanos()
-                || (roundCount < MIN_ROUND_COUNT && elapsedNanos < WarmUpCluster.TIMEOUT.toNanos())) {
+        while (elapsedNanos < minDuration.toNanos()
+                || (roundCount < minRoundCount && elapsedNanos < WarmUpCluster.TIMEOUT.toNanos())) {
             round.sendRequests();
             roundCount++;
             elapsedNanos = System.nanoTime() - startNanos;
         }
-        LOG.info("Warmed up with roundCount={} in {} ms", roundCount, TimeUnit.NANOSECONDS.toMillis(elapsedNanos));
+        return roundCount;
     }
 
     /** A node starts all the same: a gateway with a full disk must still serve its logs, so that money is recovered. */

@@ -21,13 +21,14 @@ import com.saltmarsh.transport.Transport;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 
 /**
- * A wallet, a cell and a bidder inside this process, on the node's event loop and on loopback sockets. Their transport
+ * A wallet, a cell and bidders inside this process, on the node's event loop and on loopback sockets. Their transport
  * is isolated, so they cannot exchange a message with any node of the real cluster.
  */
 final class WarmUpCluster implements AutoCloseable {
@@ -36,7 +37,7 @@ final class WarmUpCluster implements AutoCloseable {
     static final Timeouts TIMEOUTS = new Timeouts(TIMEOUT, TIMEOUT, TIMEOUT);
 
     /** Long enough for interpreted code on a busy machine to bid. */
-    private static final Duration DEADLINE = Duration.ofMillis(500);
+    static final Duration DEADLINE = Duration.ofMillis(500);
 
     private final NodeContext nodeContext;
     private final Transport transport;
@@ -44,12 +45,14 @@ final class WarmUpCluster implements AutoCloseable {
     private final ServerSocket peerSocket;
     private final Address peerAddress;
     private final CellNode cell;
-    private final BidderNode bidder;
+    private final List<BidderNode> bidders = new ArrayList<>();
 
     WarmUpCluster(
             NodeContext nodeContext,
             List<Campaign> campaigns,
             Durability durability,
+            Duration deadline,
+            int bidderCount,
             BiFunction<Executor, LogListener, ReceiptLog> logFactory)
             throws IOException {
         this.nodeContext = nodeContext;
@@ -64,10 +67,13 @@ final class WarmUpCluster implements AutoCloseable {
                         () -> getCell().createStreamListener()));
         peerAddress = new Address(ANY_LOOPBACK_PORT.host(), peerSocket.getPort());
         var terms = new LeaseTerms(createIdentity(Role.GATEWAY, peerAddress), durability, GrantMode.MEMORY);
-        cell = new CellNode(createContext(), new CellConfig(terms, DEADLINE, TIMEOUTS), logFactory);
+        cell = new CellNode(createContext(), new CellConfig(terms, deadline, TIMEOUTS), logFactory);
         cell.joinCluster();
-        bidder = new BidderNode(createContext(), createIdentity(Role.BIDDER, peerAddress), TIMEOUTS);
-        bidder.joinCluster();
+        for (int index = 0; index < bidderCount; index++) {
+            var identity = new NodeInfo(Role.BIDDER, "bidder-" + index, index, "bidder-host", "", "", "");
+            bidders.add(new BidderNode(createContext(), identity, TIMEOUTS));
+        }
+        bidders.forEach(BidderNode::joinCluster);
     }
 
     CellNode getCell() {
@@ -82,7 +88,7 @@ final class WarmUpCluster implements AutoCloseable {
 
     @Override
     public void close() {
-        bidder.close();
+        bidders.forEach(BidderNode::close);
         cell.close();
         wallet.stopPolling();
         peerSocket.close();

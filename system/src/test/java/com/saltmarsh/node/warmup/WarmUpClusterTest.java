@@ -41,7 +41,13 @@ class WarmUpClusterTest {
                                 .build()
                         : null);
         var traffic = WarmUpTraffic.generate();
-        try (var cluster = new WarmUpCluster(nodeContext, traffic.campaigns(), durability, DiscardingReceiptLog::new)) {
+        try (var cluster = new WarmUpCluster(
+                nodeContext,
+                traffic.campaigns(),
+                durability,
+                WarmUpCluster.DEADLINE,
+                WarmUp.GATEWAY_BIDDER_COUNT,
+                DiscardingReceiptLog::new)) {
             NodeContext context = cluster.createContext();
             var gateway = new GatewayNode(
                     context, cluster.getCell(), binding, new TokenStore(List.of(new Token("a", Scope.BID, "secret"))));
