@@ -87,12 +87,13 @@ class SliceSimulationTest {
     }
 
     @Test
-    void gathersHostsInCellsAndStopsMoving() {
+    void placesEachCellOnAboutThreeHostsAndStopsMoving() {
         var config = new SliceConfig(1, GrantMode.MEMORY, 100, 15, 8, 96, 100, 2000, 5000, NetworkProfile.UNIFORM);
         SliceResult result = new SliceSimulation(SliceWorkload.ZIPF, config).runWorkload();
         assertThat(result.lostRequestCount()).isZero();
         assertThat(result.layout().biddersPerCell().getMin()).isEqualTo(12);
-        assertThat(result.layout().hostsPerCell().getAverage()).isLessThan(3);
+        assertThat(result.layout().hostsPerCell().getMin()).isEqualTo(3);
+        assertThat(result.layout().hostsPerCell().getAverage()).isLessThan(4);
         assertThat(result.layout().lastMoveSeconds()).isLessThan(10);
     }
 

@@ -122,7 +122,7 @@ final class ActiveLease {
         if (ticked) {
             streamTable.endInactiveStreams(config.timeouts().streamTimeout(), nowNanos);
             wallet.sweepAccounts(throttle.isActive());
-            router.decayLatencies();
+            router.onTick();
         }
         if (!isServing() && pipeline.getInFlightCount() == 0) {
             streamTable.endAllStreams("the gateway is draining", nowNanos);

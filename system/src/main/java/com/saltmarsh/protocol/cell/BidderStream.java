@@ -52,10 +52,11 @@ final class BidderStream {
 
     private final LeaseLog log;
     private final ArrayDeque<Dispatch> dispatches = new ArrayDeque<>();
+    private final BidderLatency latency = new BidderLatency();
     private List<Outcome> outcomes = new ArrayList<>();
     private int undecidedOfferCount;
     private long lastUpdateNanos;
-    private long averageLatencyNanos;
+    private int silentTickCount;
 
     BidderStream(long id, LeaseLog log) {
         this.id = id;
@@ -85,7 +86,8 @@ final class BidderStream {
     /** Removes the oldest request that the bidder has not answered. */
     PendingRequest takeDispatch(long nowNanos) {
         Dispatch dispatch = dispatches.remove();
-        averageLatencyNanos += (nowNanos - dispatch.sendNanos() - averageLatencyNanos) / 8;
+        latency.recordSample(nowNanos - dispatch.sendNanos());
+        silentTickCount = 0;
         dispatch.request().awaitedReplyCount--;
         return dispatch.request();
     }
@@ -95,12 +97,17 @@ final class BidderStream {
     }
 
     long estimateLatencyNanos(long nowNanos) {
-        return Math.max(averageLatencyNanos, getBacklogNanos(nowNanos)) + dispatches.size() * SERVICE_NANOS;
+        return Math.max(latency.getEstimateNanos(), getBacklogNanos(nowNanos)) + dispatches.size() * SERVICE_NANOS;
     }
 
-    /** Lets a bidder that was once slow get a request again. */
-    void decayLatency() {
-        averageLatencyNanos -= averageLatencyNanos / 32;
+    /** Returns how long the bidder has owed a reply and sent none. A pause of the gateway counts as one tick. */
+    long getSilenceNanos() {
+        return silentTickCount * Timeouts.TICK_NANOS;
+    }
+
+    void onTick() {
+        latency.onTick();
+        silentTickCount += hasDispatches() ? 1 : 0;
     }
 
     PendingOffer addOffer(Offer offer) {

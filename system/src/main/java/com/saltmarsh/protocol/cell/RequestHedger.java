@@ -2,6 +2,7 @@ package com.saltmarsh.protocol.cell;
 
 import java.util.ArrayDeque;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a request whose bidder is late to a second bidder; the first reply wins. The second bidder must be much faster
@@ -9,13 +10,18 @@ import java.util.function.IntSupplier;
  */
 final class RequestHedger {
     /** A request is hedged once it has waited this many times the second bidder's estimated latency. */
-    private static final int MIN_LATENCY_RATIO = 2;
+    private static final double MIN_LATENCY_RATIO = 1.5;
+
+    /** One request in this many is also sent to an idle bidder, which measures its latency without risking a bid. */
+    private static final int PROBE_INTERVAL = 128;
 
     private final StreamRouter router;
     private final IntSupplier candidateLimit;
     private final long minWaitNanos;
     private final long retryIntervalNanos;
     private final ArrayDeque<PendingRequest> requests = new ArrayDeque<>();
+    private long requestCount;
+    private @Nullable PendingRequest probeRequest;
 
     RequestHedger(StreamRouter router, IntSupplier candidateLimit, long deadlineNanos) {
         this.router = router;
@@ -26,10 +32,17 @@ final class RequestHedger {
 
     void addRequest(PendingRequest request) {
         requests.add(request);
+        if (++requestCount % PROBE_INTERVAL == 0) {
+            probeRequest = request;
+        }
     }
 
     /** Returns the delay until the next request may need a hedge. */
     long hedgeLateRequests(long nowNanos) {
+        if (probeRequest != null) {
+            sendProbe(probeRequest, nowNanos);
+            probeRequest = null;
+        }
         for (; !requests.isEmpty(); requests.remove()) {
             PendingRequest request = requests.element();
             if (!request.isWaitingForBidder() || request.dispatchCount > 1) {
@@ -48,5 +61,13 @@ final class RequestHedger {
             }
         }
         return Long.MAX_VALUE;
+    }
+
+    private void sendProbe(PendingRequest request, long nowNanos) {
+        BidderStream stream = request.isWaitingForBidder() ? router.selectIdleStream() : null;
+        if (stream != null) {
+            stream.dispatchRequest(request, candidateLimit.getAsInt(), nowNanos);
+            request.dispatchCount--; // A probe uses up neither the request's hedge nor a retry.
+        }
     }
 }

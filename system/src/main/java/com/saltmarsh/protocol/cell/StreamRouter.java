@@ -1,5 +1,6 @@
 package com.saltmarsh.protocol.cell;
 
+import com.saltmarsh.protocol.Timeouts;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -9,29 +10,31 @@ final class StreamRouter {
     private static final int MAX_BATCH_SIZE = 32;
     /** Bounds a bidder's memory and its recovery report while the wallet or the backup is unreachable. */
     private static final int MAX_RETAINED_OFFERS = 100_000;
-    /** A bidder that is this many deadlines behind gets nothing, even if there is no other. */
-    private static final int MAX_BACKLOG_DEADLINES = 5;
+    /** A bidder that is silent for this many deadlines counts as absent, so a cell of such bidders is not ready. */
+    private static final int MAX_SILENT_DEADLINES = 5;
 
-    /** With more unanswered requests than this, half a deadline is enough, because a new one would time out. */
+    /** With more unanswered requests than this, a bidder that is half a deadline behind is saturated. */
     private static final int LONG_QUEUE_SIZE = 256;
 
     private final List<BidderStream> streams;
     private final long deadlineNanos;
     private @Nullable BidderStream batchStream;
     private int batchSize;
+    private int probeIndex;
 
     StreamRouter(List<BidderStream> streams, long deadlineNanos) {
         this.streams = streams;
         this.deadlineNanos = deadlineNanos;
     }
 
-    static boolean isRoutable(BidderStream stream) {
+    private boolean isRoutable(BidderStream stream) {
         return stream.state == BidderStream.State.READY
+                && stream.getSilenceNanos() <= MAX_SILENT_DEADLINES * Math.max(deadlineNanos, Timeouts.TICK_NANOS)
                 && stream.unreported.countRetainedOffers() < MAX_RETAINED_OFFERS;
     }
 
     int countRoutableStreams() {
-        return (int) streams.stream().filter(StreamRouter::isRoutable).count();
+        return (int) streams.stream().filter(this::isRoutable).count();
     }
 
     @Nullable
@@ -43,8 +46,21 @@ final class StreamRouter {
         return batchStream;
     }
 
-    void decayLatencies() {
-        streams.forEach(BidderStream::decayLatency);
+    /** Returns each routable bidder that has no request in turn, or null if there is none. */
+    @Nullable
+    BidderStream selectIdleStream() {
+        for (int count = 0; count < streams.size(); count++) {
+            probeIndex = (probeIndex + 1) % streams.size();
+            BidderStream stream = streams.get(probeIndex);
+            if (isRoutable(stream) && !stream.hasDispatches()) {
+                return stream;
+            }
+        }
+        return null;
+    }
+
+    void onTick() {
+        streams.forEach(BidderStream::onTick);
     }
 
     void endBatch() {
@@ -52,10 +68,7 @@ final class StreamRouter {
     }
 
     private boolean isSaturated(BidderStream stream, long nowNanos) {
-        return stream.getBacklogNanos(nowNanos)
-                > (stream.getDispatchCount() > LONG_QUEUE_SIZE
-                        ? deadlineNanos / 2
-                        : MAX_BACKLOG_DEADLINES * deadlineNanos);
+        return stream.getDispatchCount() > LONG_QUEUE_SIZE && stream.getBacklogNanos(nowNanos) > deadlineNanos / 2;
     }
 
     /** An {@code excludedStreamId} of 0 excludes no stream. */

@@ -12,13 +12,17 @@ import java.util.stream.Collectors;
 
 /**
  * One round of assigning bidders to cells. In order of priority: a bidder can reach its gateway, no cell is empty, a
- * bidder does not fail together with its gateway, cells have equal sizes, and a cell's bidders are on few hosts.
+ * bidder does not fail together with its gateway, cells have equal sizes, and a cell's bidders are on three hosts.
+ * With fewer, a restart of one host leaves the cell with no alternative to a slow one. Each further host makes it more
+ * likely that a partition takes a gateway together with one of its bidders. See journal/routing.md.
  */
 final class Placement {
     private static final int UNREACHABLE_RANK = 3;
-    /** A swap takes one bidder out of each cell for a moment, which a smaller cell would notice. */
-    private static final int MIN_SWAP_CELL_SIZE = 4;
-    /** A swap must add this many pairs of bidders that share both a host and a cell. */
+    private static final int HOSTS_PER_CELL = 3;
+
+    /** A swap takes one bidder out of each cell for a moment. */
+    private static final int MIN_SWAP_CELL_SIZE = 2;
+    /** A swap must raise the sum of all {@link #scoreHostCount} values by this much. */
     private static final int MIN_SWAP_GAIN = 2;
     /** Each bidder is considered for a swap once in this many rounds. */
     private static final int ROUNDS_PER_SWAP_PASS = 10;
@@ -61,8 +65,12 @@ final class Placement {
     private final Map<Long, Group> groups = new LinkedHashMap<>();
     private final List<BidderSession> bidders;
 
+    /** The most bidders that a cell should have on one host. */
+    private final int hostLimit;
+
     Placement(List<CellSession> cells, List<BidderSession> bidders) {
         this.bidders = bidders;
+        hostLimit = Math.ceilDiv(bidders.size(), HOSTS_PER_CELL * cells.size());
         cells.forEach(cell -> groups.put(cell.leaseId, new Group(cell)));
         for (BidderSession bidder : bidders) {
             Group group = groups.get(bidder.leaseId);
@@ -80,7 +88,7 @@ final class Placement {
                     groups.values(),
                     Comparator.<Group>comparingInt(candidate -> candidate.rankRisk(bidder))
                             .thenComparingInt(Group::size)
-                            .thenComparingInt(candidate -> -candidate.countOnHost(bidder)));
+                            .thenComparingInt(candidate -> -scoreHostCount(candidate.countOnHost(bidder))));
             group.members.add(bidder);
         }
         bidder.leaseId = group.cell.leaseId;
@@ -106,11 +114,11 @@ final class Placement {
                 index < bidders.size();
                 index += ROUNDS_PER_SWAP_PASS) {
             BidderSession bidder = bidders.get(index);
-            swapTowardHost(bidder, byHost.getOrDefault(bidder.getNode().hostId(), List.of()));
+            swapBidder(bidder, byHost.getOrDefault(bidder.getNode().hostId(), List.of()));
         }
     }
 
-    private static void moveBestMember(Group source, Group target) {
+    private void moveBestMember(Group source, Group target) {
         if (source.countSettled() < 2) {
             return;
         }
@@ -123,19 +131,21 @@ final class Placement {
                 .ifPresent(member -> moveMember(member, source, target));
     }
 
-    /** Each swap raises the number of bidder pairs that share both a host and a cell, so swapping terminates. */
-    private void swapTowardHost(BidderSession bidder, List<BidderSession> sameHostBidders) {
+    /** Each swap raises the sum of the scores, so swapping terminates. */
+    private void swapBidder(BidderSession bidder, List<BidderSession> sameHostBidders) {
         Group source = groups.get(bidder.leaseId);
         if (source == null || !bidder.isSettled() || !source.allowsSwap()) {
             return;
         }
         int bestGain = MIN_SWAP_GAIN - 1;
         Runnable bestSwap = () -> {};
-        List<Group> targets = sameHostBidders.stream()
-                .map(other -> groups.get(other.leaseId))
-                .filter(Objects::nonNull)
-                .distinct()
-                .toList();
+        List<Group> targets = source.countOnHost(bidder) > hostLimit
+                ? List.copyOf(groups.values())
+                : sameHostBidders.stream()
+                        .map(other -> groups.get(other.leaseId))
+                        .filter(Objects::nonNull)
+                        .distinct()
+                        .toList();
         for (Group target : targets) {
             if (target.equals(source)
                     || computeHostGain(bidder, source, target) <= 0
@@ -159,8 +169,13 @@ final class Placement {
         bestSwap.run();
     }
 
-    private static int computeHostGain(BidderSession member, Group from, Group to) {
-        return to.countOnHost(member) - (from.countOnHost(member) - 1);
+    private int computeHostGain(BidderSession member, Group from, Group to) {
+        return scoreHostCount(to.countOnHost(member)) - scoreHostCount(from.countOnHost(member) - 1);
+    }
+
+    /** Scores adding a bidder to a cell that has {@code count} on its host. An excess outweighs any other gain. */
+    private int scoreHostCount(int count) {
+        return count < hostLimit ? count : 2 * hostLimit * (hostLimit - count - 1);
     }
 
     private static void moveMember(BidderSession member, Group from, Group to) {

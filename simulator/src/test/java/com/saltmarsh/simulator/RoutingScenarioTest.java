@@ -1,0 +1,169 @@
+package com.saltmarsh.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.saltmarsh.protocol.Timeouts;
+import com.saltmarsh.protocol.cell.Caller;
+import com.saltmarsh.protocol.model.LeaseTerms.Durability;
+import com.saltmarsh.protocol.model.LeaseTerms.GrantMode;
+import com.saltmarsh.protocol.model.NoBidReason;
+import com.saltmarsh.protocol.model.NodeInfo.Role;
+import com.saltmarsh.simulator.cluster.ClusterConfig;
+import com.saltmarsh.simulator.cluster.Latencies;
+import com.saltmarsh.simulator.cluster.Scheduler;
+import com.saltmarsh.simulator.cluster.SimulatedCluster;
+import com.saltmarsh.simulator.cluster.SimulatedNode;
+import com.saltmarsh.simulator.fault.SyntheticMatcher;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Which bidders a cell has, and which of them get its requests, at the default deadline. */
+class RoutingScenarioTest {
+    private static final Duration DEADLINE = Duration.ofMillis(10);
+    private static final Duration SETTLING_TIME = Duration.ofSeconds(10);
+
+    private final Scheduler scheduler = new Scheduler(1);
+    private final SimulatedCluster cluster = new SimulatedCluster(
+            scheduler,
+            new ClusterConfig(
+                    3,
+                    Durability.LOCAL,
+                    GrantMode.MEMORY,
+                    DEADLINE,
+                    Timeouts.DEFAULT,
+                    new Latencies(_ -> 1_200_000, _ -> 2_500_000, _ -> 1_000_000, _ -> 0),
+                    _ -> new SyntheticMatcher(),
+                    true));
+    private final List<String> answers = new ArrayList<>();
+    private final Caller caller = new Caller() {
+        @Override
+        public void sendBids(String requestId, List<Bid> bids) {
+            answers.add("bid");
+        }
+
+        @Override
+        public void sendNoBid(NoBidReason reason) {
+            answers.add(reason.getHeaderValue());
+        }
+
+        @Override
+        public void sendRejection(String error) {
+            answers.add(error);
+        }
+    };
+
+    /** The sync is too slow for a hedge to save a request. */
+    @Test
+    void slowBidderGetsOnlyProbesUntilItIsTheFastest() {
+        SimulatedNode gateway = startGateway();
+        SimulatedNode first = addBidder();
+        SimulatedNode second = addBidder();
+        sendRequestsWithSlowBidder(gateway, second);
+        sendRequestsWithSlowBidder(gateway, first);
+
+        assertThat(sendRequestsWithSlowBidder(gateway, first)).containsOnly("bid");
+
+        sendRequestsWithSlowBidder(gateway, second);
+        assertThat(sendRequestsWithSlowBidder(gateway, second)).containsOnly("bid");
+    }
+
+    @Test
+    void cellWithOnlySilentBiddersIsUnavailableUntilOneReplies() {
+        SimulatedNode gateway = startGateway();
+        addBidder().getProcess().pauseFor(Duration.ofMillis(300));
+        assertThat(sendRequestAndWait(gateway)).isEqualTo("timeout");
+
+        assertThat(sendRequestAndWait(gateway)).isEqualTo("unavailable");
+        assertThat(gateway.getProcess().isReady()).isFalse();
+
+        scheduler.runFor(Duration.ofMillis(110));
+        assertThat(sendRequestAndWait(gateway)).isEqualTo("bid");
+    }
+
+    @Test
+    void pauseOfTheGatewayIsNotTakenForSilenceOfItsBidder() {
+        SimulatedNode gateway = startGateway();
+        addBidder().getProcess().pauseFor(Duration.ofMillis(102));
+        sendRequest(gateway);
+        scheduler.runFor(Duration.ofMillis(1));
+        gateway.getProcess().pauseFor(Duration.ofMillis(100));
+        scheduler.runFor(Duration.ofMillis(101));
+
+        assertThat(sendRequestAndWait(gateway)).isEqualTo("bid");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 3, 2, 1, 2", "3, 4, 8, 4, 4", "8, 12, 8, 4, 5"})
+    void cellsAreSpreadOverFewHostsAfterGatewaysJoinOneByOne(
+            int gatewayCount, int hostCount, int biddersPerHost, long maxBiddersOnOneHost, int maxHostsPerCell) {
+        for (int index = 0; index < hostCount * biddersPerHost; index++) {
+            cluster.addNode(Role.BIDDER, "bidder-host-" + index / biddersPerHost);
+        }
+        for (int index = 0; index < gatewayCount; index++) {
+            cluster.addNode(Role.GATEWAY, "gateway-host-" + index);
+            scheduler.runFor(Duration.ofSeconds(2));
+        }
+        scheduler.runFor(SETTLING_TIME);
+        List<Long> streamIds = listStreamIds();
+
+        assertThat(cluster.getLedger().getLeaseTable().getLeases())
+                .hasSize(gatewayCount)
+                .allSatisfy(lease -> {
+                    Map<String, Long> countsByHost = lease.getStreams().stream()
+                            .collect(Collectors.groupingBy(
+                                    stream -> stream.getBidder().hostId(), Collectors.counting()));
+                    assertThat(countsByHost.values())
+                            .hasSizeBetween(2, maxHostsPerCell)
+                            .allMatch(count -> count <= maxBiddersOnOneHost);
+                });
+        scheduler.runFor(SETTLING_TIME);
+        assertThat(listStreamIds()).as("no bidder moves again").isEqualTo(streamIds);
+    }
+
+    private List<Long> listStreamIds() {
+        return cluster.getLedger().getLeaseTable().getLeases().stream()
+                .flatMap(lease -> lease.getStreams().stream())
+                .map(stream -> stream.getId())
+                .toList();
+    }
+
+    private SimulatedNode startGateway() {
+        cluster.putCampaigns(List.of(SyntheticMatcher.createCampaign(0, 1_000_000_000_000L, 1000, 1000)));
+        return cluster.addNode(Role.GATEWAY, "gateway-host");
+    }
+
+    private SimulatedNode addBidder() {
+        SimulatedNode bidder = cluster.addNode(Role.BIDDER, "bidder-host");
+        scheduler.runFor(Duration.ofSeconds(1));
+        return bidder;
+    }
+
+    /** Sends 4,000 requests/s for 2 s while {@code bidder} runs only every 20 ms, and returns the answers. */
+    private List<String> sendRequestsWithSlowBidder(SimulatedNode gateway, SimulatedNode bidder) {
+        answers.clear();
+        for (int index = 0; index < 8000; index++) {
+            if (index % 80 == 0) {
+                bidder.getProcess().pauseFor(Duration.ofNanos(19_900_000));
+            }
+            sendRequest(gateway);
+            scheduler.runFor(Duration.ofNanos(250_000));
+        }
+        return answers;
+    }
+
+    private String sendRequestAndWait(SimulatedNode gateway) {
+        sendRequest(gateway);
+        scheduler.runFor(Duration.ofMillis(100));
+        return answers.getLast();
+    }
+
+    private void sendRequest(SimulatedNode gateway) {
+        cluster.sendRequest(gateway, SyntheticMatcher.createRequest(1, 0, 1, 0), caller);
+    }
+}
