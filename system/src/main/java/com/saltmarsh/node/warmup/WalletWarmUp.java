@@ -51,6 +51,7 @@ public final class WalletWarmUp implements Connection {
     /** The JVM generates code again at a method handle's 128th call, and compiles a method at about its 200th. */
     static final int GRANT_COUNT = 300;
 
+    private static final int CANDIDATE_COUNT = 16;
     private static final long TERM = 1;
 
     private final Queue<Command> uncommittedCommands = new ArrayDeque<>();
@@ -103,7 +104,12 @@ public final class WalletWarmUp implements Connection {
 
         var price = new Amounts();
         price.add(index, priceMicros);
-        deliverMessage(new GrantBatch(leaseId, index, 0, List.of(new GrantRequest(streamId, index, price))));
+        var candidates = new Amounts();
+        for (int campaignIndex = Math.max(0, index + 1 - CANDIDATE_COUNT); campaignIndex <= index; campaignIndex++) {
+            candidates.add(campaignIndex, priceMicros);
+        }
+        // The wallet refuses the exhausted candidates, and all of the second request.
+        deliverMessage(new GrantBatch(leaseId, index, 0, List.of(new GrantRequest(streamId, index, candidates), new GrantRequest(streamId, index + 1, candidates))));
         deliverMessage(
                 new PendingBatch(leaseId, index, List.of(new Receipt(streamId, index, index, priceMicros, 0, "", ""))));
 

@@ -17,10 +17,11 @@ record WarmUpTraffic(List<Campaign> campaigns, List<byte[]> bodies) {
     private static final int IRREGULAR_BODY_INTERVAL = 32;
     private static final int SMALL_BUDGET_INTERVAL = 16;
 
-    /** Campaigns with a budget of one price, which only an on-demand grant can fund. Each round exhausts a few. */
+    /** A cascade of small budgets, which on-demand grants fund. Each round exhausts a few. */
     private static final int ON_DEMAND_CAMPAIGN_COUNT = 400;
 
-    private static final int ON_DEMAND_BODY_INTERVAL = 128;
+    private static final int ON_DEMAND_BODY_INTERVAL = 8;
+    private static final int MAX_ON_DEMAND_PRICES = 120;
 
     private static final String BANNER = "\"imp\":[{\"id\":\"1\",\"banner\":{\"w\":300,\"h\":250}}]";
 
@@ -62,8 +63,10 @@ record WarmUpTraffic(List<Campaign> campaigns, List<byte[]> bodies) {
 
         var onDemandTargeting = new Targeting(List.of(), List.of(), List.of("on-demand.example"), List.of(), List.of());
         for (int index = 0; index < ON_DEMAND_CAMPAIGN_COUNT; index++) {
-            Campaign campaign = createBannerCampaign("on-demand-" + index, onDemandTargeting);
-            campaigns.add(campaign.withBudgetMicros(campaign.bidPriceMicros()));
+            Campaign campaign = createBannerCampaign("on-demand-" + index, onDemandTargeting, 2L * ON_DEMAND_CAMPAIGN_COUNT - index);
+// Every other budget is too small for any slice.
+long priceCount = index % 2 == 0 ? 1 : MAX_ON_DEMAND_PRICES;
+            campaigns.add(campaign.withBudgetMicros(priceCount * campaign.bidPriceMicros()));
         }
         List<byte[]> bodies = new ArrayList<>();
         for (int index = 0; index < BODY_COUNT; index++) {
@@ -83,6 +86,10 @@ record WarmUpTraffic(List<Campaign> campaigns, List<byte[]> bodies) {
     }
 
     static Campaign createBannerCampaign(String id, Targeting targeting) {
+return createBannerCampaign(id, targeting, 10);
+}
+
+private static Campaign createBannerCampaign(String id, Targeting targeting, long priceMicros) {
         var creative = new Creative(
                 "banner", Creative.Format.BANNER, 300, 250, 0, "", "<a href=\"é\">", "b.example", List.of("IAB1"));
         return new Campaign(
@@ -90,8 +97,7 @@ record WarmUpTraffic(List<Campaign> campaigns, List<byte[]> bodies) {
                 "warm-up",
                 Campaign.Status.ACTIVE,
                 1_000_000_000,
-                10,
-                20,
+priceMicros, 2 * priceMicros,
                 Instant.EPOCH,
                 null,
                 targeting,
