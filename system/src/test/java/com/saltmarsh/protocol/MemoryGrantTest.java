@@ -52,6 +52,24 @@ class MemoryGrantTest {
     }
 
     @Test
+    void answeredGrantsShareTheCommitOfALaterCommandUpTo64() {
+        switchBothCells();
+
+        first.requestGrants(firstStream, 64);
+        wallet.commitAll();
+        assertThat(wallet.getSpend().leasedMicros()).isZero();
+
+        first.requestGrants(firstStream, 1);
+        first.requestGrants(firstStream, 1);
+        wallet.commitAll();
+        assertThat(wallet.getSpend().leasedMicros()).isEqualTo(65 * PRICE);
+
+        second.sendSwitchReport(List.of());
+        wallet.commitAll();
+        assertThat(wallet.getSpend().leasedMicros()).isEqualTo(66 * PRICE);
+    }
+
+    @Test
     void returnedMoneyIsGrantedOnlyAfterItsCommit() {
         switchBothCells();
         first.requestGrants(firstStream, 300);
@@ -176,6 +194,7 @@ class MemoryGrantTest {
         var paused = new CampaignDefinition("campaign", PRICE, PRICE, 0, new byte[1], new byte[0]);
         wallet.applyCommand(new PutCampaigns(
                 0, 0, List.of(new CampaignChange(paused, 300 * PRICE, CampaignChange.ANY_VERSION)), "test", 0));
+        second.sendSwitchReport(List.of());
         wallet.commitAll();
 
         assertThat(wallet.getSpend().leasedMicros()).isEqualTo(PRICE);

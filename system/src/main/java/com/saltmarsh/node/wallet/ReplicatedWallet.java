@@ -56,8 +56,7 @@ final class ReplicatedWallet implements WalletAccess {
     ReplicatedWallet(
             RaftConfig config, RaftTransport transport, Timeouts timeouts, Clock clock, PrometheusRegistry registry) {
         this.clock = clock;
-        replica = new WalletReplica(
-                timeouts, clock, new GrantDeferringLog(this::appendCommand, loop), new EventRecorder(registry));
+        replica = new WalletReplica(timeouts, clock, this::appendCommand, new EventRecorder(registry));
         driver = new ProtocolDriver(loop, replica);
         log = new RaftLog(config, transport, new LedgerStateMachine(), driver, Halt::halt);
         metrics = new WalletMetrics(registry, log);

@@ -109,7 +109,13 @@ public final class WalletWarmUp implements Connection {
             candidates.add(campaignIndex, priceMicros);
         }
         // The wallet refuses the exhausted candidates, and all of the second request.
-        deliverMessage(new GrantBatch(leaseId, index, 0, List.of(new GrantRequest(streamId, index, candidates), new GrantRequest(streamId, index + 1, candidates))));
+        deliverMessage(new GrantBatch(
+                leaseId,
+                index,
+                0,
+                List.of(
+                        new GrantRequest(streamId, index, candidates),
+                        new GrantRequest(streamId, index + 1, candidates))));
         deliverMessage(
                 new PendingBatch(leaseId, index, List.of(new Receipt(streamId, index, index, priceMicros, 0, "", ""))));
 

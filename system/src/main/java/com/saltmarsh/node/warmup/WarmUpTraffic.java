@@ -63,9 +63,10 @@ record WarmUpTraffic(List<Campaign> campaigns, List<byte[]> bodies) {
 
         var onDemandTargeting = new Targeting(List.of(), List.of(), List.of("on-demand.example"), List.of(), List.of());
         for (int index = 0; index < ON_DEMAND_CAMPAIGN_COUNT; index++) {
-            Campaign campaign = createBannerCampaign("on-demand-" + index, onDemandTargeting, 2L * ON_DEMAND_CAMPAIGN_COUNT - index);
-// Every other budget is too small for any slice.
-long priceCount = index % 2 == 0 ? 1 : MAX_ON_DEMAND_PRICES;
+            Campaign campaign = createBannerCampaign(
+                    "on-demand-" + index, onDemandTargeting, 2L * ON_DEMAND_CAMPAIGN_COUNT - index);
+            // Every other budget is too small for any slice.
+            long priceCount = index % 2 == 0 ? 1 : MAX_ON_DEMAND_PRICES;
             campaigns.add(campaign.withBudgetMicros(priceCount * campaign.bidPriceMicros()));
         }
         List<byte[]> bodies = new ArrayList<>();
@@ -86,10 +87,10 @@ long priceCount = index % 2 == 0 ? 1 : MAX_ON_DEMAND_PRICES;
     }
 
     static Campaign createBannerCampaign(String id, Targeting targeting) {
-return createBannerCampaign(id, targeting, 10);
-}
+        return createBannerCampaign(id, targeting, 10);
+    }
 
-private static Campaign createBannerCampaign(String id, Targeting targeting, long priceMicros) {
+    private static Campaign createBannerCampaign(String id, Targeting targeting, long priceMicros) {
         var creative = new Creative(
                 "banner", Creative.Format.BANNER, 300, 250, 0, "", "<a href=\"é\">", "b.example", List.of("IAB1"));
         return new Campaign(
@@ -97,7 +98,8 @@ private static Campaign createBannerCampaign(String id, Targeting targeting, lon
                 "warm-up",
                 Campaign.Status.ACTIVE,
                 1_000_000_000,
-priceMicros, 2 * priceMicros,
+                priceMicros,
+                2 * priceMicros,
                 Instant.EPOCH,
                 null,
                 targeting,

@@ -8,12 +8,19 @@ import java.util.function.Consumer;
 
 /** The commands that the leader of one term has appended and not yet applied, each with its continuation. */
 final class CommandPipeline {
+    /** A quarter of the limit on uncommitted grants, so that deferral does not make a burst wait for commits. */
+    private static final int MAX_DEFERRED_GRANTS = 64;
+
+    private record DeferredCommand(LeaderCommand command, Consumer<CommandResult> continuation) {}
+
     private record Entry(long appendNanos, Consumer<CommandResult> continuation) {}
 
     private final long term;
     private final ReplicatedLog log;
     private final Clock clock;
     private final ArrayDeque<Entry> uncommitted = new ArrayDeque<>();
+    private final ArrayDeque<DeferredCommand> deferred = new ArrayDeque<>();
+    private int deferredGrantCount;
 
     CommandPipeline(long term, ReplicatedLog log, Clock clock) {
         this.term = term;
@@ -25,10 +32,24 @@ final class CommandPipeline {
         return term;
     }
 
-    /** The continuation runs after the commit, or never if the term ends first. */
+    /**
+     * The continuation runs after the commit, or never if the term ends first. Nobody waits for answered grants, so they
+     * share the commit of the next other command, at the latest their cell's report or fence.
+     */
     void appendCommand(LeaderCommand command, Consumer<CommandResult> continuation) {
-        uncommitted.add(new Entry(clock.getNanos(), continuation));
-        log.append(term, command);
+        deferred.add(new DeferredCommand(command, continuation));
+        if (command instanceof LeaderCommand.RecordGrants batch
+                && batch.answered()
+                && deferredGrantCount + batch.grants().size() <= MAX_DEFERRED_GRANTS) {
+            deferredGrantCount += batch.grants().size();
+            return;
+        }
+        deferredGrantCount = 0;
+        while (!deferred.isEmpty()) {
+            DeferredCommand next = deferred.remove();
+            uncommitted.add(new Entry(clock.getNanos(), next.continuation()));
+            log.append(term, next.command());
+        }
     }
 
     void onApplied(CommandResult result) {
