@@ -4,6 +4,7 @@ import com.saltmarsh.node.NodeOptions;
 import com.saltmarsh.node.NodeProcess;
 import com.saltmarsh.node.TimeoutOptions;
 import com.saltmarsh.node.wallet.WalletNode;
+import com.saltmarsh.os.FileDescriptors;
 import com.saltmarsh.raft.RaftConfig;
 import com.saltmarsh.raft.RaftLibraries;
 import com.saltmarsh.transport.Address;
@@ -68,6 +69,7 @@ final class WalletCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         RaftLibraries.startLoading();
+        FileDescriptors.growTable();
         NodeProcess process = NodeProcess.start(nodeOptions);
         var raftConfig = new RaftConfig(
                 nodeOptions.getName(),

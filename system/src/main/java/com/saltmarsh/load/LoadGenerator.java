@@ -4,6 +4,7 @@ import com.saltmarsh.load.record.RecordWriter;
 import com.saltmarsh.load.record.RunHeader;
 import com.saltmarsh.load.workload.Workload;
 import com.saltmarsh.load.workload.WorkloadSpec;
+import com.saltmarsh.os.FileDescriptors;
 import com.saltmarsh.transport.EventLoops;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -71,6 +72,7 @@ public final class LoadGenerator {
                 : Math.min(
                         Math.ceilDiv(requestsPerSecond, REQUESTS_PER_SECOND_PER_THREAD),
                         Runtime.getRuntime().availableProcessors());
+        FileDescriptors.growTable();
         EventLoopGroup group = EventLoops.createLowLatencyGroup("load", threadCount);
         try (BlockingHttpClient httpClient = new BlockingHttpClient(tlsContext);
                 GatewayMonitor monitor = new GatewayMonitor(target, httpClient)) {

@@ -1,6 +1,5 @@
 package com.saltmarsh.transport;
 
-import com.saltmarsh.os.FileDescriptors;
 import com.saltmarsh.os.TimeSlices;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -19,10 +18,6 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 
 /** Creates Netty event loops and their channels: epoll on Linux, NIO elsewhere. The threads are daemons. */
 public final class EventLoops {
-    static {
-        FileDescriptors.growTable();
-    }
-
     private EventLoops() {}
 
     public static EventLoopGroup createGroup(String threadName, int threadCount) {
