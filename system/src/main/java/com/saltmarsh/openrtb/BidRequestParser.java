@@ -27,7 +27,8 @@ public final class BidRequestParser {
 
     private static final String USD = "USD";
 
-    private final JsonFactory factory = JsonFactory.builder()
+    /** Shared, so that real requests find the table of field names for which the warm-up compiled the tokenizer. */
+    private static final JsonFactory FACTORY = JsonFactory.builder()
             .streamReadConstraints(StreamReadConstraints.builder()
                     .maxNestingDepth(MAX_NESTING_DEPTH)
                     .build())
@@ -40,7 +41,7 @@ public final class BidRequestParser {
         if (length >= 2 && body[offset] == 0x1F && body[offset + 1] == (byte) 0x8B) {
             throw new InvalidRequestException("request: body is gzip data, which needs Content-Encoding: gzip");
         }
-        try (JsonParser parser = factory.createParser(body, offset, length)) {
+        try (JsonParser parser = FACTORY.createParser(body, offset, length)) {
             return readDocument(parser);
         } catch (IOException e) {
             throw new InvalidRequestException("request: malformed JSON: " + e.getMessage());
