@@ -5,7 +5,9 @@ import static java.util.stream.Collectors.toSet;
 
 import com.saltmarsh.admin.client.AdminClient;
 import com.saltmarsh.node.JvmCommand;
+import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -20,6 +22,10 @@ import java.util.stream.IntStream;
 
 /** The names, ports, directories and command lines of a local cluster's nodes. */
 final class ClusterLayout {
+    /** With less memory for each wallet and gateway, their default heaps would crowd the machine. */
+    private static final long MEMORY_BYTES_PER_DEFAULT_HEAP = 6L << 30;
+
+    private static final String SMALL_HEAP_OPTION = "-XX:SoftMaxHeapSize=512m";
     private static final int MAX_PORT = 65_535;
 
     private final Path directory;
@@ -145,7 +151,10 @@ final class ClusterLayout {
 
     private void rebuildCommands() {
         for (NodeRole role : NodeRole.values()) {
-            List<String> jvmCommand = JvmCommand.createCommand(role.getLabel());
+            List<String> jvmCommand = new ArrayList<>(JvmCommand.createCommand(role.getLabel()));
+            if (role != NodeRole.BIDDER && isMemoryScarce()) {
+                jvmCommand.add(jvmCommand.indexOf("-cp"), SMALL_HEAP_OPTION);
+            }
             for (ClusterNode node : getNodes(role)) {
                 String dataDirectory = directory.resolve(node.name()).toString();
                 List<String> command = new ArrayList<>(jvmCommand);
@@ -167,6 +176,13 @@ final class ClusterLayout {
                 putNode(new ClusterNode(node.name(), role, node.pid(), node.httpUrl(), dataDirectory, command));
             }
         }
+    }
+
+    private boolean isMemoryScarce() {
+        int nodeCount =
+                getNodes(NodeRole.WALLET).size() + getNodes(NodeRole.GATEWAY).size();
+        return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
+                < nodeCount * MEMORY_BYTES_PER_DEFAULT_HEAP;
     }
 
     private static void addOption(List<String> command, String name, Object value) {
