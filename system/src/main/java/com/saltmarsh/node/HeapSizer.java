@@ -12,18 +12,22 @@ import java.util.concurrent.TimeUnit;
  * Keeps ZGC's {@code SoftMaxHeapSize} at twice the live data, and never below its configured value. Without a soft
  * limit ZGC takes gigabytes before it collects; with a fixed one it collects continuously once a catalog outgrows it.
  */
-final class HeapSizer {
+public final class HeapSizer {
     private static final String SOFT_LIMIT_OPTION = "SoftMaxHeapSize";
     private static final long INTERVAL_MILLIS = 500;
 
-    private final HotSpotDiagnosticMXBean jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
-    private final long minLimitBytes =
-            Long.parseLong(jvm.getVMOption(SOFT_LIMIT_OPTION).getValue());
+    private static final HotSpotDiagnosticMXBean JVM =
+            ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+    private final long minLimitBytes = getSoftLimitBytes();
     private final GarbageCollectorMXBean majorCycles;
     private long cycleCount;
 
     private HeapSizer(GarbageCollectorMXBean majorCycles) {
         this.majorCycles = majorCycles;
+    }
+
+    public static long getSoftLimitBytes() {
+        return Long.parseLong(JVM.getVMOption(SOFT_LIMIT_OPTION).getValue());
     }
 
     /** Does nothing under another collector. */
@@ -53,7 +57,7 @@ final class HeapSizer {
             long limitBytes = Math.min(
                     Math.max(2 * oldGeneration.getUsed(), minLimitBytes),
                     Runtime.getRuntime().maxMemory());
-            jvm.setVMOption(SOFT_LIMIT_OPTION, Long.toString(limitBytes));
+            JVM.setVMOption(SOFT_LIMIT_OPTION, Long.toString(limitBytes));
         }
     }
 }
