@@ -14,6 +14,7 @@ import com.saltmarsh.protocol.ledger.LeaderCommand.OpenLease;
 import com.saltmarsh.protocol.ledger.LeaderCommand.OpenStream;
 import com.saltmarsh.protocol.message.BidderMessage.BidderPhase;
 import com.saltmarsh.protocol.message.BidderMessage.BidderStatus;
+import com.saltmarsh.protocol.message.CellMessage.AdvanceRequest;
 import com.saltmarsh.protocol.message.CellMessage.CellHello;
 import com.saltmarsh.protocol.message.CellMessage.CellPhase;
 import com.saltmarsh.protocol.message.CellMessage.CellProgress;
@@ -26,6 +27,7 @@ import com.saltmarsh.protocol.message.CellMessage.StreamRange;
 import com.saltmarsh.protocol.message.Message;
 import com.saltmarsh.protocol.message.MessageCodec;
 import com.saltmarsh.protocol.model.Amounts;
+import com.saltmarsh.protocol.model.Grant;
 import com.saltmarsh.protocol.model.LeaseTerms;
 import com.saltmarsh.protocol.model.LeaseTerms.Durability;
 import com.saltmarsh.protocol.model.LeaseTerms.GrantMode;
@@ -122,8 +124,13 @@ public final class WalletWarmUp implements Connection {
         var empty = new Amounts();
         var range = new StreamRange(streamId, index, index + 1, empty, price, List.of(), false);
         var progress = new CellProgress(index + 1, 0, 0, 0, 0, 0);
+        if (index % 2 == 1) {
+            deliverMessage(new AdvanceRequest(price));
+        }
+        List<Grant> cancellations =
+                index % 2 == 1 ? List.of(Grant.createCancellation(streamId, index, index)) : List.of();
         deliverMessage(new CellReport(
-                leaseId, progress, CellPhase.SERVING, List.of(range), empty, empty, price, TERM, List.of()));
+                leaseId, progress, CellPhase.SERVING, List.of(range), empty, empty, price, TERM, cancellations));
     }
 
     private void deliverMessage(Message message) {
