@@ -115,8 +115,8 @@ final class ImportEndpoints {
         for (CampaignBatch.Entry entry : batch.getEntries()) {
             // A CSV row inherits the fields that it lacks, so it is valid only for the version that it was read with.
             long expectedVersion =
-                    isCsv ? getVersion(campaigns, entry.campaign().id()) : CampaignChange.ANY_VERSION;
-            CampaignChange change = CampaignChange.of(entry.campaign(), expectedVersion);
+                    isCsv ? getVersion(campaigns, entry.definition().id()) : CampaignChange.ANY_VERSION;
+            var change = new CampaignChange(entry.definition(), entry.budgetMicros(), expectedVersion);
             changes.add(change);
             Refused refusal = campaigns.checkChange(change);
             if (refusal != null) {

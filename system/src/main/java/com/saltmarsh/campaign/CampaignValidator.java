@@ -143,7 +143,7 @@ public final class CampaignValidator {
     private void checkName(String path, String value, int maxLength) {
         if (value.isBlank() || value.length() > maxLength) {
             addError(path, '"' + value + '"', "must have 1 to %d characters and not be blank".formatted(maxLength));
-        } else if (value.chars().anyMatch(Character::isISOControl)) {
+        } else if (hasControlCharacter(value)) {
             addError(path, value.replaceAll("\\p{Cc}", "?"), "must not contain control characters");
         } else {
             checkUnicode(path, value);
@@ -152,9 +152,24 @@ public final class CampaignValidator {
 
     /** An unpaired surrogate would change when it is stored as UTF-8. */
     private void checkUnicode(String path, String value) {
-        if (!new String(value.getBytes(StandardCharsets.UTF_8), StandardCharsets.UTF_8).equals(value)) {
-            errors.add(new FieldError(path, "must not contain an unpaired UTF-16 surrogate"));
+        int index = 0;
+        while (index < value.length()) {
+            int codePoint = value.codePointAt(index);
+            if (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE) {
+                errors.add(new FieldError(path, "must not contain an unpaired UTF-16 surrogate"));
+                return;
+            }
+            index += Character.charCount(codePoint);
         }
+    }
+
+    private static boolean hasControlCharacter(String value) {
+        for (int index = 0; index < value.length(); index++) {
+            if (Character.isISOControl(value.charAt(index))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private void checkByteCount(String path, int byteCount, int maxByteCount) {

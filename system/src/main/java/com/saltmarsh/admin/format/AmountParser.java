@@ -2,6 +2,7 @@ package com.saltmarsh.admin.format;
 
 import com.saltmarsh.campaign.Dollars;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
@@ -23,11 +24,15 @@ final class AmountParser {
     private final boolean usesDecimalComma;
 
     /** Without other evidence, a comma-separated file whose amounts have no comma uses the decimal point. */
-    AmountParser(List<String> cells, boolean isCommaSeparated) {
-        List<String> numbers =
-                cells.stream().distinct().map(AmountParser::removeCurrency).toList();
+    AmountParser(Set<String> cells, boolean isCommaSeparated) {
+        List<String> numbers = cells.stream()
+                .filter(DOLLARS_AND_CENTS.asMatchPredicate().negate())
+                .map(AmountParser::removeCurrency)
+                .toList();
+        boolean hasDollarsAndCents = numbers.size() < cells.size();
         usesDecimalComma = numbers.stream().anyMatch(number -> fitsDecimalComma(number) && !fitsDecimalPoint(number));
-        usesDecimalPoint = numbers.stream().anyMatch(number -> fitsDecimalPoint(number) && !fitsDecimalComma(number))
+        usesDecimalPoint = hasDollarsAndCents
+                || numbers.stream().anyMatch(number -> fitsDecimalPoint(number) && !fitsDecimalComma(number))
                 || (isCommaSeparated && numbers.stream().noneMatch(number -> number.contains(",")));
     }
 
@@ -36,15 +41,17 @@ final class AmountParser {
             return unit.parseMicros(cell);
         }
         String number = removeCurrency(cell);
-        if (!fitsDecimalPoint(number) && !fitsDecimalComma(number)) {
+        boolean fitsPoint = fitsDecimalPoint(number);
+        boolean fitsComma = fitsDecimalComma(number);
+        if (!fitsPoint && !fitsComma) {
             return unit.parseMicros(number);
         }
-        String pointReading = number.replaceAll("[^\\d.]", "");
-        String commaReading = number.replaceAll("[^\\d,]", "").replace(',', '.');
-        if (!fitsDecimalComma(number) || pointReading.equals(commaReading)) {
+        String pointReading = toPlainNumber(number, '.');
+        String commaReading = toPlainNumber(number, ',');
+        if (!fitsComma || pointReading.equals(commaReading)) {
             return unit.parseMicros(pointReading);
         }
-        if (!fitsDecimalPoint(number)) {
+        if (!fitsPoint) {
             return unit.parseMicros(commaReading);
         }
         if (usesDecimalPoint == usesDecimalComma) {
@@ -52,6 +59,20 @@ final class AmountParser {
                     "can mean %s or %s; format the column with 2 or 4 decimals".formatted(pointReading, commaReading));
         }
         return unit.parseMicros(usesDecimalPoint ? pointReading : commaReading);
+    }
+
+    /** Removes the grouping separators, and replaces {@code decimalSeparator} by a point. */
+    private static String toPlainNumber(String number, char decimalSeparator) {
+        var plainNumber = new StringBuilder();
+        for (int index = 0; index < number.length(); index++) {
+            char character = number.charAt(index);
+            if (character == decimalSeparator) {
+                plainNumber.append('.');
+            } else if (Character.isDigit(character)) {
+                plainNumber.append(character);
+            }
+        }
+        return plainNumber.toString();
     }
 
     private static boolean fitsDecimalPoint(String number) {

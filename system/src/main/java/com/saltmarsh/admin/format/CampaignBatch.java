@@ -1,9 +1,13 @@
 package com.saltmarsh.admin.format;
 
 import com.saltmarsh.campaign.Campaign;
+import com.saltmarsh.protocol.model.CampaignDefinition;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
 /** The content of an import file: its campaigns, or the errors that refuse it. */
 public final class CampaignBatch {
@@ -11,6 +15,10 @@ public final class CampaignBatch {
 
     /** Reading stops at this many errors, which bounds the time and memory spent on a file of the wrong kind. */
     private static final int MAX_ERRORS = 100_000;
+
+    private static final int CAMPAIGNS_PER_TASK = 500;
+    /** Leaves at least half of the cores to the wallet's event loop and to Raft. */
+    private static final int PARALLELISM = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
 
     /**
      * One error.
@@ -20,8 +28,11 @@ public final class CampaignBatch {
      */
     public record LineError(int line, String field, String message) {}
 
-    /** A campaign and the line on which it starts. */
-    public record Entry(int line, Campaign campaign) {}
+    /**
+     * A campaign and the line on which it starts. It is encoded at once, because the garbage collector would copy the
+     * dozens of objects of each decoded campaign several times during an import.
+     */
+    public record Entry(int line, CampaignDefinition definition, long budgetMicros) {}
 
     private final List<Entry> entries = new ArrayList<>();
     private final List<LineError> errors = new ArrayList<>();
@@ -37,8 +48,23 @@ public final class CampaignBatch {
         return errors.stream().sorted(Comparator.comparingInt(LineError::line)).toList();
     }
 
+    /** Runs {@code parser} on the sources concurrently, and adds its campaigns and errors in the order of the sources. */
+    <T> void parseCampaigns(Stream<T> sources, BiConsumer<T, CampaignBatch> parser) {
+        sources.gather(Gatherers.windowFixed(CAMPAIGNS_PER_TASK))
+                .gather(Gatherers.mapConcurrent(PARALLELISM, window -> {
+                    var part = new CampaignBatch();
+                    window.forEach(source -> parser.accept(source, part));
+                    return part;
+                }))
+                .takeWhile(_ -> !isErrorLimitReached())
+                .forEachOrdered(part -> {
+                    entries.addAll(part.entries);
+                    part.errors.forEach(error -> addError(error.line(), error.field(), error.message()));
+                });
+    }
+
     void addCampaign(int line, Campaign campaign) {
-        entries.add(new Entry(line, campaign));
+        entries.add(new Entry(line, CampaignDefinition.of(campaign), campaign.budgetMicros()));
     }
 
     void addError(int line, String field, String message) {
@@ -47,7 +73,7 @@ public final class CampaignBatch {
         }
     }
 
-    boolean isErrorLimitReached() {
+    private boolean isErrorLimitReached() {
         return errors.size() >= MAX_ERRORS;
     }
 }

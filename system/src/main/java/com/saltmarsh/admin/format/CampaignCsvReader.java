@@ -1,6 +1,5 @@
 package com.saltmarsh.admin.format;
 
-import com.alibaba.fastjson2.JSON;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -13,11 +12,11 @@ import com.saltmarsh.campaign.Dollars;
 import com.saltmarsh.campaign.FieldError;
 import com.saltmarsh.campaign.InvalidCampaignException;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -35,23 +34,40 @@ public final class CampaignCsvReader {
 
     private record CellAddress(int rowNumber, CsvColumn column) {}
 
-    private final CampaignBatch batch = new CampaignBatch();
-    private final Set<CellAddress> invalidCells = new HashSet<>();
+    private final CampaignBatch batch;
     private final CsvTable table;
     private final AmountParser amounts;
     private final TimeParser times;
+    /** The cells that have an error. The concurrent readers of one file share this set. */
+    private final Set<CellAddress> invalidCells;
 
     private CampaignCsvReader(String text) {
+        batch = new CampaignBatch();
         table = new CsvTable(text, batch);
         amounts = new AmountParser(
-                table.getCells(CsvColumn.BUDGET_USD, CsvColumn.BID_CPM_USD, CsvColumn.MAX_BID_CPM_USD),
+                table.collectCells(CsvColumn.BUDGET_USD, CsvColumn.BID_CPM_USD, CsvColumn.MAX_BID_CPM_USD),
                 table.isCommaSeparated());
-        times = new TimeParser(table.getCells(CsvColumn.START_TIME, CsvColumn.END_TIME));
+        times = new TimeParser(table.collectCells(CsvColumn.START_TIME, CsvColumn.END_TIME));
+        invalidCells = ConcurrentHashMap.newKeySet();
     }
 
+    /** Creates a reader of the file of {@code parent} that adds its results to {@code part}. */
+    private CampaignCsvReader(CampaignCsvReader parent, CampaignBatch part) {
+        batch = part;
+        table = parent.table;
+        amounts = parent.amounts;
+        times = parent.times;
+        invalidCells = parent.invalidCells;
+    }
+
+    /** Calls {@code findExistingCampaign} from several threads. */
     public static CampaignBatch readCampaigns(String text, Function<String, @Nullable Campaign> findExistingCampaign) {
         var reader = new CampaignCsvReader(text.startsWith("\uFEFF") ? text.substring(1) : text);
-        reader.groupRowsById().forEach((id, rows) -> reader.readCampaign(rows, findExistingCampaign.apply(id)));
+        boolean inheritsFields = !reader.table.hasAllColumns();
+        reader.batch.parseCampaigns(reader.groupRowsById().entrySet().stream(), (group, part) -> {
+            Campaign existingCampaign = inheritsFields ? findExistingCampaign.apply(group.getKey()) : null;
+            new CampaignCsvReader(reader, part).readCampaign(group.getValue(), existingCampaign);
+        });
         return reader.batch;
     }
 
@@ -69,13 +85,10 @@ public final class CampaignCsvReader {
     }
 
     private void readCampaign(List<Row> rows, @Nullable Campaign existingCampaign) {
-        if (batch.isErrorLimitReached()) {
-            return;
-        }
         ObjectNode campaign = existingCampaign == null ? JSON.objectNode() : CampaignJson.toTree(existingCampaign);
         CampaignPatch.removeDefaultMaxPrice(campaign);
         List<CsvColumn> creativeColumns = new ArrayList<>();
-        for (CsvColumn column : rows.getFirst().cells().keySet()) {
+        for (CsvColumn column : table.getColumns()) {
             switch (column.parent) {
                 case CAMPAIGN -> campaign.set(column.fieldName, parseSharedCell(rows, column));
                 case TARGETING ->
@@ -109,6 +122,9 @@ public final class CampaignCsvReader {
 
     /** Returns the value on which the non-empty cells of a campaign's rows agree. */
     private JsonNode parseSharedCell(List<Row> rows, CsvColumn column) {
+        if (rows.size() == 1) {
+            return parseCell(rows.getFirst(), column);
+        }
         Row sourceRow = findSourceRow(rows, column);
         JsonNode value = parseCell(sourceRow, column);
         for (Row row : rows) {
@@ -185,8 +201,11 @@ public final class CampaignCsvReader {
     }
 
     private static JsonNode parseList(String cell, Function<String, JsonNode> parseElement) {
-        return JSON.arrayNode()
-                .addAll(CsvText.decodeList(cell).stream().map(parseElement).toList());
+        ArrayNode elements = JSON.arrayNode();
+        for (String element : CsvText.decodeList(cell)) {
+            elements.add(parseElement.apply(element));
+        }
+        return elements;
     }
 
     private static JsonNode parseInteger(String text) {

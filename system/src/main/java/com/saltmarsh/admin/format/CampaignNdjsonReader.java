@@ -1,28 +1,16 @@
 package com.saltmarsh.admin.format;
 
-import com.saltmarsh.campaign.Campaign;
 import com.saltmarsh.campaign.CampaignJson;
-import com.saltmarsh.campaign.FieldError;
 import com.saltmarsh.campaign.InvalidCampaignException;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.stream.Gatherers;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Reads one JSON campaign per line. Blank lines are skipped. */
 public final class CampaignNdjsonReader {
-    private static final int LINES_PER_TASK = 500;
-    /** Leaves at least half of the cores to the wallet's event loop and to Raft. */
-    private static final int PARALLELISM = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
-
     private record Line(int number, int start, int end, boolean isBlank) {}
 
-    private record ParsedLine(int number, @Nullable Campaign campaign, List<FieldError> errors) {}
-
     private final CampaignBatch batch = new CampaignBatch();
-    private final Map<String, Integer> lineNumbersById = new HashMap<>();
     private final byte[] content;
 
     private CampaignNdjsonReader(byte[] content) {
@@ -34,17 +22,13 @@ public final class CampaignNdjsonReader {
     }
 
     private CampaignBatch readLines() {
-        Stream.iterate(
+        Stream<Line> lines = Stream.iterate(
                         findLine(1, 0),
                         line -> line.start() < content.length,
                         line -> findLine(line.number() + 1, line.end() + 1))
-                .filter(line -> !line.isBlank())
-                .gather(Gatherers.windowFixed(LINES_PER_TASK))
-                .gather(Gatherers.mapConcurrent(
-                        PARALLELISM,
-                        lines -> lines.stream().map(this::parseLine).toList()))
-                .takeWhile(_ -> !batch.isErrorLimitReached())
-                .forEachOrdered(lines -> lines.forEach(this::addLine));
+                .filter(line -> !line.isBlank());
+        batch.parseCampaigns(lines, this::parseLine);
+        checkUniqueIds();
         return batch;
     }
 
@@ -57,24 +41,22 @@ public final class CampaignNdjsonReader {
         return new Line(number, start, end, isBlank);
     }
 
-    private ParsedLine parseLine(Line line) {
+    private void parseLine(Line line, CampaignBatch part) {
         try {
-            return new ParsedLine(
-                    line.number(), CampaignJson.parse(content, line.start(), line.end() - line.start()), List.of());
+            part.addCampaign(line.number(), CampaignJson.parse(content, line.start(), line.end() - line.start()));
         } catch (InvalidCampaignException exception) {
-            return new ParsedLine(line.number(), null, exception.errors());
+            exception.errors().forEach(error -> part.addError(line.number(), error.path(), error.message()));
         }
     }
 
-    private void addLine(ParsedLine line) {
-        line.errors().forEach(error -> batch.addError(line.number(), error.path(), error.message()));
-        Campaign campaign = line.campaign();
-        if (campaign != null) {
-            Integer firstNumber = lineNumbersById.putIfAbsent(campaign.id(), line.number());
+    private void checkUniqueIds() {
+        Map<String, Integer> lineNumbersById = new HashMap<>();
+        for (CampaignBatch.Entry entry : batch.getEntries()) {
+            String id = entry.definition().id();
+            Integer firstNumber = lineNumbersById.putIfAbsent(id, entry.line());
             if (firstNumber != null) {
-                batch.addError(line.number(), "id", "value=%s repeats line %d".formatted(campaign.id(), firstNumber));
+                batch.addError(entry.line(), "id", "value=%s repeats line %d".formatted(id, firstNumber));
             }
-            batch.addCampaign(line.number(), campaign);
         }
     }
 }

@@ -6,10 +6,11 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
@@ -24,16 +25,20 @@ final class CsvTable {
     private static final List<Predicate<List<String>>> HEADER_TESTS =
             List.of(CsvTable::isHeaderRow, CsvTable::isMisspelledHeaderRow);
 
-    /** A row, numbered as in a spreadsheet. It has a cell, possibly empty, for each column of the file. */
-    record Row(int number, Map<CsvColumn, String> cells) {
+    private static final CsvColumn[] ALL_COLUMNS = CsvColumn.values();
+
+    /** A row, numbered as in a spreadsheet. One string holds all its cells, which keeps a large table cheap to collect. */
+    record Row(int number, String joinedCells, int[] cellOffsets) {
+        /** Returns an empty cell for a column that the file lacks. */
         String getCell(CsvColumn column) {
-            return cells.getOrDefault(column, "");
+            return joinedCells.substring(cellOffsets[column.ordinal()], cellOffsets[column.ordinal() + 1]);
         }
     }
 
     private final CampaignBatch batch;
-    private final Map<Integer, CsvColumn> columnsByIndex = new TreeMap<>();
+    private final Map<CsvColumn, Integer> columnIndexes = new EnumMap<>(CsvColumn.class);
     private final List<Row> rows = new ArrayList<>();
+    private final StringBuilder joinedCells = new StringBuilder();
     private List<String> headers = List.of();
     private boolean isCommaSeparated;
 
@@ -56,16 +61,26 @@ final class CsvTable {
         return rows;
     }
 
+    Set<CsvColumn> getColumns() {
+        return columnIndexes.keySet();
+    }
+
+    boolean hasAllColumns() {
+        return columnIndexes.size() == ALL_COLUMNS.length;
+    }
+
     boolean isCommaSeparated() {
         return isCommaSeparated;
     }
 
-    /** Returns the non-empty cells of some columns. */
-    List<String> getCells(CsvColumn... columns) {
-        return rows.stream()
-                .flatMap(row -> Arrays.stream(columns).map(row::getCell))
-                .filter(cell -> !cell.isEmpty())
-                .toList();
+    /** Returns the distinct non-empty cells of some columns. */
+    Set<String> collectCells(CsvColumn... columns) {
+        Set<String> cells = new HashSet<>();
+        for (CsvColumn column : columns) {
+            rows.forEach(row -> cells.add(row.getCell(column)));
+        }
+        cells.remove("");
+        return cells;
     }
 
     private void readRecords(String text, String separator, Predicate<List<String>> headerTest) {
@@ -79,7 +94,8 @@ final class CsvTable {
         int rowNumber = 0;
         try (CSVParser parser = CSVParser.parse(text, format)) {
             for (CSVRecord record : parser) {
-                List<String> cells = record.stream().map(CsvText::stripSpaces).toList();
+                List<String> cells = Arrays.asList(record.values());
+                cells.replaceAll(CsvText::stripSpaces);
                 if (++rowNumber > MAX_ROWS) {
                     batch.addError(rowNumber, "row", "the file must have at most %d rows".formatted(MAX_ROWS));
                     return;
@@ -103,10 +119,10 @@ final class CsvTable {
         for (int index = 0; index < cells.size(); index++) {
             String header = cells.get(index);
             CsvColumn column = CsvColumn.findByHeader(header);
-            if (column != null && columnsByIndex.containsValue(column)) {
+            if (column != null && columnIndexes.containsKey(column)) {
                 batch.addError(rowNumber, column.getHeader(), "the column appears twice");
             } else if (column != null) {
-                columnsByIndex.put(index, column);
+                columnIndexes.put(column, index);
             } else if (isUnknownHeader(header)) {
                 addCellError(
                         rowNumber, index, header, "must start with # to be ignored, or be one of " + listHeaders());
@@ -118,17 +134,23 @@ final class CsvTable {
         if (cells.equals(headers)) {
             return;
         }
-        Map<CsvColumn, String> cellsByColumn = new EnumMap<>(CsvColumn.class);
-        columnsByIndex.forEach(
-                (index, column) -> cellsByColumn.put(column, index < cells.size() ? cells.get(index) : ""));
+        joinedCells.setLength(0);
+        var cellOffsets = new int[ALL_COLUMNS.length + 1];
+        for (CsvColumn column : ALL_COLUMNS) {
+            Integer index = columnIndexes.get(column);
+            if (index != null && index < cells.size()) {
+                joinedCells.append(cells.get(index));
+            }
+            cellOffsets[column.ordinal() + 1] = joinedCells.length();
+        }
         for (int index = 0; index < cells.size(); index++) {
             if (!cells.get(index).isEmpty()
                     && (index >= headers.size() || headers.get(index).isEmpty())) {
                 addCellError(rowNumber, index, cells.get(index), "is in a column without a header");
             }
         }
-        if (!cellsByColumn.values().stream().allMatch(String::isEmpty)) {
-            rows.add(new Row(rowNumber, cellsByColumn));
+        if (!joinedCells.isEmpty()) {
+            rows.add(new Row(rowNumber, joinedCells.toString(), cellOffsets));
         }
     }
 

@@ -1,13 +1,14 @@
 package com.saltmarsh.admin.format;
 
-import com.alibaba.fastjson2.JSON;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.StringTokenizer;
 import java.util.regex.Pattern;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVPrinter;
@@ -26,7 +27,8 @@ public final class CsvText {
                     + "|(true|false)$"
                     + "|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]{0,6}[-/., ]*+\\d[-/., \\d]*+$)",
             Pattern.CASE_INSENSITIVE);
-    private static final Pattern LIST_SEPARATOR = Pattern.compile("[|;,\\n]");
+    private static final String LIST_SEPARATORS = "|;,\n";
+    private static final Pattern LIST_SEPARATOR = Pattern.compile("[" + LIST_SEPARATORS + "]");
     private static final Pattern ROUNDED_NUMBER = Pattern.compile("\\d([.,]\\d+)?E\\+\\d+");
 
     /** Quoting keeps a cell whole in a spreadsheet that also splits at semicolons and tabs. */
@@ -73,7 +75,7 @@ public final class CsvText {
             return parseJson(cell, "starts with a quotation mark, so it must be a JSON string")
                     .asText();
         }
-        if (ROUNDED_NUMBER.matcher(cell).matches()) {
+        if (cell.contains("E+") && ROUNDED_NUMBER.matcher(cell).matches()) {
             throw new IllegalArgumentException("was rounded by a spreadsheet; format the column as text and retype it");
         }
         boolean isEscaped =
@@ -88,11 +90,14 @@ public final class CsvText {
                     .map(JsonNode::asText)
                     .toList();
         }
-        return LIST_SEPARATOR
-                .splitAsStream(decodeText(cell))
-                .map(CsvText::stripSpaces)
-                .filter(element -> !element.isEmpty())
-                .toList();
+        List<String> elements = new ArrayList<>();
+        for (var tokens = new StringTokenizer(decodeText(cell), LIST_SEPARATORS); tokens.hasMoreTokens(); ) {
+            String element = stripSpaces(tokens.nextToken());
+            if (!element.isEmpty()) {
+                elements.add(element);
+            }
+        }
+        return elements;
     }
 
     /** Like {@link String#strip}, and includes no-break spaces. */

@@ -1,19 +1,23 @@
 package com.saltmarsh.admin.format;
 
+import java.text.ParsePosition;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
-import java.time.format.DateTimeParseException;
 import java.time.format.ResolverStyle;
 import java.time.temporal.ChronoField;
 import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalQueries;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,32 +38,34 @@ public final class TimeParser {
     private static final List<DateTimeFormatter> MONTH_FIRST = createFormatters("M/d/uuuu", "M-d-uuuu", "M/d/uu");
     private static final List<DateTimeFormatter> DAY_FIRST = createFormatters("d/M/uuuu", "d-M-uuuu", "d/M/uu");
 
+    private static final Pattern SPACES = Pattern.compile("\\h+");
+
+    /** The meanings of one text under each field order. They are equal for an unambiguous format. */
+    private record Readings(
+            @Nullable Instant monthFirst, @Nullable Instant dayFirst) {}
+
+    private final Map<String, Readings> readingsByText = new HashMap<>();
     private final boolean usesMonthFirst;
     private final boolean usesDayFirst;
 
-    TimeParser(List<String> cells) {
-        List<String> texts = cells.stream()
-                .distinct()
-                .filter(text -> tryParse(text, UNAMBIGUOUS) == null)
-                .toList();
-        usesMonthFirst = texts.stream()
-                .anyMatch(text -> tryParse(text, MONTH_FIRST) != null && tryParse(text, DAY_FIRST) == null);
-        usesDayFirst = texts.stream()
-                .anyMatch(text -> tryParse(text, DAY_FIRST) != null && tryParse(text, MONTH_FIRST) == null);
+    TimeParser(Set<String> cells) {
+        cells.forEach(cell -> readingsByText.put(cell, parseReadings(cell)));
+        usesMonthFirst = readingsByText.values().stream()
+                .anyMatch(readings -> readings.monthFirst() != null && readings.dayFirst() == null);
+        usesDayFirst = readingsByText.values().stream()
+                .anyMatch(readings -> readings.dayFirst() != null && readings.monthFirst() == null);
     }
 
     /** Parses a time that has no context, or throws {@link IllegalArgumentException} with the broken rule. */
     public static Instant parseSingleTime(String text) {
-        return new TimeParser(List.of()).parseTime(text);
+        return new TimeParser(Set.of(text)).parseTime(text);
     }
 
+    /** {@code text} must be one of the constructor's cells. */
     Instant parseTime(String text) {
-        Instant time = tryParse(text, UNAMBIGUOUS);
-        if (time != null) {
-            return time;
-        }
-        Instant monthFirst = tryParse(text, MONTH_FIRST);
-        Instant dayFirst = tryParse(text, DAY_FIRST);
+        Readings readings = Objects.requireNonNull(readingsByText.get(text));
+        Instant monthFirst = readings.monthFirst();
+        Instant dayFirst = readings.dayFirst();
         if (monthFirst == null) {
             if (dayFirst == null) {
                 throw new IllegalArgumentException(
@@ -77,16 +83,23 @@ public final class TimeParser {
         return usesMonthFirst ? monthFirst : dayFirst;
     }
 
+    private static Readings parseReadings(String cell) {
+        String text = SPACES.matcher(cell).replaceAll(" ");
+        Instant time = tryParse(text, UNAMBIGUOUS);
+        return time == null
+                ? new Readings(tryParse(text, MONTH_FIRST), tryParse(text, DAY_FIRST))
+                : new Readings(time, time);
+    }
+
     private static @Nullable Instant tryParse(String text, List<DateTimeFormatter> formatters) {
-        String normalizedText = text.replaceAll("\\h+", " ");
         for (DateTimeFormatter formatter : formatters) {
-            try {
-                TemporalAccessor fields = formatter.parse(normalizedText);
+            // Unlike DateTimeFormatter.parse, this reports another format without the cost of an exception.
+            var position = new ParsePosition(0);
+            if (formatter.toFormat().parseObject(text, position) instanceof TemporalAccessor fields
+                    && position.getIndex() == text.length()) {
                 return LocalDate.from(fields)
                         .atTime(Objects.requireNonNullElse(fields.query(TemporalQueries.localTime()), LocalTime.MIN))
                         .toInstant(Objects.requireNonNullElse(fields.query(TemporalQueries.offset()), ZoneOffset.UTC));
-            } catch (DateTimeParseException _) {
-                // The next formatter may match.
             }
         }
         return null;

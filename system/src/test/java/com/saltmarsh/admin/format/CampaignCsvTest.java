@@ -42,7 +42,8 @@ class CampaignCsvTest {
         new CampaignCsvWriter(csv).writeCampaign(campaign);
         CampaignBatch batch = CampaignCsvReader.readCampaigns(csv.toString(), _ -> null);
         assertThat(batch.getErrors()).isEmpty();
-        assertThat(batch.getEntries()).containsExactly(new CampaignBatch.Entry(2, campaign));
+        assertThat(batch.getEntries()).map(CampaignBatch.Entry::line).containsExactly(2);
+        assertThat(decodeFirstCampaign(batch)).isEqualTo(campaign);
         assertThat(CSVParser.parse(csv.toString(), CSVFormat.EXCEL).stream().flatMap(row -> row.stream()))
                 .noneMatch(cell -> cell.matches("(?s)\\s*[-=+@].*|0\\d+"));
     }
@@ -119,6 +120,30 @@ class CampaignCsvTest {
     }
 
     @Test
+    void keepsRowOrderAcrossConcurrentTasks() {
+        var csv = new StringBuilder("id,budget_usd\n");
+        for (int row = 2; row <= 2000; row++) {
+            csv.append("c%d,%s\n".formatted(row, row % 600 == 0 ? "ten" : row));
+        }
+        CampaignBatch batch = readBatch(csv.toString());
+
+        assertThat(batch.getErrors()).map(CampaignBatch.LineError::line).containsExactly(600, 1200, 1800);
+        assertThat(batch.getEntries())
+                .hasSize(1996)
+                .allMatch(entry -> entry.budgetMicros() == entry.line() * 1_000_000L)
+                .map(CampaignBatch.Entry::line)
+                .isSorted();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"2027-02-30", "2027-01-31 25:00", "2027-01-31 18:30 CET", "13/13/2027"})
+    void refusesInvalidTimes(String cell) {
+        assertThat(readBatch("id;end_time\nsale;" + cell).getErrors())
+                .map(CampaignBatch.LineError::field)
+                .containsExactly("end_time");
+    }
+
+    @Test
     void namesUnknownColumnsWhenOnlyIdIsKnown() {
         assertThat(readBatch("id,budget,contries\na,5,US\n").getErrors())
                 .satisfiesExactly(
@@ -135,7 +160,12 @@ class CampaignCsvTest {
     private static Campaign readCampaign(String csv) {
         CampaignBatch batch = readBatch(csv);
         assertThat(batch.getErrors()).isEmpty();
-        return batch.getEntries().getFirst().campaign();
+        return decodeFirstCampaign(batch);
+    }
+
+    private static Campaign decodeFirstCampaign(CampaignBatch batch) {
+        CampaignBatch.Entry entry = batch.getEntries().getFirst();
+        return entry.definition().toCampaign(entry.budgetMicros());
     }
 
     private static Campaign createCampaign(String id, String text) {
