@@ -164,6 +164,9 @@ public final class Comparison implements Callable<Integer> {
         for (ProcessGroup group : groups) {
             group.moveToCpus(group.equals(running.processes()) ? options.systemCpus : options.loadCpus);
         }
+        if (options.pinnedSystems.contains(running.kind())) {
+            running.processes().pinThreads(running.kind().getEventLoopPatterns());
+        }
         Path recordFile = runDirectory.resolve("window.record");
         LoadTarget target = running.system()
                 .getTarget()

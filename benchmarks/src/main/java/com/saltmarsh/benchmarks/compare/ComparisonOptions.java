@@ -26,6 +26,13 @@ final class ComparisonOptions {
     @Option(names = "--systems", split = ",", paramLabel = "NAME", description = "Any of the default systems.")
     List<SystemKind> systems = List.of(SystemKind.values());
 
+    @Option(
+            names = "--pinned",
+            split = ",",
+            paramLabel = "NAME",
+            description = "Systems whose event loops get a CPU each.")
+    List<SystemKind> pinnedSystems = List.of(SystemKind.values());
+
     @Option(names = "--traffic", split = ",", paramLabel = "KIND", description = "Either of the default kinds.")
     List<Traffic> trafficKinds = List.of(Traffic.DEALS, Traffic.OPEN);
 

@@ -105,13 +105,43 @@ final class ProcessGroup implements AutoCloseable {
 
     /** Gives the threads whose name matches {@code namePattern} the time slice of Saltmarsh's event loops. */
     void shortenTimeSlices(String namePattern) throws IOException {
+        findThreadIds(namePattern).forEach(threadId -> TimeSlices.trySetSlice(threadId, TimeSlices.EVENT_LOOP_SLICE));
+    }
+
+    /**
+     * Gives the threads that match {@code namePatterns} one system CPU each, while there is one. No other thread runs on
+     * the CPUs of the first pattern.
+     */
+    void pinThreads(List<String> namePatterns) throws IOException, InterruptedException {
+        List<String> cpus = ComparisonOptions.parseCpus(options.systemCpus).stream()
+                .mapToObj(Integer::toString)
+                .toList();
+        int exclusiveCount = Math.min(findThreadIds(namePatterns.getFirst()).size(), cpus.size() - 1);
+        moveToCpus(String.join(",", cpus.subList(exclusiveCount, cpus.size())));
+        List<Long> threadIds = new ArrayList<>();
+        for (String namePattern : namePatterns) {
+            threadIds.addAll(findThreadIds(namePattern));
+        }
+        for (int index = 0; index < Math.min(threadIds.size(), cpus.size()); index++) {
+            runCommand(
+                    List.of(
+                            "taskset",
+                            "--pid",
+                            "--cpu-list",
+                            cpus.get(index),
+                            threadIds.get(index).toString()),
+                    "");
+        }
+    }
+
+    private List<Long> findThreadIds(String namePattern) throws IOException {
+        List<Long> threadIds = new ArrayList<>();
         for (ProcessHandle process : roles.keySet()) {
             try (var threads = Files.newDirectoryStream(Path.of("/proc/%d/task".formatted(process.pid())))) {
                 for (Path thread : threads) {
                     try {
                         if (Files.readString(thread.resolve("comm")).strip().matches(namePattern)) {
-                            TimeSlices.trySetSlice(
-                                    Long.parseLong(thread.getFileName().toString()), TimeSlices.EVENT_LOOP_SLICE);
+                            threadIds.add(Long.parseLong(thread.getFileName().toString()));
                         }
                     } catch (NoSuchFileException _) {
                         // The thread has ended.
@@ -119,6 +149,7 @@ final class ProcessGroup implements AutoCloseable {
                 }
             }
         }
+        return threadIds;
     }
 
     void waitForPort(int port) throws IOException, InterruptedException {

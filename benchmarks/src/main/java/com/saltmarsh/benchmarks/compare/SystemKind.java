@@ -1,5 +1,7 @@
 package com.saltmarsh.benchmarks.compare;
 
+import java.util.List;
+
 /** The systems that are compared. */
 enum SystemKind {
     SALTMARSH,
@@ -8,5 +10,14 @@ enum SystemKind {
     /** The peer with a replica and {@code WAITAOF}, so that two processes hold each debit. */
     REPLICATED_PEER,
     /** An HTTP server with a constant response. */
-    BARE
+    BARE;
+
+    /** Returns patterns of the event loops' thread names, the busiest first. */
+    List<String> getEventLoopPatterns() {
+        return switch (this) {
+            case SALTMARSH -> List.of("gateway-\\d.*", "bidder-\\d.*");
+            case PEER, REPLICATED_PEER -> List.of("bidder.*", "haproxy", "valkey-server");
+            case BARE -> List.of("bare-.*");
+        };
+    }
 }
