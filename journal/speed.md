@@ -146,21 +146,85 @@ withheld 22 to 40% of all CPU time, 1 to 11% of 200,000 requests/s got a bid: ne
 `InFlightLimit` now moves between 142 and 500 with the share of late answers. That host's state could not be reproduced,
 so the gain there is unmeasured.
 
+## Refusals took the event loop
+
+With those changes, two overloaded gateways kept a goodput of only 25,700. The suspects were the in-flight limit, the test
+of the send queue, and the responses per poll. All three were wrong. One gateway's settings were switched every 2 s, at
+60,000 requests/s, beside a reference with 32 bids and 2 refusals per poll. The host withheld a quarter of the CPU time.
+
+| setting | goodput in four rounds, thousands | the reference in the same seconds |
+|---|---|---|
+| Up to 64 refusals per poll | 0.7; 0.5; 0.4; 0.1 | 11.2; 10.3; 5.1; 4.0 |
+| 8 refusals | 8.9; 9.0; 4.0; 7.3 | 13.1; 11.3; 4.7; 5.5 |
+| 1 refusal | 10.8; 8.5; 6.2; 11.3 | 12.6; 8.2; 7.4; 9.7 |
+| 64 bids | 9.0; 8.0; 3.4; 5.0 | 13.4; 13.0; 5.1; 9.3 |
+| A limit that falls four times as fast, to 100 | 15.6; 6.7; 4.4; 15.4 | 17.1; 6.7; 2.8; 11.8 |
+
+A refusal frees a connection, whose next request must be read and refused too. 64 of those made each iteration over 1 ms
+longer, and an admitted request needs three or four iterations. With one or two refusals per poll, and no steal time, one
+gateway gave 36,000 and 38,000 good answers in a second.
+
+On real machines the in-flight limit also sank to its minimum at 8,000 requests/s, because the network made answers late.
+The burst after a 15 ms stall was then refused. The limit now falls only above 14,000 requests/s.
+
+## ZGC pauses without a safepoint
+
+The gateway's safepoints took 0.1 ms, so the collector had been ruled out. But 1.3% of the event loop's samples were in
+ZGC's barriers, and those come in a few bursts: about 25 ms for each cycle, every 2 to 3 s. Each phase change arms the
+entry barrier of every compiled method. Its slow path executes `CPUID`, which leaves the virtual machine and takes 6.2 µs
+here. Relocation by the load barrier is the rest.
+
+Four gateways side by side, at 12,000 requests/s each, *shared*:
+
+| collector | collections in 20 s | safepoint p50; longest, import included, ms | loop CPU µs | kept |
+|---|---|---|---|---|
+| ZGC, soft limit 384 MB | about 7 | 0.15; 9 | 48.0 | no |
+| Serial, 16 MB young | 71 | 1.8; 23 | 46.4 | no: also full collections |
+| G1, 24 MB young | 41 | 4.3; 37 | 45.6 | no |
+| ZGC, soft limit 1,400 MB, no proactive cycles | 2 | 0.16; 6 | 48.0 | yes |
+
+Alternating runs on an idle machine, at 60,000 deal requests/s on four cells, had 99.95%, 99.67% and 99.70% in time with the
+small heap, and 99.85%, 99.93% and 99.99% with the large one. That version also summed offers as soon as their outcome was
+replicated, which was not timed apart.
+
+I assumed that the warm-up would touch the larger heap. It touched a quarter, and page faults then took a tenth of the
+loop for the first 10 s of traffic. `HeapToucher` took them from about 10,000 a second to 570.
+
+## The scheduler leaves CPUs idle
+
+At 180,000 requests/s, the generator's senders waited for a CPU for 21 µs per request and gateway loops for 11 µs, while
+nine of 32 CPUs idled. Earlier attempts had pinned only some of the threads. One cluster of ten cells was switched every
+3 s at 170,000 requests/s; the figures are one sender's, for six seconds each:
+
+| pinned to one CPU each | p50, ms | p99, ms |
+|---|---|---|
+| Nothing | 3.1-4.6 | 10-51 |
+| Senders | 3.3-4.1 | 9-52 |
+| Senders, with no other thread on their CPUs | 3.0-3.3 | 21-89 |
+| Senders, bidders and gateways, with no other thread on the gateways' CPUs (kept) | 2.7-3.0 | 4.6-6.7 |
+| The same, and each log writer on a bidder's CPU | 2.7-2.8 | 4.6-6.9 |
+
+It is a script, `bin/pin-threads`, and no default: a pinned thread cannot leave a CPU that other work takes. In that very
+run, senders that shared their CPUs with a build dropped 13% of all requests.
+
+## Small changes
+
+| change | without | with | kept |
+|---|---|---|---|
+| Zeros written in 16 KiB pieces, which become smaller folios: the log writer's system time | 8.4 µs | 7.2 µs | yes |
+| One reused buffer for HTTP reads and responses (`experiments/buffer-reuse.patch`, for commit `70c671e`) | 39.0 µs | 39.3 µs | no |
+| Bidder with 2 MB of young space | 22.8 µs | 23.4 µs | no |
+| One Jackson factory for the warm-up and real requests | not timed | | yes |
+
 ## Open
 
 - A gateway's event loop saturates first. Several HTTP threads for one cell would share its syncs, but add two wake-ups
   to each batch; by the prices above that gains nothing on 8 CPUs, and it was not built.
-- On a shared host, bursts of the wallets' compilers, collectors, snapshots and spend reads take up to a third of a
-  gateway loop's CPU for 20 to 100 ms. Nearly every long run-queue wait that remains coincides with one.
-- The first overload deoptimizes the shedding and hedging code, which the warm-up does not reach.
-- On 32 CPUs at 150,000 requests/s, gateway loops wait for a CPU a fifth of the time although some CPUs idle. Pinning each
-  cell to two CPUs gained nothing.
-- With deal traffic on CPUs 16-23, beside another comparison, Saltmarsh failed windows even at 19,000 requests/s while the
-  peer passed. Under 92% were good in 8 of 18 windows, against 2 before these changes. On another machine both halves
-  behaved alike. The cause is unknown. An earlier comparison of deal traffic, *shared*, gave 32,000, 54,400 and no passing
-  rate, against the peer's 47,600, 64,600 and 59,000.
-- **Overload has probably regressed.** Two gateways kept a goodput of 25,700, against 71,000 in the run under
-  [Overload](#overload); the versions were not run alternately. Suspect the higher in-flight limit, the later test of the
-  send queue, and 64 responses per poll instead of 32, which all let admitted requests pass 10 ms at the caller.
-- Deal traffic was compared again alone, on a host that withheld so much CPU time that both systems failed windows under
-  10,000 requests/s. Saltmarsh reached 18,800, no rate and 18,800, and the peer 1,200, no rate and 14,500. That settles nothing.
+- Bursts of the wallets' compilers, collectors, snapshots and spend reads take a share of some event loop's CPU for 20 to
+  100 ms.
+- Traffic that starts at its full rate fails for its first seconds, while code is recompiled and creatives are encoded.
+- In the comparison of commit `eebc763`, deal traffic reached 0.22, 0.63 and 0.12 times the peer's goodput, beside another
+  comparison. Run alone on a host with much steal time, Saltmarsh reached 18,800, no rate and 18,800, and the peer 1,200,
+  no rate and 14,500. Frequent collections probably failed those 2 s windows, but that was not isolated.
+- One of three runs of commit `a6ca2a9` at 60,000 requests/s violated P4. Its first 12 s were overloaded, and its record
+  was not kept.
