@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Keeps what a node sends. */
-final class RecordingConnection implements Connection {
+public final class RecordingConnection implements Connection {
     private final List<Message> messages = new ArrayList<>();
 
     @Override
@@ -17,7 +17,7 @@ final class RecordingConnection implements Connection {
     public void close() {}
 
     /** Removes and returns the messages of one type. */
-    <T extends Message> List<T> takeMessages(Class<T> type) {
+    public <T extends Message> List<T> takeMessages(Class<T> type) {
         List<T> taken =
                 messages.stream().filter(type::isInstance).map(type::cast).toList();
         messages.removeIf(type::isInstance);

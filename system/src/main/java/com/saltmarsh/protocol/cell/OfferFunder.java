@@ -31,7 +31,11 @@ final class OfferFunder {
     /** A grant that arrives within this time after the deadline can still fund another offer. */
     private static final long MAX_REUSABLE_DELAY_NANOS = 100_000_000;
 
-    private record AwaitedGrant(PendingRequest request, PendingOffer pending, GrantRequest message) {}
+    private record AwaitedGrant(PendingRequest request, PendingOffer pending, GrantRequest message) {
+        boolean isObsolete() {
+            return pending.decided || !pending.awaitingGrant;
+        }
+    }
 
     private final CellWallet wallet;
     private final UnusedGrants unusedGrants;
@@ -192,7 +196,7 @@ final class OfferFunder {
                     next != null && next.streamId() == pending.stream.id && next.sequence() == pending.offer.sequence()
                             ? grants.remove()
                             : null;
-            if (pending.decided || !pending.awaitingGrant) {
+            if (awaited.isObsolete()) {
                 keepUnusedGrant(pending, grant);
                 continue;
             }
@@ -223,14 +227,14 @@ final class OfferFunder {
         for (; !fallbackQueue.isEmpty(); fallbackQueue.remove()) {
             AwaitedGrant awaited = fallbackQueue.element();
             PendingOffer pending = awaited.pending();
-            if (pending.decided || !pending.awaitingGrant) {
+            if (awaited.isObsolete()) {
                 continue;
             }
             long delayNanos = awaited.request().cutoffNanos - storedNanos;
             if (delayNanos > 0) {
                 return delayNanos;
             }
-            if (!batcher.tryRemoveItem(awaited)) {
+            if (!batcher.isQueued(awaited)) {
                 throttle.recordLateGrant();
             }
             int localIndex = findLocalCandidate(pending);
@@ -255,6 +259,7 @@ final class OfferFunder {
     }
 
     long sendBatchIfDue(long nowNanos) {
+        batcher.removeQueuedItems(AwaitedGrant::isObsolete);
         return batcher.sendBatchIfDue(nowNanos);
     }
 

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** Sends items to the wallet in numbered batches, at most one new batch per interval. */
 final class WalletBatcher<T> {
@@ -42,9 +43,12 @@ final class WalletBatcher<T> {
         queued.add(item);
     }
 
-    /** Returns false if {@code item} has been sent. */
-    boolean tryRemoveItem(T item) {
-        return queued.remove(item);
+    boolean isQueued(T item) {
+        return queued.contains(item);
+    }
+
+    void removeQueuedItems(Predicate<T> filter) {
+        queued.removeIf(filter);
     }
 
     /** Returns the items of an answered batch, or none if it has timed out. */
