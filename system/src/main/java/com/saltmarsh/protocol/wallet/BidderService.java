@@ -62,6 +62,9 @@ final class BidderService {
             session.requestedRecoveries.clear();
             byConnection.put(connection, session);
         }
+        if (status.activeStreamId() > session.status.activeStreamId()) {
+            session.moving = false; // The bidder took an assignment that was sent before it was asked to move.
+        }
         session.status = status;
         session.lastContactNanos = ticker.getRunningNanos();
         status.endedStreamIds().forEach(streamId -> settleIfClosed(session, streamId));
