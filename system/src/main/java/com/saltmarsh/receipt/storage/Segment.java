@@ -1,5 +1,6 @@
 package com.saltmarsh.receipt.storage;
 
+import com.saltmarsh.protocol.model.Receipt;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -145,10 +146,21 @@ final class Segment {
 
     private TimeRange computeTimeRange() throws IOException {
         var times = new LongSummaryStatistics();
+        var visitor = new LogRecord.Visitor() {
+            @Override
+            public void onReceipt(long position, Receipt receipt) {
+                times.accept(receipt.timeMillis());
+            }
+
+            @Override
+            public boolean needsIds(Receipt receipt) {
+                return false;
+            }
+        };
         long position = firstPosition;
         while (position <= getLastPosition()) {
             for (Block block : readBlocks(position)) {
-                LogRecord.visitRecords(block, position, (_, receipt) -> times.accept(receipt.timeMillis()));
+                LogRecord.visitRecords(block, position, visitor);
                 position = block.lastPosition() + 1;
             }
         }
