@@ -26,12 +26,13 @@ final class ComparisonOptions {
     @Option(names = "--systems", split = ",", paramLabel = "NAME", description = "Any of the default systems.")
     List<SystemKind> systems = List.of(SystemKind.values());
 
+    /** On 8 CPUs, pinning helps the peer and not Saltmarsh. See journal/central-counter-peer.md. */
     @Option(
             names = "--pinned",
             split = ",",
             paramLabel = "NAME",
             description = "Systems whose event loops get a CPU each.")
-    List<SystemKind> pinnedSystems = List.of(SystemKind.values());
+    List<SystemKind> pinnedSystems = List.of(SystemKind.PEER, SystemKind.REPLICATED_PEER, SystemKind.BARE);
 
     @Option(names = "--traffic", split = ",", paramLabel = "KIND", description = "Either of the default kinds.")
     List<Traffic> trafficKinds = List.of(Traffic.DEALS, Traffic.OPEN);

@@ -34,6 +34,7 @@ final class SaltmarshSystem implements SystemUnderTest {
                 "up",
                 "--data-dir=" + processes.directory,
                 "--base-port=" + basePort,
+                "--node-option=gateway:--warm-up-ms=10000",
                 "--gateways=" + options.getGatewayCount(),
                 "--bidders=" + options.getBidderCount()));
         command.addAll(options.clusterOptions);
