@@ -71,6 +71,37 @@ pretouch the heap), 0.8 s for RocksDB, 0.5 s for the snapshot and 0.7 s for the 
 snapshot then takes up to 2.4 s. Loading JRaft's and the ledger's classes on other threads gained nothing, probably
 because the three JVMs already used all CPUs. Untried: an ahead-of-time class cache, and more frequent snapshots.
 
+### With eight bidders per machine
+
+On [separate machines](restarts.md#runs), with 40,000 campaigns, the wallet had a leader 4.8 s after the restart command.
+Reports then waited until 12.4 s, for eight JVMs on four cores to register.
+
+| option | result |
+|---|---|
+| The JDK's AOT cache | A bidder dials the wallet after 2.1-2.3 s of CPU time instead of 3.4-3.5 s, on a busy machine. Eight would still need over 4 s of four cores, and each installation a training run. Not adopted. |
+| Read the log without waiting for the bidders | Not tried. It would drop the check on a disk that loses synced writes. |
+| The parent of `bidder --count` reports the crashes | Adopted |
+
+Each bidder writes its incarnation to its data directory, and deletes it after a drain. If the file remains and the
+directory's lock is free, that incarnation can never report. The parent sends those incarnations to the leader before it
+starts any bidder but the first, and waits at most 5 s for a leader. A bidder's name would not do, because a delayed message
+could then refer to its successor.
+
+The wallet also loads RocksDB, JRaft and Zstandard on other threads, which helps once it has four cores to itself, and
+Netty's in-memory key store derives its key once instead of 10,000 times. Together they opened the Raft log after 2.7-3.3 s
+instead of 3.3-4.1 s, on different machines.
+
+| run | load | leader, s | reports current, s |
+|---|---|---|---|
+| A, before | 20,000 requests/s | 4.8 | 12.4 |
+| B | 20,000 requests/s | 4.2 | 4.6 |
+| F, first: one machine restarted 8 of its 11 bidders | None | | 14.4 |
+| F, second and third | None | | 4.0 and 4.1 |
+
+In B, bids resumed after 17 s, when the gateways were warm. The three bidders that did not return in F cost one lease TTL,
+as rule 5 requires. **A full-size fleet can still miss 5 s**: its log replay takes up to 2.4 s, and the slowest of 87
+machines decides.
+
 ## The five scenarios
 
 | scenario | cause | change |

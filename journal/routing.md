@@ -95,3 +95,34 @@ two of seven machines, which failed 10% or more of all requests whatever was don
 The worst trials were mostly a gateway's first, when its compiled code meets new branches. Reclaiming the slices of 40,000
 campaigns, or issuing them, ran in cold code on the event loop. Both now handle 2,048 campaigns per tick; the last row was measured
 with 8,192.
+
+## Hosts per cell
+
+Placement first gathered a cell's bidders on as few hosts as possible: two or three for twelve bidders. The row "On one
+host" above was the warning. When one of two hosts [restarts](restarts.md), the cell depends on the other, however slow.
+
+A cell now has at most a third of its bidders, rounded up, on one host, and gathers them within that limit. Twelve bidders
+end on 3.5 hosts in the simulator. The cost is in a partition of a random tenth of the machines: a gateway that is cut off
+takes one of its bidders with it with a probability of 31%, against 19 to 27%, and its money is then in doubt.
+
+## Slow and silent bidders
+
+An unused bidder's latency estimate decayed toward zero within 0.3 s. A bidder on a slow host therefore got the cell's whole
+traffic several times a second, until its replies were overdue. The estimate now decays only to a baseline of about 16
+samples. One request in 128 is also sent to an idle bidder, which keeps the baselines current and risks no bid.
+
+The variants alternated every 2 s for 90 s, at 6,700 requests/s per gateway. No bidder machine was slow in that run. The
+table has the timeouts that were waiting for a bidder.
+
+| gateway's steal time | decay to zero | baseline | baseline, and a hedge at 1.4 times the other's latency |
+|---|---|---|---|
+| 0.8% | 0.22% | 0.11% | 0.06% |
+| 4% | 0.20% | 0.14% | 0.09% |
+| 10% | 0.32% | 0.57% | 0.46% |
+
+The last gateway's own stalls decide its figures. The hedge factor is now 1.5 in place of 2, because estimates no longer
+fall below the real round trip.
+
+A bidder whose oldest request was 5 deadlines old used to count as saturated. That gave `overload` when a cell's bidders
+were cut off, and after a pause of the gateway itself. Such a bidder is now not routable, so a cell with no other answers
+`unavailable` and fails `/readyz`. The silence is counted in ticks, of which a local pause is one.
