@@ -51,6 +51,10 @@ Each node reads its own token file, so a rotation meant copying that file to eve
 | Keep tokens in the ledger, and send them to gateways with the catalog | Not built: a stopped node would catch up by itself, but a restored backup would revive revoked tokens, and a replica without a quorum could not authenticate the calls that repair it |
 | Edit every node's file through its peer port | Chosen. The file stays the only source. A node that is down misses a revocation, so the call fails and names it |
 
+Two concurrent additions of one name could each reach some nodes first. Both were then undone, with a 503 that blamed
+healthy nodes. With one shared file, the loser got that 503 in 23 of 30 races. An addition now goes to the first node by
+name before the others, so one call gets 201 and the other 409.
+
 ## CSV
 
 One row per campaign would need JSON in a cell for creatives, which nobody can edit in a spreadsheet. One row per
@@ -79,3 +83,27 @@ first; the first call of each is cold.
 
 A dynamic class data archive took `campaign get` from 1.09 s to 0.73 s by itself. It is not used: it needs a writable
 cache of 18 MB, and the call that creates it took 2.7 s. `campaign audit --all` still takes 7 s for 120,000 entries.
+
+## The first import
+
+The target is 3 s for 40,000 campaigns. With nine new nodes on four cores, a first CSV import is bound by CPU. The replica
+that got the call used 3.6 s for garbage collection, 3.4 s in the handler and over 2 s in the compiler. The generated
+campaigns have no dates, which hid a worse case: each `1/31/2027` cost eight exceptions.
+
+These changes were measured only together: campaigns are encoded as soon as they are parsed, a CSV row is one string,
+CSV campaigns are converted concurrently, each distinct time is parsed once and without exceptions, and a catalog delta
+is compressed once for all followers. Each figure is one new cluster. The runs did not alternate, and other work shared
+the cores in some, so the replica's CPU time is the better comparison.
+
+| Import | Seconds before | After | Replica's CPU seconds before | After |
+|---|---|---|---|---|
+| NDJSON, HTTP | 4.6 | 3.0, 2.4 | 9.9 | 6.8, 5.7 |
+| NDJSON, command | 5.4 | 4.0 | 9.3 | |
+| CSV, HTTP | 5.5 | 5.0, 3.1 | 12.6 | 7.8, 7.5 |
+| CSV, command | 7.1 | 5.7, 4.9 | 12.6 | 8.3, 7.4 |
+| CSV with month-first dates and `$1,250.00`, HTTP | 11.5 | 5.8 | 21.5 | 11.6 |
+
+Only NDJSON over HTTP reaches the target. The 3.1 s run took 0.8 s to read the table, 0.9 s to convert it, 0.9 s to
+commit and 0.3 s to check that the changes bind. Converting on one thread took 1.9 and 3.1 s, against 0.9 and 1.7 s on
+two. Not tried: a larger soft heap limit (the collector runs continuously during an import), another CSV parser, and an
+import during the replica's warm-up.
