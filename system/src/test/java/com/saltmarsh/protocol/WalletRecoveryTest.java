@@ -10,6 +10,8 @@ import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.LeaderCommand.RecoverLog;
 import com.saltmarsh.protocol.ledger.LeaderCommand.RecoverStream;
 import com.saltmarsh.protocol.ledger.LedgerStream;
+import com.saltmarsh.protocol.message.BidderMessage.BidderPhase;
+import com.saltmarsh.protocol.message.BidderMessage.BidderStatus;
 import com.saltmarsh.protocol.message.BidderMessage.CrashedBidders;
 import com.saltmarsh.protocol.message.BidderMessage.RecoveryReport;
 import com.saltmarsh.protocol.message.BidderMessage.RecoveryRequest;
@@ -115,6 +117,19 @@ class WalletRecoveryTest {
 
         wallet.restartBidder("second");
         wallet.runFor(SEVERAL_TICKS);
+        assertThat(restarted.connection.takeMessages(LogRequest.class)).hasSize(1);
+    }
+
+    @Test
+    void rule5CrashReportOfAConnectedBidderCountsOnlyOnceItIsSilent() {
+        connectRestartedGateway();
+        wallet.replica.onMessage(
+                new RecordingConnection(),
+                new BidderStatus(first.getBidder(), BidderPhase.STARTING, 0, 0, List.of(), 0));
+        reportCrashes(first.getBidder().incarnation(), second.getBidder().incarnation());
+        assertThat(restarted.connection.takeMessages(LogRequest.class)).isEmpty();
+
+        wallet.runFor(Timeouts.DEFAULT.streamTimeout());
         assertThat(restarted.connection.takeMessages(LogRequest.class)).hasSize(1);
     }
 

@@ -122,9 +122,13 @@ final class BidderService {
     boolean isGone(LedgerStream stream) {
         NodeInfo bidder = stream.getBidder();
         BidderSession session = byIncarnation.get(bidder.incarnation());
+        boolean isDisconnected = session == null || session.connection == null;
+        // A copy of a running bidder's data directory also yields a crash report, so a bidder in contact overrules it.
+        boolean hasCrashed = crashReportNanos.containsKey(bidder.incarnation())
+                && (isDisconnected || isSilent(stream, timeouts.streamTimeout()));
         return isSilent(stream, timeouts.leaseTtl())
-                || crashReportNanos.containsKey(bidder.incarnation())
-                || ((session == null || session.connection == null)
+                || hasCrashed
+                || (isDisconnected
                         && byConnection.values().stream()
                                 .anyMatch(other -> other.getNode().name().equals(bidder.name())));
     }
