@@ -55,4 +55,4 @@ under one price left.
 
 A cell learns that its grants are late only from late grants, and a campaign that lasts 20 ms is over by then. With every
 eighth gateway distant, Zipf misses fell from 0.21% to 0.07% in the first 4 s, but the worst campaign stayed at 43% (seed 1).
-A late grant also holds its money until the next report.
+A late grant also held its money until the next report, and one stall was enough to throttle a cell: see [stalls](stalls.md).

@@ -4,7 +4,7 @@ import com.saltmarsh.wire.WireReader;
 import com.saltmarsh.wire.WireWriter;
 import com.saltmarsh.wire.Writable;
 
-/** An on-demand grant, which funds exactly one offer. */
+/** An on-demand grant, which funds one offer: the named one, or another of its cell if that one does not use it. */
 public record Grant(long streamId, long sequence, int campaignIndex, long priceMicros) implements Writable {
     /** Creates the report entry that releases an offer's grant, whatever the offer's outcome. */
     public static Grant createCancellation(long streamId, long sequence, int campaignIndex) {

@@ -1,0 +1,101 @@
+# Stalls
+
+## Problem
+
+The simulated cascade had no miss, and the real one, with 100 bidders on one machine, had 3.4%. `verify --failures` lists
+each miss with the campaign's remainder. Three more runs missed 23.9%, 15.0% and 19.3%, with 50 to 101 bursts of timeouts
+in 12 s each. Their misses, grouped by campaign:
+
+| A campaign's misses | Share | Likely cause |
+|---|---|---|
+| Last over 10 ms, while its remainder falls | 80% | Throttled cells spend their advances at different rates |
+| Last over 10 ms, at a constant remainder | 16% | Void and late grants, or a stalled thread, hold the money |
+| Last 3 to 10 ms | 4% | Bids in flight, in the burst after a stall |
+| Last under 3 ms | 0.3% | Responses overtake each other |
+
+The protocol thus amplified stalls of 10 ms to seconds. `--network stalling` reproduces it, with 16.6%, 8.4% and 19.1%.
+
+## Options in the simulator
+
+The command is in [docs/slices.md](../docs/slices.md#stalls). Each figure is the mean of seeds 1 to 8, without timeouts, and
+each row changes one rule of the first. `experiments/stall-variants.patch`, for commit `c5ac393`, has the switches.
+
+| Variant | Misses, % | Worst campaign, % | Rule kept |
+|---|---|---|---|
+| All rules | 0.82 | 37 | |
+| The throttle counts each late grant, not each stall (other random stalls; all rules had 1.14) | 23.1 | 81 | yes |
+| No other offer uses a void or late grant | 1.36 | 67 | yes |
+| ... or only a new offer does, and none that was granted a runner-up | 0.84 | 43 | yes |
+| Grants are requested while a sync is overdue | 1.07 | 54 | yes |
+| Runners-up wait 0.8 ms instead of 3 ms, and bidders skip an exhausted campaign at once | 0.83 | 40 | yes: see run 2 |
+| Batches are sent while an earlier one is 5 ms overdue | 0.78 | 36 | no |
+| Returned money ends an exhaustion at the next tick, not at its commit | 0.83 | 37 | no |
+| A report does not wait 20 ms for unused grants to be used | 0.85 | 38 | no |
+
+The chosen rules give 0.86%. Their throttle starts at 4 late samples in 32 grants instead of 6 in 8 samples, which was too
+slow for Zipf demand on the tunneled network. In one seed, 82% of the remaining misses followed four stalls of the wallet
+leader.
+
+Not built, by argument:
+
+- **The leader grants void money again before the commit.** An election could lose the release but not the first grant, and
+  the next leader would grant the money a third time.
+- **An unused grant becomes a slice.** If an election loses it and a recovery presumes its money, the cell holds more than
+  the ledger says. It stays a grant instead, and one report cancels it and names the offer that used it.
+- **Advances in healthy cells**, to outlast a stall of the leader. Uneven advances caused most of the misses above.
+
+The ledger keeps one grant for each offer, so an offer with an unanswered request must not take an unused grant. 25,000
+fault seeds did not catch the removal of that rule; a unit test does. Two other mutations failed within 200 seeds.
+
+On the slow networks (seed 2027), the distant cascade's misses fell from 22% to 11%, while its lost requests rose from 307
+to 882. No miss share rose, but the tunneled runs gained mostly from fewer timeouts, and routing changed at the same time.
+Without timeouts, they went from 0.10, 0.31, 0.23 and 0.11% to 0.11, 0.27, 0.15 and 0.12%. **Their largest remainder rose from
+5-8 prices to 8-15.** That figure varied from 1 to 32 between similar variants, and was not explained.
+
+## Real runs
+
+Each numbered run had a new 32-core virtual machine, and each row a new cluster, with seed 21: a cold start and then three
+cascades. Misses in % (worst campaign). Hosts differ, so only rows of one run compare, and those were not alternated.
+
+| Run | Variant | Steal time, % | Cold start | First cascade | Second | Third |
+|---|---|---|---|---|---|---|
+| 1 | Before | 1.2-2.8 | 0.0008 (0.51) | 23.9 (93) | 15.0 (95) | 19.3 (97) |
+| 2 | The chosen rules, but runners-up wait 1.25 ms | 0.1-1.7 | 0.0004 (0.44) | 3.9 (94) | 2.7 (78) | 2.4 (74) |
+| 2 | ... 3 ms, and the wallet collects its heap rarely | 0.6-1.9 | 0 | 2.5 (90) | 1.2 (50) | 2.5 (67) |
+| 3 | ... and a cascade in the warm-up, with pinned threads | 0.1-1.3 | 0 | 11.3 (99) | 0.039 (12) | 0.020 (2.6) |
+| 3 | The same, with pre-touched heaps instead | 0.1-0.4 | 0 | 0.69 (48) | 1.5 (64) | 0.39 (54) |
+| 3 | The same, with both | 0.0-0.4 | 0 | 0.87 (76) | **0.0044 (0.92)** | **0.0017 (0.67)** |
+
+- Pre-touching is `-Xms1536m -XX:+AlwaysPreTouch` in `conf/gateway.jvm` and `conf/wallet.jvm`. It is not the default,
+  because it slows every restart.
+- In run 2, misses that lasted under 10 ms fell from 5,602 to 3,776 with the longer wait. Rare collections and the
+  warm-up were not timed apart.
+- Wrong guess: that the hypervisor or the collector caused the long stalls. They remained at 0.1% steal time and between
+  collections. Sampled on a small cluster, a stalled event loop spent about half of the time in the run queue, and a cold
+  gateway took up to 2,700 page faults in one stall.
+- The lowest priority for compiler threads did not help: 10.7% and 0.45% in two cascades on 4 gateways and 4 bidders, against
+  5.4% and 0.036%.
+- A leader's first advance linked lambdas for 12 ms. The wallet's warm-up now runs that path.
+
+The final code ran every workload twice with seed 2028. The run with default settings is in
+[docs/slices.md](../docs/slices.md#results-on-real-processes). The other, pinned and pre-touched, got a busy host:
+
+| Workload | Steal time, % | `timeout` or `overload`, % | Misses |
+|---|---|---|---|
+| Cold start | 4.5 | 3.01 | **0.070 (23.9)** |
+| Zipf | 0.1 | 0.10 | **0.0051 (1.56)** |
+| Correlated, uneven, flash crowds of 5 and 1,000,000 USD | 0.1-2.0 | 0.01-0.27 | 0 |
+| Flash crowd, 500 USD | 0.6 | 0.08 | 0.0008 (0.78) |
+| Cascade | 21.9 | 17.8 | **19.2 (93)** |
+| Edits | 6.0 | 3.19 | 0.0017 (0.98) |
+| Scale-out, which outlasted its 150 s of load by 10 s | 5.9 | 1.49 | 0.0003 (0.93) |
+| Scale-in, with no lost request | 0.3 | 0.56 | 0.0004 (0.78) |
+
+Runs on 12 CPUs of a shared machine could not judge the targets: at 11-35% steal time, the earlier code timed out 32-79% of
+requests, and missed 53% and 66% in two cascades.
+
+## Fewer commits
+
+Answered grants were committed by a 10 ms timer, so up to 100 times a second. They now share the commit of the next other
+command, at the latest their cell's report, or are committed when more than 64 have accumulated. The CPU time that this saves
+was not measured.
