@@ -217,3 +217,42 @@ The check had failures of its own:
 - The probe budgets ended 10 s before the gateway was destroyed, so the judge marked that P3 limit as violated in both.
 - Token rotation passed under quorum and failed to start under local, probably because both clusters shared a token file
   and a token name.
+
+## Independent check of 91266b4
+
+The layout, load and limits were those above, on 59 cores instead of 68. Bidders ran under `bidder --count 2`, so the
+rolling restart took a whole bidder machine at a time. All 21 faults ran, and each record was judged once. P1, P2, P3,
+the monotonicity and lag of reports, P5 of steady campaigns, edits and tokens held in both clusters. Each of the 646,646
+(local) and 633,713 (quorum) recorded bids has a receipt, and 5.8 million receipts equal the ledgers.
+
+**Three promises were violated.**
+
+- P5, local: flash crowds on 2.40 USD budgets missed 2,233 of 59,194 impressions (3.8%) at 10 ms. At 40 ms the quorum
+  cluster missed none.
+- "A returning replica causes no election": after two of the four resumptions from a 20 s pause, the leader stepped down
+  for lack of a majority, although every replica was reachable. It did so after 1.1 s under quorum, where requests timed out
+  for 1.7 s, and after 0.6 s under local. The machines did not stall. The suspect is JRaft's node lock, during catch-up and
+  the burst of reads that waited at the paused replica; this is not established. The judge has no check for elections:
+  it only flagged that the quorum cluster's next fault, the leader's pause, hit a follower. The logs show two more such
+  elections without a wallet fault: 3 s after a bidder machine's kill, and during the final receipt export or reconciliation.
+- Reports are current when healthy, quorum: that follower refused 2 of the 5,864 judged reports, 5.1 and 5.2 s after it
+  resumed, probably because it was still catching up. The judge allows 5 s. Its `/readyz` was 200 throughout, and the
+  other replicas answered.
+
+| Fault (local / quorum), worst of each row | Money spendable, upper bound, s | Longest report gap, s | Presumed, micros |
+|---|---|---|---|
+| Partition, cell; local counts from the heal | 1.00 / 0.88 | 0.38 / 0.06 | 0 / 162,543 |
+| Bidder machine: kill, pause, partition, power loss | 1.29 / 0.90 | 0.10 / 0.36 | 0 / 0 |
+| Gateway: the same four | 1.02 / 0.88 | 0.09 / 0.09 | 83,259 / 181,537 |
+| Follower: the same four | 1.20 / 0.92 | 0.10 / 1.29 | 0 / 0 |
+| Leader: the same four, and a wiped disk | 1.45 / 1.18 | 0.56 / 0.54 | 0 / 0 |
+| Power loss everywhere; from readiness (24 s) and listening (10-12 s) | 1.12 / 1.09 | 1.61 / 0.60 | 40,000 / 354,608 |
+| Rolling restart | 0.38 / 1.00 | 0.07 / 0.14 | 0 / 0 |
+| Gateway destroyed | 1.27 / 0.84 | 0.07 / 0.07 | 53,540 / 153,197 |
+
+At ready gateways, the rolling restart lost none of 173,034 (local) and 168,319 (quorum) requests, and none got
+`overload` or `unavailable`. 1.93% timed out, against 0.83% when healthy (quorum: 0.118% and 0.036%). Of the local
+timeouts, 71% were at the `store` stage, on gateway machines with 3-7% steal time.
+
+Not checked: a pause of the quorum cluster's leader, speed, scaling, end times, one-way partitions, clock jumps, slow,
+full or restored disks, pruning, and wallet restore.
