@@ -187,7 +187,7 @@ Alternating runs on an idle machine, at 60,000 deal requests/s on four cells, ha
 small heap, and 99.85%, 99.93% and 99.99% with the large one. That version also summed offers as soon as their outcome was
 replicated, which was not timed apart.
 
-I assumed that the warm-up would touch the larger heap. It touched a quarter, and page faults then took a tenth of the
+I assumed that the warm-up would touch the larger heap. It touched a fraction, and page faults then took a tenth of the
 loop for the first 10 s of traffic. `HeapToucher` took them from about 10,000 a second to 570.
 
 ## The scheduler leaves CPUs idle
@@ -225,6 +225,10 @@ run, senders that shared their CPUs with a build dropped 13% of all requests.
 - Traffic that starts at its full rate fails for its first seconds, while code is recompiled and creatives are encoded.
 - In the comparison of commit `eebc763`, deal traffic reached 0.22, 0.63 and 0.12 times the peer's goodput, beside another
   comparison. Run alone on a host with much steal time, Saltmarsh reached 18,800, no rate and 18,800, and the peer 1,200,
-  no rate and 14,500. Frequent collections probably failed those 2 s windows, but that was not isolated.
+  no rate and 14,500.
+- With rare collections (`91266b4`) the same pattern hit open traffic instead: four windows at 23,000 to 30,000 requests/s had
+  78-91% good answers, with no steal time, while the peer passed three times that rate. So neither deals nor the collector
+  explain it. Ten windows at 28,000 on another machine had at least 97.6%, the peer's at least 91%, and no node took a
+  major page fault. Next: record each window's timeouts by stage and its sync times.
 - One of three runs of commit `a6ca2a9` at 60,000 requests/s violated P4. Its first 12 s were overloaded, and its record
   was not kept.
