@@ -207,6 +207,21 @@ nine of 32 CPUs idled. Earlier attempts had pinned only some of the threads. One
 It is a script, `bin/pin-threads`, and no default: a pinned thread cannot leave a CPU that other work takes. In that very
 run, senders that shared their CPUs with a build dropped 13% of all requests.
 
+## Whole machine
+
+Without pinning, three alternating runs of 15 s at 150,000 open requests/s on ten cells gave these. For 300 s at 16% steal
+time, `eebc763` gave 82,323.
+
+| version | goodput | p99, ms | CPU µs per request |
+|---|---|---|---|
+| `Baseline:` commit | 127,507; 129,209; 108,970 | 39; 43; 46 | 115; 115; 115 |
+| `eebc763` | 138,206; 142,316; 138,433 | 75; 30; 78 | 91; 88; 90 |
+
+With pinning, nine cells and seven senders on 26 CPUs answered 99.47% of 190,000 open requests/s in time. At 250,000
+requests/s with eight senders, goodput was 179,925 (open, 11 cells), 80,980 (deals, 11 cells) and 221,266 (deals, 10 cells).
+The senders were the bottleneck, so the published runs have ten. Three runs at 190,000 to 200,000 requests/s, while the host
+withheld five to seven cores, had a goodput under 7,000; two of them covered only the first 8 s.
+
 ## Small changes
 
 | change | without | with | kept |
