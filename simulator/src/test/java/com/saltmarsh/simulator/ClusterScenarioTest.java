@@ -23,9 +23,11 @@ import com.saltmarsh.simulator.cluster.Scheduler;
 import com.saltmarsh.simulator.cluster.SimulatedCluster;
 import com.saltmarsh.simulator.cluster.SimulatedDisk;
 import com.saltmarsh.simulator.cluster.SimulatedNode;
+import com.saltmarsh.simulator.cluster.SimulatedProcess;
 import com.saltmarsh.simulator.fault.SyntheticMatcher;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -140,22 +142,9 @@ class ClusterScenarioTest {
 
     @Test
     void restartedCellSettlesItsOldLeaseDuringTheWarmUpAndBidsOnlyAfterIt() {
-        startCluster(Durability.LOCAL, GrantMode.MEMORY, LARGE_CAMPAIGN);
-        assertThat(sendRequest().awaitText()).isEqualTo("bid");
-        long oldLeaseId = ((GatewayProcess) gateway.getProcess())
-                .getProtocol()
-                .getStatus()
-                .leaseId();
-        List.of(gateway, bidder).forEach(node -> node.getProcess().kill());
-        List.of(gateway, bidder).forEach(cluster::startNode);
+        assertOldLeaseSettlesDuringWarmUp(SimulatedProcess::kill, Duration.ofSeconds(1));
         var newCell = ((GatewayProcess) gateway.getProcess()).getProtocol();
         var newBidder = ((BidderProcess) bidder.getProcess()).getProtocol();
-        newCell.setWarmingUp(true);
-        newBidder.setWarmingUp(true);
-
-        scheduler.runFor(Duration.ofSeconds(1));
-        assertThat(cluster.getLedger().getLeaseTable().findLease(oldLeaseId)).isNull();
-        assertThat(getSpend().spentMicros()).isEqualTo(PRICE);
 
         newBidder.setWarmingUp(false);
         scheduler.runFor(Duration.ofSeconds(1));
@@ -174,18 +163,22 @@ class ClusterScenarioTest {
 
     @Test
     void cellSettlesItsOldLeaseDuringTheWarmUpAfterPowerLoss() {
+        assertOldLeaseSettlesDuringWarmUp(SimulatedProcess::cutPower, Duration.ofSeconds(5));
+    }
+
+    private void assertOldLeaseSettlesDuringWarmUp(Consumer<SimulatedProcess> fault, Duration timeout) {
         startCluster(Durability.LOCAL, GrantMode.MEMORY, LARGE_CAMPAIGN);
         assertThat(sendRequest().awaitText()).isEqualTo("bid");
         long oldLeaseId = ((GatewayProcess) gateway.getProcess())
                 .getProtocol()
                 .getStatus()
                 .leaseId();
-        List.of(gateway, bidder).forEach(node -> node.getProcess().cutPower());
+        List.of(gateway, bidder).forEach(node -> fault.accept(node.getProcess()));
         List.of(gateway, bidder).forEach(cluster::startNode);
         ((GatewayProcess) gateway.getProcess()).getProtocol().setWarmingUp(true);
         ((BidderProcess) bidder.getProcess()).getProtocol().setWarmingUp(true);
 
-        scheduler.runFor(Duration.ofSeconds(5));
+        scheduler.runFor(timeout);
         assertThat(cluster.getLedger().getLeaseTable().findLease(oldLeaseId)).isNull();
         assertThat(getSpend().spentMicros()).isEqualTo(PRICE);
     }
