@@ -116,10 +116,10 @@ final class ProcessGroup implements AutoCloseable {
         List<String> cpus = ComparisonOptions.parseCpus(options.systemCpus).stream()
                 .mapToObj(Integer::toString)
                 .toList();
-        int exclusiveCount = Math.min(findThreadIds(namePatterns.getFirst()).size(), cpus.size() - 1);
+        List<Long> threadIds = findThreadIds(namePatterns.getFirst());
+        int exclusiveCount = Math.min(threadIds.size(), cpus.size() - 1);
         moveToCpus(String.join(",", cpus.subList(exclusiveCount, cpus.size())));
-        List<Long> threadIds = new ArrayList<>();
-        for (String namePattern : namePatterns) {
+        for (String namePattern : namePatterns.subList(1, namePatterns.size())) {
             threadIds.addAll(findThreadIds(namePattern));
         }
         for (int index = 0; index < Math.min(threadIds.size(), cpus.size()); index++) {
