@@ -29,7 +29,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class RaftLog implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RaftLog.class);
-    private static final long RETRY_INTERVAL_MILLIS = 50;
+    private static final Executor RETRY_EXECUTOR =
+            CompletableFuture.delayedExecutor(50, TimeUnit.MILLISECONDS, Runnable::run);
     private static final long FORWARD_TIMEOUT_MILLIS = 10_000;
 
     static {
@@ -48,6 +49,7 @@ public final class RaftLog implements AutoCloseable {
     private final Thread probeThread =
             Thread.ofPlatform().name("raft-probe").daemon().unstarted(this::runProbeLoop);
     private final Replica replica;
+    private final ReadBarrierBatcher readBarriers = new ReadBarrierBatcher(this::requestReadIndex, RETRY_EXECUTOR);
     private final AtomicInteger restoreCount = new AtomicInteger();
     private volatile @Nullable TermAppender appender;
     private volatile @Nullable Leadership leadership;
@@ -120,13 +122,7 @@ public final class RaftLog implements AutoCloseable {
     public CompletableFuture<Void> requestReadBarrier(Duration timeout) {
         var confirmed = new CompletableFuture<Void>();
         CompletableFuture<Void> result = completeOnExecutor(confirmed, timeout);
-        // An attempt can hang on a paused leader, so attempts overlap, and the first success counts.
-        repeatUntilDone(confirmed, () -> {
-            JRaftNode node = replica.findNode();
-            if (node != null) {
-                var _ = node.requestReadIndex().thenAccept(confirmed::complete);
-            }
-        });
+        readBarriers.addBarrier(confirmed);
         return result;
     }
 
@@ -231,11 +227,17 @@ public final class RaftLog implements AutoCloseable {
         return restoreCount.get();
     }
 
+    private CompletableFuture<Void> requestReadIndex() {
+        JRaftNode node = replica.findNode();
+        return node == null
+                ? CompletableFuture.failedFuture(RaftRequestException.createNotLeader())
+                : node.requestReadIndex();
+    }
+
     private static void repeatUntilDone(CompletableFuture<?> result, Runnable attempt) {
         if (!result.isDone()) {
             attempt.run();
-            CompletableFuture.delayedExecutor(RETRY_INTERVAL_MILLIS, TimeUnit.MILLISECONDS, Runnable::run)
-                    .execute(() -> repeatUntilDone(result, attempt));
+            RETRY_EXECUTOR.execute(() -> repeatUntilDone(result, attempt));
         }
     }
 
