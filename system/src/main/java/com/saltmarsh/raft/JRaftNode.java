@@ -11,6 +11,7 @@ import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
+import com.alipay.sofa.jraft.option.ReadOnlyOption;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.storage.LogManager;
 import com.alipay.sofa.jraft.util.Utils;
@@ -78,6 +79,8 @@ final class JRaftNode {
         RaftOptions raftOptions = options.getRaftOptions();
         // By default the term and vote are not synced, so a power loss would allow a second vote in one term.
         raftOptions.setSyncMeta(true);
+        // Lease reads would be unsafe, because the leader's lease outlasts the election timeout.
+        raftOptions.setReadOnlyOptions(ReadOnlyOption.ReadOnlySafe);
         raftOptions.setMaxElectionDelayMs(config.electionTimeoutMillis() * 3 / 5);
         raftOptions.setElectionHeartbeatFactor(5);
         raftOptions.setMaxAppendBufferSize(4 << 20);

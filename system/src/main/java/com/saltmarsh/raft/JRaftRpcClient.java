@@ -34,6 +34,15 @@ final class JRaftRpcClient implements RpcClient {
             this.voteFilter = voteFilter;
             this.clusterId = clusterId;
         }
+
+        /**
+         * Returns the quorum's silence after which the leader steps down. JRaft allows at most one election timeout, so
+         * a stall too short for any follower's election would end the term. No read depends on this lease.
+         */
+        @Override
+        public int getLeaderLeaseTimeoutMs() {
+            return 2 * getElectionTimeoutMs();
+        }
     }
 
     private record Method(RequestType type, Parser<? extends Message> responseParser) {}

@@ -74,6 +74,20 @@ class RaftLogTest {
     }
 
     @Test
+    void stepsDownOnlyAfterTwoElectionTimeoutsWithoutAQuorum() throws Exception {
+        try (var group = new TestGroup(directory, 3)) {
+            group.members.forEach(Member::readEntries);
+            Member leader = group.awaitLeader();
+            long startNanos = System.nanoTime();
+            leader.commitEntry("last");
+            group.members.stream().filter(member -> !member.equals(leader)).forEach(Member::disconnect);
+            waitUntil(() -> leader.leaderTerm == 0);
+            assertThat(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos))
+                    .isGreaterThanOrEqualTo(2L * TestGroup.ELECTION_TIMEOUT_MILLIS);
+        }
+    }
+
+    @Test
     void recoversFromAFullRestartWithOneEmptyDiskThroughASnapshot() throws Exception {
         try (var group = new TestGroup(directory, 3)) {
             Member first = group.members.getFirst();

@@ -28,6 +28,7 @@ import org.apache.commons.io.FileUtils;
 /** Replicas with real sockets and disks in one JVM. Their state is the list of applied entries. */
 final class TestGroup implements AutoCloseable {
     static final Duration TIMEOUT = Duration.ofSeconds(30);
+    static final int ELECTION_TIMEOUT_MILLIS = 500;
 
     final List<Member> members = new ArrayList<>();
     final RaftClient client;
@@ -107,7 +108,8 @@ final class TestGroup implements AutoCloseable {
             entries.clear();
             transport = new RaftTransport(tls);
             executor = Executors.newSingleThreadExecutor();
-            var config = new RaftConfig(name, address, "service-of-" + name, listAddresses(), dataDirectory, 500, 1);
+            var config = new RaftConfig(
+                    name, address, "service-of-" + name, listAddresses(), dataDirectory, ELECTION_TIMEOUT_MILLIS, 1);
             log = new RaftLog(config, transport, this, executor, failure::complete);
             portReservation.close();
             log.start(Address.parse(address));
