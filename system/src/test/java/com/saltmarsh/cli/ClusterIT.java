@@ -274,6 +274,30 @@ class ClusterIT {
 
     @Test
     @Order(8)
+    void reportsReplicaAsReadyOnlyWhileItCanServeReads() throws Exception {
+        List<ClusterNode> wallets = readManifest().getNodes(NodeRole.WALLET);
+        var caller = new ApiCaller(wallets.getFirst().httpUrl(), readManifest().adminToken());
+        Callable<Integer> readiness =
+                () -> caller.sendRequest("GET", "/readyz", "").getStatus();
+        String peerPids = wallets.stream()
+                .skip(1)
+                .map(node -> Long.toString(node.findProcess().orElseThrow().pid()))
+                .collect(joining(" "));
+        awaitResult(readiness, status -> status == 200);
+        try {
+            CommandRun.runProcess(Map.of(), "sh", "-c", "kill -STOP " + peerPids)
+                    .expectSuccess();
+            // The replica still knows a leader, as a replica that is catching up does.
+            assertThat(readiness.call()).isEqualTo(503);
+        } finally {
+            CommandRun.runProcess(Map.of(), "sh", "-c", "kill -CONT " + peerPids)
+                    .expectSuccess();
+        }
+        awaitResult(readiness, status -> status == 200);
+    }
+
+    @Test
+    @Order(9)
     void gatewayBindsItsPortsBeforeTheWarmUpAndDrainsDuringIt() throws Exception {
         ClusterNode gateway = readManifest().getNodes(NodeRole.GATEWAY).getLast();
         gateway.findProcess().orElseThrow().destroy();
@@ -305,7 +329,7 @@ class ClusterIT {
     }
 
     @Test
-    @Order(9)
+    @Order(10)
     void refusesPortsOfRunningCluster(@TempDir Path otherDirectory) throws Exception {
         assertThat(runCommand("cluster up --base-port", basePort, "--data-dir", otherDirectory)
                         .expectFailure())
@@ -313,7 +337,7 @@ class ClusterIT {
     }
 
     @Test
-    @Order(10)
+    @Order(11)
     void stopsClusterWithMalformedTokenFile() throws Exception {
         List<ClusterNode> nodes = readManifest().nodes();
         assertThat(nodes).anyMatch(node -> node.findProcess().isPresent());
@@ -332,7 +356,7 @@ class ClusterIT {
     }
 
     @Test
-    @Order(11)
+    @Order(12)
     void namesTheCauseOfFailedStartAndLeavesNoProcess() throws Exception {
         assertThat(runCommand("cluster up --node-option gateway:--unknown=1").expectFailure())
                 .contains("exited with status 2", "--unknown=1");

@@ -44,6 +44,9 @@ public final class WalletNode {
     private static final Logger LOG = LoggerFactory.getLogger(WalletNode.class);
     private static final Duration REGISTRATION_TIMEOUT = Duration.ofSeconds(2);
     private static final long REGISTRATION_RETRY_MILLIS = 50;
+    /** Below the 1 s after which health probes commonly time out. */
+    private static final Duration READINESS_TIMEOUT = Duration.ofMillis(500);
+
     private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(3);
     /** Lets admin requests that are in progress finish before the process exits. */
     private static final Duration DRAIN_DELAY = Duration.ofMillis(250);
@@ -118,8 +121,14 @@ public final class WalletNode {
         receipts.close();
     }
 
+    /** Blocks for a read barrier, because a replica that knows its leader can still be far behind it. */
     private boolean isReady() {
-        return isRegistered && !isDraining && wallet.getLog().findLeader().isPresent();
+        return isRegistered
+                && !isDraining
+                && wallet.getLog().findLeader().isPresent()
+                && wallet.requestReadBarrier(READINESS_TIMEOUT)
+                        .handle((_, failure) -> failure == null)
+                        .join();
     }
 
     /** Publishes this replica's addresses. Applying that entry also proves that the replica has caught up. */
