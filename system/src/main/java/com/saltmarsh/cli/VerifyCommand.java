@@ -98,7 +98,7 @@ final class VerifyCommand implements Callable<Integer> {
                 Duration.ofMillis(latencyLimitMillis));
         System.err.println("Judging " + recordFiles);
         VerificationReport report;
-        try (Writer writer = failuresFile == null ? Writer.nullWriter() : Files.newBufferedWriter(failuresFile)) {
+        try (Writer writer = failuresFile == null ? null : Files.newBufferedWriter(failuresFile)) {
             report = Verifier.verifyRecords(recordFiles, options, writer);
         }
         System.out.println(isJson ? ApiJson.MAPPER.writeValueAsString(report) : report.formatText());

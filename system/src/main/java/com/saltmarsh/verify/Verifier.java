@@ -37,12 +37,12 @@ public final class Verifier {
     private final ReportChecker reports;
     private final AccountingChecker accounting;
     private final ReceiptChecker receipts;
-    private final FailureWriter failures;
+    private final @Nullable FailureWriter failures;
     private final StallTracker stalls = new StallTracker();
     private final Violations wrongAnswers = new Violations(Check.Name.ANSWERS);
     private final LongSet bidIdHashes = new LongOpenHashSet();
 
-    private Verifier(History history, VerifyOptions options, Writer failureOutput) throws IOException {
+    private Verifier(History history, VerifyOptions options, @Nullable Writer failureOutput) throws IOException {
         this.history = history;
         this.options = options;
         long clockSkewMicros = MICROSECONDS.convert(options.clockSkew());
@@ -54,19 +54,19 @@ public final class Verifier {
         missesAtOnePercent = new MissCounter(campaigns);
         cutOffs = new CutOffChecker(schedule, history.getLeaseTtlMicros(), clockSkewMicros);
         reports = new ReportChecker(history, campaigns, schedule, clockSkewMicros);
-        failures = new FailureWriter(failureOutput, campaigns);
+        failures = failureOutput == null ? null : new FailureWriter(failureOutput, campaigns);
         accounting = new AccountingChecker(campaigns);
         receipts = new ReceiptChecker(history.getWorkload());
     }
 
     /** Judges the records of all generators of one run. */
     public static VerificationReport verifyRecords(List<Path> recordFiles, VerifyOptions options) throws IOException {
-        return verifyRecords(recordFiles, options, Writer.nullWriter());
+        return verifyRecords(recordFiles, options, null);
     }
 
-    /** Also writes each answer that is not correct to {@code failureOutput}, as CSV. */
-    public static VerificationReport verifyRecords(List<Path> recordFiles, VerifyOptions options, Writer failureOutput)
-            throws IOException {
+    /** Also writes each answer that is not correct to {@code failureOutput} as CSV, unless that is null. */
+    public static VerificationReport verifyRecords(
+            List<Path> recordFiles, VerifyOptions options, @Nullable Writer failureOutput) throws IOException {
         Verifier verifier = new Verifier(History.readRecords(recordFiles), options, failureOutput);
         if (options.receiptsFile() != null) {
             verifier.receipts.readExport(options.receiptsFile());
@@ -87,7 +87,9 @@ public final class Verifier {
     private void addJudgement(Judgement judgement) {
         Exchange exchange = judgement.exchange();
         timeline.addJudgement(judgement);
-        failures.writeIfIncorrect(judgement);
+        if (failures != null) {
+            failures.writeIfIncorrect(judgement);
+        }
         cutOffs.checkExchange(exchange);
         receipts.checkExchange(exchange);
         if (judgement.error() != null) {
