@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiPredicate;
+import java.util.stream.Collectors;
 
 /** Commits campaign changes atomically, and returns only once every pause and lower budget among them binds. */
 final class CampaignWriter {
@@ -72,12 +73,20 @@ final class CampaignWriter {
      */
     void awaitBinding(List<CampaignChange> requestedChanges, List<AuditEntry> entries) throws InterruptedException {
         long deadlineNanos = clock.getNanos() + BIND_TIMEOUT.toNanos();
-        List<CampaignChange> pendingChanges = filterChanges(requestedChanges, this::isPending);
+        // No cell has older values of a new campaign.
+        Set<String> createdIds = entries.stream()
+                .filter(entry -> entry.previousVersion() == 0)
+                .map(entry -> entry.definition().id())
+                .collect(Collectors.toSet());
+        List<CampaignChange> updates = requestedChanges.stream()
+                .filter(change -> !createdIds.contains(change.definition().id()))
+                .toList();
+        List<CampaignChange> pendingChanges = filterChanges(updates, this::isPending);
         while (!pendingChanges.isEmpty() && clock.getNanos() - deadlineNanos < 0) {
             Thread.sleep(POLL_INTERVAL);
             pendingChanges = filterChanges(pendingChanges, this::isPending);
         }
-        List<String> refusedIds = listIds(filterChanges(requestedChanges, CampaignWriter::isBudgetRefused));
+        List<String> refusedIds = listIds(filterChanges(updates, CampaignWriter::isBudgetRefused));
         if (!refusedIds.isEmpty()) {
             revertChanges(entries, new HashSet<>(refusedIds));
         }
