@@ -465,7 +465,7 @@ paths:
       security: []
       responses:
         "200": {description: Ready, content: {text/plain: {}}}
-        "503": {description: "Starting, draining or disconnected", content: {text/plain: {}}}
+        "503": {description: "Starting, catching up, draining or disconnected", content: {text/plain: {}}}
   /metrics:
     get:
       operationId: getMetrics

@@ -166,3 +166,71 @@ Two more whole runs gave each scenario five cores:
 `fill-leader-disk` was itself wrong. The Raft log is preallocated, so the leader met its full disk only at its next
 snapshot, 29 s later, and then halted as it should. Its load now lasts 60 s instead of 35, with the same limits. No product
 change addressed the other four, so the last run shows only that they pass on idle cores.
+
+## A follower that resumes
+
+The [independent check](fault-testing.md#independent-check-of-91266b4) saw elections after a follower's pause, and without
+a fault. To reproduce them, three replicas, a gateway, a bidder and the generator shared four cores of a busy machine:
+quorum durability, 40,000 campaigns, 2,000 requests/s, and 200 Mbit/s for all Raft traffic. Each replica also got 100 spend
+reads a second, open loop. A follower was stopped for 20 s, twice per cluster. "Before" is `9c95fbf`, and its runs were
+interleaved with the others.
+
+| code | resumptions with an election | threads that the leader gained | first report, s | failed reads at that replica | `/readyz` 200 before the first report, s |
+|---|---|---|---|---|---|
+| Before | 2 of 8 | 9-108 | 3.2-6.6 | 126-449 | 2.3-4.7 |
+| `ReadBarrierBatcher` and readiness | 0 of 4 | 0 | 1.7-3.0 | 0-97 | 0 |
+| Also the longer step-down timeout | 0 of 6 | 0-1 | 1.8-4.6 | 0-232 | At most 0.1 |
+
+The election counts are too small to prove a difference by themselves.
+
+**Reads multiplied.** JRaft completes a read-index request only once the replica has applied that index. Each waiting read
+repeated its request every 50 ms, so it sent 40 before its timeout, and so did the reads that had queued during the pause.
+The leader handled each batch of them on a worker thread, under the node's lock, with a heartbeat to each follower. Those
+heartbeats share a connection and a callback thread with the periodic ones, but do not count as contact. All waiting reads
+now share one request. A read can therefore wait for one more round trip; that cost was not measured.
+
+**The leader stepped down before any follower would have replaced it**: after 225 ms without a quorum, while a follower
+waits at least 250 ms. It now waits two election timeouts, on which no read depends. A leader that can send but not receive
+therefore keeps its followers 275 ms longer. Both columns have the batcher:
+
+| SIGSTOP under the same bid load, eight times each | elections with 225 ms | with 500 ms |
+|---|---|---|
+| Both followers, 300 ms | 4 | 0 |
+| Both followers, 450 ms | 8 | 0 |
+| The leader, 230 ms | 7 | 0 |
+| The leader, 300 ms | 7 | 4, all started by followers |
+
+That would explain the check's elections without a fault, but its logs are gone.
+
+**`/readyz` only asked whether a leader was known.** It now also waits up to 500 ms for a read barrier. A limit on the lag
+in entries was rejected without a trial, because the time that an entry represents varies with the load.
+
+Wrong guesses and failures:
+
+- The first suspect was the lock under which JRaft reads a follower's missing entries. It is unchanged. Reads at the other
+  replicas still took up to 238 ms during a catch-up, and the cause of that was not isolated.
+- A run with one core per replica and Flight Recorder is not counted. It had elections before any fault, probably from
+  [JRaft's SIGUSR2 handler](raft-library.md), which started hundreds of threads.
+- The kernel had no `netem`, so no run had a long round trip.
+- `rolling-restart` and `partition-leader-inbound` passed. **`quorum-partition-leader-inbound` failed**, with 9,644 failed
+  requests outside the election, which took 0.6 s. A third of them preceded the fault, and unrelated JVMs were on its
+  cores just afterwards.
+  CPU starvation is likely, but the scenario was not repeated or compared with the old code.
+
+## The first CSV import
+
+An import of 40,000 campaigns into nine new nodes on four cores used 15-19 s of their CPU time. On the replica that got the
+call, the compilers took 28% of the samples, converting rows 21%, the sequential reading of the table 9%, and growing the
+heap 5%. The command needed 0.85 s before it sent anything.
+
+Four changes went in together: `CsvScanner` finds only the offsets of cells, UTF-8 is decoded in one copy, new campaigns
+skip the check that a change binds, and the command loads its libraries concurrently. Splitting the records fell from 5.8%
+of the samples to 1.6%. A cache of parsed amounts showed no clear gain, and was removed.
+
+| code | seconds for the command, in four alternating rounds at a load average of 22-34 |
+|---|---|
+| Before | 9.2, 5.2, 4.1, 4.3 |
+| Now | 7.8, 5.1, 5.5, 3.9 |
+| Now, with `-Xms1536m` for the wallet; not adopted | 3.7, 2.4, 3.1, 5.8 |
+
+**The target of 3 s is not met, and the gain is within the noise.** The larger initial heap needs a trial on idle cores.
