@@ -85,7 +85,7 @@ public final class WarmUp {
         if (duration.isZero()) {
             return;
         }
-        HeapToucher.startTouching(duration);
+
         WarmUpTraffic traffic = WarmUpTraffic.generate();
         Duration sixth = duration.dividedBy(6);
         try {
