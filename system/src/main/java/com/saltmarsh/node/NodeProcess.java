@@ -1,6 +1,7 @@
 package com.saltmarsh.node;
 
 import com.saltmarsh.http.HttpBinding;
+import com.saltmarsh.os.CompilerPriority;
 import com.saltmarsh.security.ClusterTls;
 import com.saltmarsh.security.TokenStore;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -65,8 +66,9 @@ public final class NodeProcess {
                 .addShutdownHook(new Thread(() -> Runtime.getRuntime().halt(runDrain(drain)), "drain"));
     }
 
-    /** Blocks for the life of the process. */
+    /** Ends the start of the node, and blocks for the life of the process. */
     public void awaitExit() throws InterruptedException {
+        CompilerPriority.lowerPriority();
         LOG.info(
                 "Started name={} pid={} http_url={}",
                 options.getName(),

@@ -11,6 +11,7 @@ import java.util.Arrays;
 enum SystemCall {
     CLOSE(3, 57),
     FCNTL(72, 25),
+    SETPRIORITY(141, 140),
     SCHED_SETATTR(314, 274),
     SCHED_GETATTR(315, 275);
 
