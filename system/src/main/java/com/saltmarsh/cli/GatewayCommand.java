@@ -9,6 +9,7 @@ import com.saltmarsh.node.TimeoutOptions;
 import com.saltmarsh.node.gateway.CellNode;
 import com.saltmarsh.node.gateway.GatewayNode;
 import com.saltmarsh.node.warmup.WarmUp;
+import com.saltmarsh.os.FileDescriptors;
 import com.saltmarsh.protocol.cell.CellConfig;
 import com.saltmarsh.protocol.model.LeaseTerms;
 import com.saltmarsh.protocol.model.LeaseTerms.Durability;
@@ -83,6 +84,7 @@ final class GatewayCommand implements Callable<Integer> {
         Duration drainGrace = CellMemberOptions.toDuration("--drain-grace-ms", drainGraceMillis, 0);
         Duration warmUpLimit = memberOptions.getWarmUpLimit(Duration.ofSeconds(10));
         Duration drainTimeout = memberOptions.getDrainTimeout();
+        FileDescriptors.growTable();
         NodeProcess process = NodeProcess.start(nodeOptions);
         NodeContext context = NodeContext.create(process, "gateway", memberOptions.getWalletAddresses());
 

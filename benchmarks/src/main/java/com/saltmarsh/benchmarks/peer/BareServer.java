@@ -5,6 +5,7 @@ import com.saltmarsh.http.HttpBinding;
 import com.saltmarsh.node.gateway.BidExchange;
 import com.saltmarsh.node.gateway.BidHandler;
 import com.saltmarsh.node.gateway.BidServer;
+import com.saltmarsh.os.FileDescriptors;
 import com.saltmarsh.security.Scope;
 import com.saltmarsh.security.Token;
 import com.saltmarsh.security.TokenStore;
@@ -39,6 +40,7 @@ public final class BareServer {
     }
 
     static void listenForBids(EventLoopGroup group, int port, BidHandler handler) throws IOException {
+        FileDescriptors.growTable();
         var tokens = new TokenStore(List.of(new Token("benchmark", Scope.BID, BID_TOKEN)));
         new BidServer(tokens, new HealthEndpoints(new PrometheusRegistry(), () -> true), handler)
                 .listen(group, new HttpBinding(new Address(HOST, port), null));

@@ -2,7 +2,6 @@ package com.saltmarsh.node.gateway;
 
 import com.saltmarsh.http.HealthEndpoints;
 import com.saltmarsh.http.HttpBinding;
-import com.saltmarsh.os.FileDescriptors;
 import com.saltmarsh.security.TokenStore;
 import com.saltmarsh.transport.ServerSocket;
 import io.netty.channel.ChannelOption;
@@ -35,7 +34,7 @@ public final class BidServer {
     }
 
     public ServerSocket listen(EventLoopGroup group, HttpBinding binding) throws IOException {
-        FileDescriptors.growTable();
+
         HttpDecoderConfig config =
                 new HttpDecoderConfig().setMaxHeaderSize(MAX_HEADER_BYTES).setMaxChunkSize(MAX_BODY_BYTES);
         return binding.listen(group, pipeline -> {
