@@ -106,6 +106,11 @@ final class ActiveStream {
         return ready && !fenced;
     }
 
+    /** Returns whether the outcome of every offer is acknowledged, and no recovery is pending. */
+    boolean isIdle() {
+        return !fenced && acknowledgedSequence == retainedOffers.getNextSequence();
+    }
+
     boolean isFenced() {
         return fenced;
     }

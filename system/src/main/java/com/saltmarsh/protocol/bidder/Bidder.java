@@ -35,6 +35,9 @@ public final class Bidder implements ProtocolNode {
     /** Indexing these takes about 0.2 ms, for which a request may have to wait. */
     private static final int CATALOG_ENTRIES_PER_POLL = 16;
 
+    /** Each wake-up costs more than a request, so a bidder that only has heartbeats to send skips ticks. */
+    private static final long IDLE_TICK_DELAY_NANOS = Timeouts.HEARTBEAT_NANOS / 2 - Timeouts.TICK_NANOS;
+
     private final NodeInfo node;
     private final Timeouts timeouts;
     private final Clock clock;
@@ -135,7 +138,10 @@ public final class Bidder implements ProtocolNode {
         if (ticker.tryTick()) {
             runTick();
         }
-        return catalog.applyEntries(CATALOG_ENTRIES_PER_POLL) ? 0 : ticker.getNanosUntilTick();
+        if (catalog.applyEntries(CATALOG_ENTRIES_PER_POLL)) {
+            return 0;
+        }
+        return ticker.getNanosUntilTick() + (stream != null && stream.isIdle() ? IDLE_TICK_DELAY_NANOS : 0);
     }
 
     private void runTick() {
