@@ -18,7 +18,9 @@ public final class MatchCursor {
     private final LazyShuffle shuffle;
     private final TargetingTrie.LeafVisitor leafOpener = this::openLeaf;
 
-    private LeafCursor[] leaves = new LeafCursor[0];
+    /** Rarely grows, because the first growth after a warm-up would deoptimize the match. */
+    private LeafCursor[] leaves = growLeaves(new LeafCursor[0]);
+
     private int leafCount;
 
     /** The leaves that have postings at the current price, and the offset of each one's group in the shuffle. */
@@ -109,16 +111,19 @@ public final class MatchCursor {
 
     private void openLeaf(SortedLongSet postings, int leafDealIndex, int depth, long pathHash) {
         if (leafCount == leaves.length) {
-            leaves = Arrays.copyOf(leaves, leafCount * 2 + 16);
-            for (int leafIndex = leafCount; leafIndex < leaves.length; leafIndex++) {
-                leaves[leafIndex] = new LeafCursor(this::mayMatch);
-            }
+            leaves = growLeaves(leaves);
         }
         LeafCursor leaf = leaves[leafCount++];
         leaf.dealIndex = leafDealIndex;
         leaf.depth = depth;
         leaf.pathHash = pathHash;
         leaf.open(postings, query.getFloorMicros(leafDealIndex));
+    }
+
+    private LeafCursor[] growLeaves(LeafCursor[] previous) {
+        var grown = new LeafCursor[2 * previous.length + 64];
+        Arrays.setAll(grown, index -> index < previous.length ? previous[index] : new LeafCursor(this::mayMatch));
+        return grown;
     }
 
     /** Starts a shuffle of all postings at the next lower price, and returns false if there is none. */

@@ -17,8 +17,8 @@ record WarmUpTraffic(List<Campaign> campaigns, List<byte[]> bodies) {
     private static final int IRREGULAR_BODY_INTERVAL = 32;
     private static final int SMALL_BUDGET_INTERVAL = 16;
 
-    /** A cascade of small budgets, which on-demand grants fund. Each round exhausts a few. */
-    private static final int ON_DEMAND_CAMPAIGN_COUNT = 400;
+    /** A cascade of small budgets, which on-demand grants fund. It fills several blocks of one leaf of the index. */
+    private static final int ON_DEMAND_CAMPAIGN_COUNT = 600;
 
     private static final int ON_DEMAND_BODY_INTERVAL = 8;
     private static final int MAX_ON_DEMAND_PRICES = 120;
