@@ -19,7 +19,9 @@ enum NetworkProfile {
     /** As {@link #DISTANT}, with a long tail on every delay, and a limit on the wallet's packet rate. */
     TUNNELED,
     /** Every delay has a long tail, and each process and disk stalls at random, as on a busy virtual machine. */
-    STALLING;
+    STALLING,
+    /** As {@link #STALLING}, but no stall exceeds 7 ms, as on a quiet host. */
+    SHORT_STALLS;
 
     private static final long SYNC_MICROS = 500;
     private static final int GATEWAYS_PER_DISTANT_GATEWAY = 8;
@@ -33,6 +35,7 @@ enum NetworkProfile {
     private static final long MEAN_STALL_INTERVAL_NANOS = 200_000_000;
     private static final long MIN_STALL_NANOS = 2_000_000;
     private static final double MAX_STALL_NANOS = 100_000_000;
+    private static final double MAX_SHORT_STALL_NANOS = 7_000_000;
     private static final double STALL_SHAPE = 1.6;
 
     Latencies createLatencies(long roundTripMicros, long commitMicros) {
@@ -57,7 +60,7 @@ enum NetworkProfile {
 
     /** {@code random} is not the scheduler's, so that two versions of the protocol get the same stalls. */
     void scheduleStalls(SimulatedNode node, Scheduler scheduler, RandomGenerator random) {
-        if (this == STALLING) {
+        if (this == STALLING || this == SHORT_STALLS) {
             scheduleNextStall(
                     node, scheduler, random, nanos -> node.getProcess().pauseFor(Duration.ofNanos(nanos)));
             scheduleNextStall(
@@ -65,12 +68,13 @@ enum NetworkProfile {
         }
     }
 
-    private static void scheduleNextStall(
+    private void scheduleNextStall(
             SimulatedNode node, Scheduler scheduler, RandomGenerator random, LongConsumer stall) {
         scheduler.scheduleAfter((long) (MEAN_STALL_INTERVAL_NANOS * random.nextExponential()), () -> {
             if (node.isUp()) {
                 stall.accept((long) Math.min(
-                        MAX_STALL_NANOS, MIN_STALL_NANOS * StrictMath.exp(random.nextExponential() / STALL_SHAPE)));
+                        this == SHORT_STALLS ? MAX_SHORT_STALL_NANOS : MAX_STALL_NANOS,
+                        MIN_STALL_NANOS * StrictMath.exp(random.nextExponential() / STALL_SHAPE)));
                 scheduleNextStall(node, scheduler, random, stall);
             }
         });
@@ -80,7 +84,7 @@ enum NetworkProfile {
         return switch (this) {
             case CONSTANT -> _ -> micros * 1000;
             case UNIFORM, DISTANT -> Distribution.createUniform(micros * 9 / 10, micros * 11 / 10);
-            case TUNNELED, STALLING ->
+            case TUNNELED, STALLING, SHORT_STALLS ->
                 random -> {
                     double tailScale = random.nextDouble() < STALL_PROBABILITY ? 2 : 0.25;
                     return (long) (micros * 1000 * (1 + tailScale * random.nextExponential()));

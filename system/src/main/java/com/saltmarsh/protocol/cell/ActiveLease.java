@@ -62,6 +62,7 @@ final class ActiveLease {
                 reporter,
                 link,
                 ticker,
+                clock,
                 config.deadline().toNanos());
         pipeline = new RequestPipeline(id, config, clock, link, router, funder, runnerUpDelay, reporter, log);
         streamTable = new StreamTable(streams, wallet, pipeline, log, ticker, listener);

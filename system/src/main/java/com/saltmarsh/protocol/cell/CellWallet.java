@@ -32,6 +32,7 @@ final class CellWallet {
     /** A slice this many times its target is returned down to the target. */
     private static final int EXCESS_FACTOR = 4;
 
+    final SliceReserve reserve = new SliceReserve();
     private final Ticker ticker;
     private final List<@Nullable CellAccount> accounts = new ArrayList<>();
     private final List<BidderSlices> bidders = new ArrayList<>();
@@ -161,6 +162,10 @@ final class CellWallet {
             queueRefill(account);
             reportUrgent |= urgent;
         }
+    }
+
+    boolean isDemandAboveLimit(CellAccount account) {
+        return account.getRecentDemandMicros(getDemandPeriod()) > 2 * account.limitMicros;
     }
 
     /** Keeps a campaign that the cell cannot pay for from displacing others in the bidders' candidate lists. */
@@ -353,7 +358,7 @@ final class CellWallet {
     }
 
     private void refillBidder(BidderSlices bidder, CellAccount account) {
-        if (account.advanced) {
+        if (account.advanced || reserve.isReserved(account)) {
             return;
         }
         long priceMicros = account.maxPriceMicros;

@@ -1,5 +1,6 @@
 package com.saltmarsh.protocol.cell;
 
+import com.saltmarsh.protocol.Clock;
 import com.saltmarsh.protocol.Ticker;
 import com.saltmarsh.protocol.WalletLink;
 import com.saltmarsh.protocol.message.CellMessage.GrantBatch;
@@ -10,6 +11,7 @@ import com.saltmarsh.protocol.model.Candidate;
 import com.saltmarsh.protocol.model.FundingSource;
 import com.saltmarsh.protocol.model.Grant;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -43,6 +45,11 @@ final class OfferFunder {
     private final GrantThrottle throttle;
     private final SpendReporter reporter;
     private final Ticker ticker;
+    private final Clock clock;
+
+    /** An overdue grant that the wallet had less time for is late because of its bidder or gateway. */
+    private final long minLateWaitNanos;
+
     private final WalletBatcher<AwaitedGrant> batcher;
     private final ArrayDeque<AwaitedGrant> fallbackQueue = new ArrayDeque<>();
     private long refusalWindowEndNanos;
@@ -56,6 +63,7 @@ final class OfferFunder {
             SpendReporter reporter,
             WalletLink link,
             Ticker ticker,
+            Clock clock,
             long deadlineNanos) {
         this.wallet = wallet;
         this.unusedGrants = unusedGrants;
@@ -63,14 +71,25 @@ final class OfferFunder {
         this.throttle = throttle;
         this.reporter = reporter;
         this.ticker = ticker;
+        this.clock = clock;
+        this.minLateWaitNanos = deadlineNanos / 4;
         this.batcher = new WalletBatcher<>(
                 link,
                 deadlineNanos + MAX_REUSABLE_DELAY_NANOS,
-                (batchId, items) -> new GrantBatch(
-                        leaseId,
-                        batchId,
-                        deadlineNanos,
-                        items.stream().map(AwaitedGrant::message).toList()));
+                (batchId, items) -> new GrantBatch(leaseId, batchId, deadlineNanos, markSent(items)));
+    }
+
+    private List<GrantRequest> markSent(List<AwaitedGrant> batch) {
+        List<GrantRequest> messages = new ArrayList<>(batch.size());
+        for (AwaitedGrant awaited : batch) {
+            awaited.pending().grantSendAgeNanos = getAgeNanos(awaited);
+            messages.add(awaited.message());
+        }
+        return messages;
+    }
+
+    private long getAgeNanos(AwaitedGrant awaited) {
+        return clock.getNanos() - awaited.request().arrivalNanos;
     }
 
     int getCandidateLimit() {
@@ -92,10 +111,12 @@ final class OfferFunder {
         boolean fromBidder = collectDebit(pending);
         List<Candidate> candidates = pending.offer.candidates();
         int localIndex = findLocalCandidate(pending);
-        // Waiting for a wallet that does not answer would only delay the runner-up's bid.
-        if (localIndex == 0
+        if (shouldKeepSlice(pending, localIndex)) {
+            requestGrant(request, pending);
+        } else if (localIndex == 0
                 || (localIndex < candidates.size() && !reporter.isWalletResponsive())
                 || listGrantablePrices(candidates.subList(0, localIndex)).isEmpty()) {
+            // Waiting for a wallet that does not answer would only delay the runner-up's bid.
             fundLocally(pending, localIndex, fromBidder && localIndex == 0 ? FundingSource.BIDDER : FundingSource.CELL);
         } else if (!planner.isAwaitingPrice(candidates.getFirst()) && throttle.tryAcquireGrant()) {
             requestGrant(request, pending);
@@ -107,10 +128,22 @@ final class OfferFunder {
         if (winner != null) {
             wallet.recordDemand(
                     pending.stream.slices, winner, candidates.getFirst().priceMicros());
+            // Grants that only the reserve causes must not prolong it.
+            wallet.reserve.recordOffer(pending.awaitingGrant && (localIndex > 0 || wallet.isDemandAboveLimit(winner)));
             if ((localIndex > 0 || winner.advanced) && throttle.isActive()) {
                 planner.recordOffer(candidates);
             }
         }
+    }
+
+    /** An offer that its bidder funded lists no runners-up, which it would need if the budget ran out meanwhile. */
+    private boolean shouldKeepSlice(PendingOffer pending, int localIndex) {
+        if (pending.offer.funded() || localIndex == pending.offer.candidates().size()) {
+            return false;
+        }
+        CellAccount account =
+                wallet.getAccount(pending.offer.candidates().get(localIndex).campaignIndex());
+        return wallet.reserve.isReserved(account) && !throttle.isActive() && reporter.isWalletResponsive();
     }
 
     /** Candidates that the cell can pay for are listed too, because other offers may use up their slices first. */
@@ -234,7 +267,7 @@ final class OfferFunder {
             if (delayNanos > 0) {
                 return delayNanos;
             }
-            if (!batcher.isQueued(awaited)) {
+            if (getAgeNanos(awaited) - pending.grantSendAgeNanos >= minLateWaitNanos) {
                 throttle.recordLateGrant();
             }
             int localIndex = findLocalCandidate(pending);
@@ -315,7 +348,7 @@ final class OfferFunder {
         }
     }
 
-    /** Fails if the campaign has changed, or if a better candidate has an unused grant by now. */
+    /** Fails if the campaign has changed, or if the cell can pay for a better candidate. */
     private boolean tryUseGrant(PendingOffer pending, Grant grant) {
         List<Candidate> candidates = pending.offer.candidates();
         for (int index = 0; index < candidates.size(); index++) {
@@ -327,7 +360,8 @@ final class OfferFunder {
                 return true;
             }
             if (account != null
-                    && account.unusedGrantMicros >= candidates.get(index).priceMicros()) {
+                    && Math.max(account.heldMicros, account.unusedGrantMicros)
+                            >= candidates.get(index).priceMicros()) {
                 return false;
             }
         }

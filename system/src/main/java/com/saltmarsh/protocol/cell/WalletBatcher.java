@@ -43,10 +43,6 @@ final class WalletBatcher<T> {
         queued.add(item);
     }
 
-    boolean isQueued(T item) {
-        return queued.contains(item);
-    }
-
     void removeQueuedItems(Predicate<T> filter) {
         queued.removeIf(filter);
     }

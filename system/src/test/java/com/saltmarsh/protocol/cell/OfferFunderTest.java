@@ -23,6 +23,8 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class OfferFunderTest {
     private static final long PRICE = 1000;
@@ -35,6 +37,7 @@ class OfferFunderTest {
     private final CellWallet wallet = new CellWallet(ticker);
     private final UnusedGrants unusedGrants = new UnusedGrants(wallet);
     private final RecordingConnection leader = new RecordingConnection();
+    private final GrantThrottle throttle = new GrantThrottle(ticker, clock);
     private BidderStream stream;
     private OfferFunder funder;
     private long nextSequence;
@@ -57,12 +60,12 @@ class OfferFunderTest {
                 LeaseTerms.Durability.LOCAL,
                 LeaseTerms.GrantMode.MEMORY);
         var config = new CellConfig(terms, Duration.ofNanos(DEADLINE_NANOS), Timeouts.DEFAULT);
-        var throttle = new GrantThrottle(ticker, clock);
         var planner = new AdvancePlanner(wallet, throttle, clock);
         var reporter = new SpendReporter(1, config, clock, link, wallet, unusedGrants, planner, log, List.of());
         stream = new BidderStream(1, log);
         wallet.addBidder(stream.slices);
-        funder = new OfferFunder(1, wallet, unusedGrants, throttle, planner, reporter, link, ticker, DEADLINE_NANOS);
+        funder = new OfferFunder(
+                1, wallet, unusedGrants, throttle, planner, reporter, link, ticker, clock, DEADLINE_NANOS);
     }
 
     @Test
@@ -120,6 +123,70 @@ class OfferFunderTest {
         funder.sendBatchIfDue(clock.getNanos());
 
         assertThat(leader.takeMessages(GrantBatch.class)).hasSize(1);
+    }
+
+    @Test
+    void keepsAThinSliceForAnOverdueOfferWhileManyOffersNeedGrants() {
+        receiveGrantBurst();
+        wallet.creditAccount(wallet.getAccount(WINNER), PRICE);
+
+        PendingOffer timely = receiveOffer();
+        receiveGrant(timely, WINNER);
+        PendingOffer overdue = receiveOffer();
+        funder.fundOverdueOffers(clock.getNanos() + DEADLINE_NANOS, _ -> {});
+
+        assertThat(timely.funding.source()).isEqualTo(FundingSource.ON_DEMAND);
+        assertThat(overdue.funding.source()).isEqualTo(FundingSource.CELL);
+        assertThat(overdue.funding.account().campaignIndex).isEqualTo(WINNER);
+        assertThat(stream.slices.sliceChanges.isEmpty()).isTrue();
+    }
+
+    @Test
+    void prefersTheWinnersReservedSliceToAGrantOfTheRunnerUp() {
+        receiveGrantBurst();
+        wallet.creditAccount(wallet.getAccount(WINNER), PRICE);
+
+        PendingOffer pending = receiveOffer();
+        receiveGrant(pending, RUNNER_UP);
+
+        assertThat(pending.funding.account().campaignIndex).isEqualTo(WINNER);
+        assertThat(unusedGrants.cancelGrants())
+                .containsExactly(Grant.createCancellation(1, pending.offer.sequence(), RUNNER_UP));
+    }
+
+    @Test
+    void spendsASliceAgainOnceOnlyTheReserveCausesGrants() {
+        receiveGrantBurst();
+        wallet.getAccount(WINNER).limitMicros = 30 * PRICE;
+        wallet.creditAccount(wallet.getAccount(WINNER), 30 * PRICE);
+
+        assertThat(receiveOffer().funding).isNull();
+        for (int count = 0; count < 20; count++) {
+            receiveOffer();
+        }
+
+        assertThat(receiveOffer().funding.source()).isEqualTo(FundingSource.CELL);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, false", "3, true"})
+    void throttlesOnlyIfTheWalletHadTimeForTheOverdueGrants(int waitMillis, boolean expectedThrottled) {
+        for (int count = 0; count < 8; count++) {
+            PendingOffer pending = receiveOffer();
+            clock.advanceTime(Duration.ofMillis(waitMillis));
+            funder.fundOverdueOffers(clock.getNanos() + DEADLINE_NANOS, _ -> {});
+            funder.voidOffer(pending);
+            clock.advanceTime(Duration.ofMillis(10));
+            throttle.onWalletReply();
+        }
+
+        assertThat(throttle.isActive()).isEqualTo(expectedThrottled);
+    }
+
+    private void receiveGrantBurst() {
+        for (int count = 0; count < 16; count++) {
+            receiveGrant(receiveOffer(), WINNER);
+        }
     }
 
     private PendingOffer addOffer() {

@@ -1,0 +1,27 @@
+package com.saltmarsh.protocol.cell;
+
+/**
+ * Keeps thin slices for the offers whose grant is overdue. While many offers need a grant, such a slice would last only
+ * milliseconds and save no message. As a reserve, it lets the right campaign win through a short stall of a bidder, a
+ * disk or the wallet. See journal/stalls.md.
+ */
+final class SliceReserve {
+    private static final int SAMPLE_COUNT = 32;
+    private static final double MIN_GRANT_SHARE = 0.25;
+    private static final int MAX_SLICE_PRICES = 32;
+
+    /** The moving average of the share of offers that need a grant. */
+    private double grantShare;
+
+    void recordOffer(boolean needsGrant) {
+        grantShare += ((needsGrant ? 1 : 0) - grantShare) / SAMPLE_COUNT;
+    }
+
+    boolean isReserved(CellAccount account) {
+        return grantShare > MIN_GRANT_SHARE
+                && account.limitMicros < MAX_SLICE_PRICES * account.getBidPriceMicros()
+                && account.unusedGrantMicros == 0
+                && !account.exhausted
+                && !account.advanced;
+    }
+}
