@@ -32,7 +32,7 @@ final class ComparisonOptions {
             split = ",",
             paramLabel = "NAME",
             description = "Systems whose event loops get a CPU each.")
-    List<SystemKind> pinnedSystems = List.of(SystemKind.PEER, SystemKind.REPLICATED_PEER, SystemKind.BARE);
+    List<SystemKind> pinnedSystems = List.of(SystemKind.values());
 
     @Option(names = "--traffic", split = ",", paramLabel = "KIND", description = "Either of the default kinds.")
     List<Traffic> trafficKinds = List.of(Traffic.DEALS, Traffic.OPEN);

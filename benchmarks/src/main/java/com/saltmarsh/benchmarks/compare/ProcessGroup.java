@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 
 /** The processes and the data directory of one system. Closing it, or the JVM's exit, kills the processes. */
 final class ProcessGroup implements AutoCloseable {
@@ -108,30 +109,15 @@ final class ProcessGroup implements AutoCloseable {
         findThreadIds(namePattern).forEach(threadId -> TimeSlices.trySetSlice(threadId, TimeSlices.EVENT_LOOP_SLICE));
     }
 
-    /**
-     * Gives the threads that match {@code namePatterns} one system CPU each, while there is one. No other thread runs on
-     * the CPUs of the first pattern.
-     */
+    /** Runs {@code bin/pin-threads} on the system's CPUs. */
     void pinThreads(List<String> namePatterns) throws IOException, InterruptedException {
-        List<String> cpus = ComparisonOptions.parseCpus(options.systemCpus).stream()
-                .mapToObj(Integer::toString)
-                .toList();
-        List<Long> threadIds = findThreadIds(namePatterns.getFirst());
-        int exclusiveCount = Math.min(threadIds.size(), cpus.size() - 1);
-        moveToCpus(String.join(",", cpus.subList(exclusiveCount, cpus.size())));
-        for (String namePattern : namePatterns.subList(1, namePatterns.size())) {
-            threadIds.addAll(findThreadIds(namePattern));
-        }
-        for (int index = 0; index < Math.min(threadIds.size(), cpus.size()); index++) {
-            runCommand(
-                    List.of(
-                            "taskset",
-                            "--pid",
-                            "--cpu-list",
-                            cpus.get(index),
-                            threadIds.get(index).toString()),
-                    "");
-        }
+        List<String> command = new ArrayList<>(List.of(
+                options.root.resolve("bin/pin-threads").toString(),
+                roles.keySet().stream()
+                        .map(process -> Long.toString(process.pid()))
+                        .collect(Collectors.joining(" "))));
+        command.addAll(namePatterns);
+        runCommand(command, "");
     }
 
     private List<Long> findThreadIds(String namePattern) throws IOException {

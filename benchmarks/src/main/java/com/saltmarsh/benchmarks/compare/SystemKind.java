@@ -15,9 +15,9 @@ enum SystemKind {
     /** Returns patterns of the event loops' thread names, the busiest first. */
     List<String> getEventLoopPatterns() {
         return switch (this) {
-            case SALTMARSH -> List.of("gateway-\\d.*", "bidder-\\d.*");
-            case PEER, REPLICATED_PEER -> List.of("bidder.*", "haproxy", "valkey-server");
-            case BARE -> List.of("bare-.*");
+            case SALTMARSH -> List.of("^gateway-[0-9]", "^bidder-[0-9]", "^receipt-writer");
+            case PEER, REPLICATED_PEER -> List.of("^bidder", "^haproxy$", "^valkey-server$");
+            case BARE -> List.of("^bare-");
         };
     }
 }
