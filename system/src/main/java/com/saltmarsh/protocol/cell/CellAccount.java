@@ -36,6 +36,9 @@ final class CellAccount {
     /** Bidders skip the campaign until the wallet has answered a refill request. */
     boolean suspended;
 
+    /** The next report returns the money above {@link #limitMicros}. */
+    boolean recallDeferred;
+
     boolean refillQueued;
     private long recentDemandMicros;
     private long demandPeriod;

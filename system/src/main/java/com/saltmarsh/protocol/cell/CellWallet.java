@@ -198,7 +198,10 @@ final class CellWallet {
             account.refillQueued = false;
             if (account.exhausted && !account.advanced && account.heldMicros > 0) {
                 returnExcess(account, 0);
+            } else if (account.recallDeferred && !account.advanced && account.heldMicros > account.limitMicros) {
+                returnExcess(account, account.limitMicros);
             }
+            account.recallDeferred = false;
             balances.add(account.campaignIndex, account.heldMicros);
             long shortfallMicros = computeCellTarget(account) - account.heldMicros;
             if (shortfallMicros > 0 && account.acceptsMoney()) {
@@ -236,7 +239,18 @@ final class CellWallet {
             unlisted.stream().forEach(campaignIndex -> setExhausted(campaignIndex, false));
         }
         notice.exhaustionChanges().forEach((campaignIndex, flag) -> setExhausted(campaignIndex, flag != 0));
-        notice.recalls().forEach((campaignIndex, keptMicros) -> recallMoney(getAccount(campaignIndex), keptMicros));
+        notice.recalls().forEach((campaignIndex, keptMicros) -> applyRecall(getAccount(campaignIndex), keptMicros));
+    }
+
+    /** A reserve is recalled just before its campaign runs out, so offers spend it until the next report. */
+    private void applyRecall(CellAccount account, long keptMicros) {
+        if (reserve.isThin(account)) {
+            account.limitMicros = keptMicros;
+            account.recallDeferred = true;
+            queueUrgentRefill(account);
+        } else {
+            recallMoney(account, keptMicros);
+        }
     }
 
     /** Ends expired advances, gives new bidders their standing slices, and returns what campaigns hold beyond their present demand. */
@@ -358,7 +372,7 @@ final class CellWallet {
     }
 
     private void refillBidder(BidderSlices bidder, CellAccount account) {
-        if (account.advanced || reserve.isReserved(account)) {
+        if (account.advanced || reserve.isThin(account)) {
             return;
         }
         long priceMicros = account.maxPriceMicros;

@@ -17,10 +17,15 @@ final class SliceReserve {
         grantShare += ((needsGrant ? 1 : 0) - grantShare) / SAMPLE_COUNT;
     }
 
+    /** Returns whether the slice is too thin for the present demand. */
+    boolean isThin(CellAccount account) {
+        return grantShare > MIN_GRANT_SHARE && account.limitMicros < MAX_SLICE_PRICES * account.getBidPriceMicros();
+    }
+
     boolean isReserved(CellAccount account) {
-        return grantShare > MIN_GRANT_SHARE
-                && account.limitMicros < MAX_SLICE_PRICES * account.getBidPriceMicros()
+        return isThin(account)
                 && account.unusedGrantMicros == 0
+                && !account.recallDeferred
                 && !account.exhausted
                 && !account.advanced;
     }

@@ -7,9 +7,11 @@ import com.saltmarsh.protocol.RecordingConnection;
 import com.saltmarsh.protocol.Ticker;
 import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.WalletLink;
+import com.saltmarsh.protocol.message.CellMessage.BudgetNotice;
 import com.saltmarsh.protocol.message.CellMessage.GrantBatch;
 import com.saltmarsh.protocol.message.CellMessage.GrantReply;
 import com.saltmarsh.protocol.message.Message.LeaderAnnouncement;
+import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.CampaignDefinition;
 import com.saltmarsh.protocol.model.Candidate;
 import com.saltmarsh.protocol.model.CatalogEntry;
@@ -166,6 +168,20 @@ class OfferFunderTest {
         }
 
         assertThat(receiveOffer().funding.source()).isEqualTo(FundingSource.CELL);
+    }
+
+    @Test
+    void spendsARecalledReserveUntilTheNextReport() {
+        receiveGrantBurst();
+        wallet.creditAccount(wallet.getAccount(WINNER), 5 * PRICE);
+        var recalls = new Amounts();
+        recalls.add(WINNER, PRICE);
+        wallet.applyNotice(new BudgetNotice(recalls, new Amounts(), false));
+
+        assertThat(receiveOffer().funding.source()).isEqualTo(FundingSource.CELL);
+        wallet.takeRefillRequests(new Amounts());
+
+        assertThat(wallet.takeReturns()).hasToString("[0=3000]");
     }
 
     @ParameterizedTest
