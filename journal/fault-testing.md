@@ -256,3 +256,56 @@ timeouts, 71% were at the `store` stage, on gateway machines with 3-7% steal tim
 
 Not checked: a pause of the quorum cluster's leader, speed, scaling, end times, one-way partitions, clock jumps, slow,
 full or restored disks, pruning, and wallet restore.
+
+## Independent check of 0013227
+
+A model that had written none of the product used its own client and judge. Three wallets, 3 gateways and 6 bidders ran
+in network namespaces, on one disk and 10 cores of a shared machine, with **`--deadline-ms 100` and 3,000 requests/s**.
+A cascade of budgets of 2 to 3 USD got 65% of the requests, and 71-72% of bids before the first fault needed an on-demand
+grant. One run per durability took about 455 s, with 22 faults and an idle period of 11 s. Neither was repeated.
+
+| Check | Local | Quorum |
+|---|---|---|
+| P1: budgets exhausted, and none exceeded | 4,338 | 4,406 |
+| P2: bids of a cut-off cell, all within its slices and its lease | 2,319 | 0 |
+| P3: longest time until a probe budget was spent, without the kill of every node, s | 1.12 | 1.03 |
+| P4: reports, none decreasing or lagging | 931,462 | 939,397 |
+| Longest report gap after losing one node, s | 0.51 | 0.52 |
+| P5: `budget` no-bids with 5% left, when healthy | 0 | 0 |
+| Received bids, each with one receipt; receipts equal the ledger | 1,100,323 | 1,087,856 |
+| Follower ready after each 20 s pause, with no election and no refused report once ready, s | 3.9, 0.9 | 5.2, 4.9 |
+| Leader's step-down without a quorum, ms; it kept its term through 350 ms | 573, 540 | 640, 589 |
+
+The faults were a kill, a pause and a partition of a bidder, a gateway, the leader and a follower; a cell's partition;
+pauses of both followers and of an idle gateway; kills of a gateway with a bidder, and of every node; and SIGTERM of
+each role. Times count from the repair if money was in doubt, the wallet had no quorum or the load was idle.
+
+**These missed a documented limit.** No cause was established.
+
+- P5, counting a runner-up's win as a miss: 7 of 1,044 (local) and 31 of 1,047 (quorum) cascade campaigns missed 1% or
+  more, at worst 6.9% and 10.7%. Overall, the cascade missed 0.03% and 0.13%. No miss remains if bids in flight count as
+  spent. Of the 222 quorum misses, 94 were in the first 3 s, while the local run's judge shared the cores.
+- After the kill of every node, the first bid came 14.3 and 14.1 s after the last node listened, with the default
+  warm-up. The limit of 5 s held only in the ledger, which was current and had nothing in doubt after 3.6 and 2.7 s.
+- Quorum: 80 requests timed out within 140 ms, 4.4 s after a paused leader resumed, with no election. The client and every
+  `/healthz` were at most 5 ms late. The fault suite allows none.
+- Local: 41 requests timed out at the leader's pause, 39 of them at the `response` stage. The client was itself 22 ms late
+  then. The fault suite allows none.
+
+The judge flagged two more results. The quorum leader's SIGTERM timed out 40 requests, which the guarantees allow. And 19
+requests reached the cut-off local cell up to 13 ms after its lease, because the client polls readiness every 100 ms; none
+got a bid. The judge ignores `budget` answers during faults: under local durability, the leader's kill, pause and partition
+each gave the cascade 561 to 880.
+
+There were three other runs, all with local durability. A 21 s trial with a leader's partition passed, and the judge found
+a repeated bid, a deleted receipt and an old report in a corrupted copy of its record. The other two killed every node
+twice. They were not alternated, so they only suggest that a start has become slower. Both showed the first two findings
+above, and no other.
+
+| Commit | All listen, s | All ready, s | Worst cascade campaign, in the first second of load |
+|---|---|---|---|
+| `91266b4` | 8.6, 5.8 | 24.4, 22.4 | 14.3% |
+| `0013227` | 9.8, 12.6 | 26.0, 27.6 | 19.2% |
+
+Not checked: later commits, the 10 ms deadline, speed, scaling, separate machines, power loss, one-way partitions, clock
+jumps, slow, full, wiped or restored disks, budget changes, tokens, pruning, and wallet restore.
