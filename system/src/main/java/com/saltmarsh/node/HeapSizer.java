@@ -1,5 +1,6 @@
 package com.saltmarsh.node;
 
+import com.saltmarsh.os.ThreadPriorities;
 import com.sun.management.GarbageCollectorMXBean;
 import com.sun.management.GcInfo;
 import com.sun.management.HotSpotDiagnosticMXBean;
@@ -52,6 +53,7 @@ final class HeapSizer {
 
     /** {@code AlwaysPreTouch} would do this before the node starts, and delay the recovery of its money by seconds. */
     private void touchHeap() {
+        ThreadPriorities.lowerOwnPriority();
         long targetBytes = Math.min(minLimitBytes, Runtime.getRuntime().maxMemory() / 2);
         @SuppressWarnings(
                 "ModifiedButNotUsed") // It keeps a collection from freeing memory that would be touched again.

@@ -9,10 +9,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 
-class CompilerPriorityTest {
+class ThreadPrioritiesTest {
     @Test
     @EnabledOnOs(OS.LINUX)
-    void lowersOnlyTheOptimizingCompiler() throws IOException {
+    void lowersOnlyTheOptimizingCompilerAndTheCallingThread() throws IOException {
         Process process = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "-XX:CICompilerCount=2",
@@ -22,7 +22,7 @@ class CompilerPriorityTest {
                 .redirectError(ProcessBuilder.Redirect.DISCARD)
                 .start();
 
-        assertThat(process.inputReader().readAllLines()).containsExactly("C2 CompilerThre");
+        assertThat(process.inputReader().readAllLines()).containsExactlyInAnyOrder("C2 CompilerThre", "java");
     }
 
     /** Prints the names of the threads with the low priority. */
@@ -30,11 +30,12 @@ class CompilerPriorityTest {
         private ChildProcess() {}
 
         static void main() throws IOException {
-            CompilerPriority.lowerPriority();
+            ThreadPriorities.lowerCompilerPriority();
+            ThreadPriorities.lowerOwnPriority();
             try (var threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
                 for (Path thread : threads) {
                     String[] parts = Files.readString(thread.resolve("stat")).split("[()]", -1);
-                    if (Integer.parseInt(parts[2].strip().split(" ", -1)[16]) == CompilerPriority.NICE_VALUE) {
+                    if (Integer.parseInt(parts[2].strip().split(" ", -1)[16]) == ThreadPriorities.NICE_VALUE) {
                         System.out.println(parts[1]);
                     }
                 }
