@@ -11,13 +11,14 @@ import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Keeps a ZGC heap within memory that has been touched, because a first touch takes up to 20 µs per page on a virtual
  * machine, which saturates an event loop. The heap grows beyond that only to twice its live data, or ZGC would collect
  * continuously. See journal/speed.md.
  */
-final class HeapSizer {
+public final class HeapSizer {
     private static final String SOFT_LIMIT_OPTION = "SoftMaxHeapSize";
     private static final long INTERVAL_MILLIS = 500;
     private static final int ALLOCATION_BYTES = 64 << 10;
@@ -28,6 +29,8 @@ final class HeapSizer {
     private static final HotSpotDiagnosticMXBean JVM =
             ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
 
+    private static final AtomicBoolean IS_STARTED = new AtomicBoolean();
+
     private final GarbageCollectorMXBean majorCycles;
     private long minLimitBytes =
             Long.parseLong(JVM.getVMOption(SOFT_LIMIT_OPTION).getValue());
@@ -37,8 +40,11 @@ final class HeapSizer {
         this.majorCycles = majorCycles;
     }
 
-    /** Does nothing under another collector. */
-    static void start() {
+    /** Call this after the node's recovery, which it would slow down. Does nothing again, or under another collector. */
+    public static void start() {
+        if (IS_STARTED.getAndSet(true)) {
+            return;
+        }
         for (GarbageCollectorMXBean collector : ManagementFactory.getPlatformMXBeans(GarbageCollectorMXBean.class)) {
             if (collector.getName().equals("ZGC Major Cycles")) {
                 var sizer = new HeapSizer(collector);

@@ -33,7 +33,6 @@ public final class NodeProcess {
     public static NodeProcess start(NodeOptions options) throws IOException {
         options.validate();
         Thread.setDefaultUncaughtExceptionHandler((_, exception) -> Halt.halt(exception));
-        HeapSizer.start();
         return new NodeProcess(options);
     }
 
@@ -69,6 +68,7 @@ public final class NodeProcess {
     /** Ends the start of the node, and blocks for the life of the process. */
     public void awaitExit() throws InterruptedException {
         ThreadPriorities.lowerCompilerPriority();
+        HeapSizer.start();
         LOG.info(
                 "Started name={} pid={} http_url={}",
                 options.getName(),

@@ -1,6 +1,7 @@
 package com.saltmarsh.node.warmup;
 
 import com.saltmarsh.http.HttpBinding;
+import com.saltmarsh.node.HeapSizer;
 import com.saltmarsh.node.NodeContext;
 import com.saltmarsh.node.NodeProcess;
 import com.saltmarsh.node.gateway.GatewayNode;
@@ -85,17 +86,15 @@ public final class WarmUp {
         if (duration.isZero()) {
             return;
         }
-
         WarmUpTraffic traffic = WarmUpTraffic.generate();
         Duration sixth = duration.dividedBy(6);
         try {
-            int roundCount = 0;
-            for (Stage stage : List.of(
-                    new Stage(WarmUpCluster.DEADLINE, sixth, MIN_ROUND_COUNT),
-                    new Stage(SHORT_DEADLINE, sixth, 1),
-                    new Stage(WarmUpCluster.DEADLINE, sixth.multipliedBy(4), 1))) {
-                roundCount += runGatewayStage(process, durability, traffic, stage);
-            }
+            int roundCount = runGatewayStage(
+                    process, durability, traffic, new Stage(WarmUpCluster.DEADLINE, sixth, MIN_ROUND_COUNT));
+            roundCount += runGatewayStage(process, durability, traffic, new Stage(SHORT_DEADLINE, sixth, 1));
+            HeapSizer.start();
+            roundCount += runGatewayStage(
+                    process, durability, traffic, new Stage(WarmUpCluster.DEADLINE, sixth.multipliedBy(4), 1));
             LOG.info("Warmed up with roundCount={}", roundCount);
         } catch (IOException | TimeoutException exception) {
             logFailure(exception);
