@@ -1,17 +1,17 @@
 package com.saltmarsh.node;
 
-import com.saltmarsh.os.ThreadPriorities;
 import com.sun.management.GarbageCollectorMXBean;
 import com.sun.management.GcInfo;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryUsage;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Keeps a ZGC heap within memory that has been touched, because a first touch takes up to 20 µs per page on a virtual
@@ -29,47 +29,53 @@ public final class HeapSizer {
     private static final HotSpotDiagnosticMXBean JVM =
             ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
 
-    private static final AtomicBoolean IS_STARTED = new AtomicBoolean();
+    private static final ScheduledExecutorService EXECUTOR = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().daemon().name("heap-sizer").factory());
+
+    private static volatile long minLimitBytes =
+            Long.parseLong(JVM.getVMOption(SOFT_LIMIT_OPTION).getValue());
 
     private final GarbageCollectorMXBean majorCycles;
-    private long minLimitBytes =
-            Long.parseLong(JVM.getVMOption(SOFT_LIMIT_OPTION).getValue());
     private long cycleCount;
 
     private HeapSizer(GarbageCollectorMXBean majorCycles) {
         this.majorCycles = majorCycles;
     }
 
-    /** Call this after the node's recovery, which it would slow down. Does nothing again, or under another collector. */
-    public static void start() {
-        if (IS_STARTED.getAndSet(true)) {
-            return;
-        }
-        for (GarbageCollectorMXBean collector : ManagementFactory.getPlatformMXBeans(GarbageCollectorMXBean.class)) {
-            if (collector.getName().equals("ZGC Major Cycles")) {
-                var sizer = new HeapSizer(collector);
-                ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor(
-                        Thread.ofPlatform().daemon().name("heap-sizer").factory());
-                executor.execute(Halt.guardTask(sizer::touchHeap));
-                executor.scheduleWithFixedDelay(
-                        Halt.guardTask(sizer::updateLimit), 0, INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
-            }
-        }
+    /** Starts to follow the live data. Like {@link #startTouching}, it does nothing under another collector. */
+    static void start() {
+        findMajorCycles()
+                .ifPresent(collector -> EXECUTOR.scheduleWithFixedDelay(
+                        Halt.guardTask(new HeapSizer(collector)::updateLimit),
+                        0,
+                        INTERVAL_MILLIS,
+                        TimeUnit.MILLISECONDS));
     }
 
-    /** {@code AlwaysPreTouch} would do this before the node starts, and delay the recovery of its money by seconds. */
-    private void touchHeap() {
-        ThreadPriorities.lowerOwnPriority();
+    /** Fills the heap in the background. {@code AlwaysPreTouch} would delay the node's start by seconds. */
+    public static void startTouching(Duration timeout) {
+        findMajorCycles().ifPresent(_ -> EXECUTOR.execute(Halt.guardTask(() -> touchHeap(timeout))));
+    }
+
+    private static Optional<GarbageCollectorMXBean> findMajorCycles() {
+        return ManagementFactory.getPlatformMXBeans(GarbageCollectorMXBean.class).stream()
+                .filter(collector -> collector.getName().equals("ZGC Major Cycles"))
+                .findAny();
+    }
+
+    private static void touchHeap(Duration timeout) {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
         long targetBytes = Math.min(minLimitBytes, Runtime.getRuntime().maxMemory() / 2);
-        @SuppressWarnings(
-                "ModifiedButNotUsed") // It keeps a collection from freeing memory that would be touched again.
+        @SuppressWarnings("ModifiedButNotUsed") // It keeps a collection from freeing the touched memory.
         List<byte[]> arrays = new ArrayList<>();
-        while (Runtime.getRuntime().totalMemory() < targetBytes) {
+        while (Runtime.getRuntime().totalMemory() < targetBytes && System.nanoTime() - deadlineNanos < 0) {
             arrays.add(new byte[ALLOCATION_BYTES]);
         }
         arrays.clear();
         System.gc();
-        minLimitBytes = targetBytes / 100 * SOFT_LIMIT_PERCENT;
+        // After a very short warm-up, frequent cycles would cost more than the remaining page faults.
+        minLimitBytes =
+                Math.clamp(Runtime.getRuntime().totalMemory(), targetBytes / 3, targetBytes) / 100 * SOFT_LIMIT_PERCENT;
         JVM.setVMOption(SOFT_LIMIT_OPTION, Long.toString(minLimitBytes));
     }
 

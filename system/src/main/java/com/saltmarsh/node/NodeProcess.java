@@ -1,7 +1,7 @@
 package com.saltmarsh.node;
 
 import com.saltmarsh.http.HttpBinding;
-import com.saltmarsh.os.ThreadPriorities;
+import com.saltmarsh.os.CompilerPriority;
 import com.saltmarsh.security.ClusterTls;
 import com.saltmarsh.security.TokenStore;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -33,6 +33,7 @@ public final class NodeProcess {
     public static NodeProcess start(NodeOptions options) throws IOException {
         options.validate();
         Thread.setDefaultUncaughtExceptionHandler((_, exception) -> Halt.halt(exception));
+        HeapSizer.start();
         return new NodeProcess(options);
     }
 
@@ -67,8 +68,7 @@ public final class NodeProcess {
 
     /** Ends the start of the node, and blocks for the life of the process. */
     public void awaitExit() throws InterruptedException {
-        ThreadPriorities.lowerCompilerPriority();
-        HeapSizer.start();
+        CompilerPriority.lowerPriority();
         LOG.info(
                 "Started name={} pid={} http_url={}",
                 options.getName(),

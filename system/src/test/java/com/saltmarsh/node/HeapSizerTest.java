@@ -6,6 +6,7 @@ import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.VMOption;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Scanner;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -40,7 +41,7 @@ class HeapSizerTest {
 
         static void main() throws InterruptedException {
             var jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
-            HeapSizer.start();
+            HeapSizer.startTouching(Duration.ofSeconds(25));
             for (int count = 0;
                     count < 3000 && jvm.getVMOption("SoftMaxHeapSize").getOrigin() != VMOption.Origin.MANAGEMENT;
                     count++) {

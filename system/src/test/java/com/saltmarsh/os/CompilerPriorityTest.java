@@ -9,10 +9,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 
-class ThreadPrioritiesTest {
+class CompilerPriorityTest {
     @Test
     @EnabledOnOs(OS.LINUX)
-    void lowersOnlyTheOptimizingCompilerAndTheCallingThread() throws IOException {
+    void lowersOnlyTheOptimizingCompiler() throws IOException {
         Process process = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "-XX:CICompilerCount=2",
@@ -22,7 +22,7 @@ class ThreadPrioritiesTest {
                 .redirectError(ProcessBuilder.Redirect.DISCARD)
                 .start();
 
-        assertThat(process.inputReader().readAllLines()).containsExactlyInAnyOrder("C2 CompilerThre", "java");
+        assertThat(process.inputReader().readAllLines()).containsExactly("C2 CompilerThre");
     }
 
     /** Prints the names of the threads with the low priority. */
@@ -30,12 +30,11 @@ class ThreadPrioritiesTest {
         private ChildProcess() {}
 
         static void main() throws IOException {
-            ThreadPriorities.lowerCompilerPriority();
-            ThreadPriorities.lowerOwnPriority();
+            CompilerPriority.lowerPriority();
             try (var threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
                 for (Path thread : threads) {
                     String[] parts = Files.readString(thread.resolve("stat")).split("[()]", -1);
-                    if (Integer.parseInt(parts[2].strip().split(" ", -1)[16]) == ThreadPriorities.NICE_VALUE) {
+                    if (Integer.parseInt(parts[2].strip().split(" ", -1)[16]) == CompilerPriority.NICE_VALUE) {
                         System.out.println(parts[1]);
                     }
                 }

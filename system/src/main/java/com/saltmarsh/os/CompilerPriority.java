@@ -8,24 +8,20 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Lowers the priority of work that needs seconds of CPU time after a start. On a host with many nodes, it would
- * otherwise delay recovery, bids and Raft heartbeats. It has an effect only on Linux. See journal/stalls.md.
+ * The priority of the JVM's optimizing compiler, which needs seconds of CPU time after a warm-up. On a host with many
+ * nodes, it would otherwise delay bids and Raft heartbeats. See journal/stalls.md.
  */
-public final class ThreadPriorities {
-    private static final Logger LOG = LoggerFactory.getLogger(ThreadPriorities.class);
+public final class CompilerPriority {
+    private static final Logger LOG = LoggerFactory.getLogger(CompilerPriority.class);
     private static final int PRIO_PROCESS = 0;
 
-    /** A tenth of the normal weight. With less, a safepoint on a busy host could wait long for the thread. */
+    /** A tenth of the normal weight. With less, a safepoint on a busy host could wait long for the compiler. */
     static final int NICE_VALUE = 10;
 
-    private ThreadPriorities() {}
+    private CompilerPriority() {}
 
-    public static void lowerOwnPriority() {
-        SystemCall.SETPRIORITY.invoke(PRIO_PROCESS, TimeSlices.CURRENT_THREAD, NICE_VALUE);
-    }
-
-    /** Affects only the optimizing compiler, so that deoptimized code soon leaves the interpreter. */
-    public static void lowerCompilerPriority() {
+    /** Has an effect only on Linux, where each thread has a nice value. */
+    public static void lowerPriority() {
         try (var threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
             for (Path thread : threads) {
                 if (Files.readString(thread.resolve("comm")).startsWith("C2 Compiler")) {
