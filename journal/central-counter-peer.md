@@ -47,14 +47,15 @@ The first replicated peer was unfairly slow, for two reasons.
 The peer also has Saltmarsh's rare collections, with a 6 GB heap for four event loops. Pinning each event loop to one of
 8 CPUs was tried on an idle machine, with deal traffic. These are the good answers in percent, in two rounds:
 
-| requests/s | peer | peer, pinned (chosen) | Saltmarsh (chosen) | Saltmarsh, pinned |
+| requests/s | peer | peer, pinned (chosen) | Saltmarsh | Saltmarsh, pinned |
 |---|---|---|---|---|
 | 55,000 | 100; 100 | 100; 100 | 99.98; 100 | 99.79; 99.50 |
 | 70,000 | 99.98; 90.05 | 99.96; 99.97 | 99.76; 100 | 99.64; 99.90 |
 | 90,000 | 76.59; 80.69 | 99.99; 99.08 | 99.83; 99.60 | 99.56; 99.45 |
 | 110,000 | 0; 0 | 0; 0 | 96.61; 77.30 | 93.47; 98.04 |
 
-Pinning raises the peer's rate by about a third, so earlier comparisons flattered Saltmarsh.
+Pinning raises the peer's rate by about a third, so earlier comparisons flattered Saltmarsh. Saltmarsh gained from it
+once [its log writers were pinned too](speed.md#untouched-memory), so the comparison pins every system.
 
 Not tuned: the split of CPUs between HAProxy and bidders, and Valkey's I/O threads.
 

@@ -309,3 +309,10 @@ above, and no other.
 
 Not checked: later commits, the 10 ms deadline, speed, scaling, separate machines, power loss, one-way partitions, clock
 jumps, slow, full, wiped or restored disks, budget changes, tokens, pruning, and wallet restore.
+
+The local run was repeated on `5488067` with the same client and judge. Its 1,062,965 bids reconciled, and P1, P2 and P4
+held. It repeated the first two findings: 2 of 1,042 cascade campaigns missed 1% or more (15.5% and 11.7%, in the first 3 s),
+and the probe's money was spent 13.7 s after every node listened. The guarantees now state that wait for the warm-up.
+
+The fault suite passed 55 of 56 scenarios on `1e9dde8`. `c9e0915` fixed [the failure](speed.md#untouched-memory), and changes
+only how heaps are touched. That scenario and four others with restarts passed on it.

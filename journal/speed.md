@@ -222,6 +222,44 @@ requests/s with eight senders, goodput was 179,925 (open, 11 cells), 80,980 (dea
 The senders were the bottleneck, so the published runs have ten. Three runs at 190,000 to 200,000 requests/s, while the host
 withheld five to seven cores, had a goodput under 7,000; two of them covered only the first 8 s.
 
+## Untouched memory
+
+Two comparisons on fresh machines failed far below saturation. With `eebc763`, deal traffic reached 0.22, 0.63 and 0.12
+times the peer's goodput. With `91266b4` it was open traffic, at 0.35, 0.22 and 0.26 (deals 0.39, 1.04 and 1.14): four
+windows at 23,000 to 30,000 requests/s had 78-91% good answers, with no steal time. I blamed deals, then the collector, and
+ruled out page faults because none was major.
+
+A `perf` trace of all CPUs then caught two gateways saturated for 4 s at only 12,500 requests/s each. Their top symbol was
+the kernel's `post_alloc_hook`: about 19 µs for each new page of the heap, presumably because the host must supply it too.
+The warm-up had not touched the whole heap, and a wallet touched only a third of its own. A machine that has used its
+memory before pays much less, which is why reruns passed.
+
+A gateway now fills its heap in the last stage of its warm-up, and sets the soft limit to 90% of what it touched. Wallets are
+unchanged. Three versions that touched the whole heap of both roles failed the fault suite:
+
+| touching | failure |
+|---|---|
+| From the start of the process | `kill-all`: bids resumed too late |
+| The same, at nice 10 | `kill-all`, in one of two runs. Side by side, goodput was back after 26.7 s instead of 24.7. |
+| After the warm-up | `quorum-rolling-restart`, twice: 197 and 55 timeouts, most as a wallet became the leader while touching |
+
+A small serial heap would avoid the problem, but its young pauses on a gateway took 4.9 ms at the median with 8 MB, and
+9.5 ms with 64 MB.
+
+The trace also showed two event loops on one CPU while others idled. Answers over 7 ms at 70,000 requests/s on 8 CPUs, as
+medians of eight alternating seconds:
+
+| threads | over 7 ms | kept |
+|---|---|---|
+| Not pinned | 4.1% | |
+| Background threads on one CPU | 2.6% | no |
+| ... and a CPU for each gateway | 1.0% | no |
+| A CPU for each gateway, and one for each bidder and log writer | 0.58% | yes |
+| ... and a low priority for background threads | 0.41% | for compilers and collectors |
+| ... and real-time priority for log writers | 0.43% | no |
+
+Real-time priority for the event loops was worse than none: 1.7% against 0.8% at 55,000 requests/s.
+
 ## Small changes
 
 | change | without | with | kept |
@@ -229,6 +267,8 @@ withheld five to seven cores, had a goodput under 7,000; two of them covered onl
 | Zeros written in 16 KiB pieces, which become smaller folios: the log writer's system time | 8.4 µs | 7.2 µs | yes |
 | One reused buffer for HTTP reads and responses (`experiments/buffer-reuse.patch`, for commit `70c671e`) | 39.0 µs | 39.3 µs | no |
 | Bidder with 2 MB of young space | 22.8 µs | 23.4 µs | no |
+| Signatures beside their postings (`experiments/inline-signatures.patch`, for commit `9c95fbf`), although loading them was 9% of the profile | 22.1 µs | 22.2 µs | no |
+| Gateway with generational Shenandoah and huge pages; with the pooled allocator; without Netty's checks and recycler | 37.4 µs | 38.7; 37.9; 37.5 µs | no |
 | One Jackson factory for the warm-up and real requests | not timed | | yes |
 
 ## Open
@@ -238,12 +278,5 @@ withheld five to seven cores, had a goodput under 7,000; two of them covered onl
 - Bursts of the wallets' compilers, collectors, snapshots and spend reads take a share of some event loop's CPU for 20 to
   100 ms.
 - Traffic that starts at its full rate fails for its first seconds, while code is recompiled and creatives are encoded.
-- In the comparison of commit `eebc763`, deal traffic reached 0.22, 0.63 and 0.12 times the peer's goodput, beside another
-  comparison. Run alone on a host with much steal time, Saltmarsh reached 18,800, no rate and 18,800, and the peer 1,200,
-  no rate and 14,500.
-- With rare collections (`91266b4`) the same pattern hit open traffic instead: four windows at 23,000 to 30,000 requests/s had
-  78-91% good answers, with no steal time, while the peer passed three times that rate. So neither deals nor the collector
-  explain it. Ten windows at 28,000 on another machine had at least 97.6%, the peer's at least 91%, and no node took a
-  major page fault. Next: record each window's timeouts by stage and its sync times.
 - One of three runs of commit `a6ca2a9` at 60,000 requests/s violated P4. Its first 12 s were overloaded, and its record
   was not kept.

@@ -66,8 +66,8 @@ cascades. Misses in % (worst campaign). Hosts differ, so only rows of one run co
 | 3 | The same, with pre-touched heaps instead | 0.1-0.4 | 0 | 0.69 (48) | 1.5 (64) | 0.39 (54) |
 | 3 | The same, with both | 0.0-0.4 | 0 | 0.87 (76) | **0.0044 (0.92)** | **0.0017 (0.67)** |
 
-- Pre-touching is `-Xms1536m -XX:+AlwaysPreTouch` in `conf/gateway.jvm` and `conf/wallet.jvm`. It is not the default,
-  because it slows every restart.
+- Pre-touching is `-Xms1536m -XX:+AlwaysPreTouch` in `conf/gateway.jvm` and `conf/wallet.jvm`. It slows every restart, so nodes
+  [touch their heaps in the background](speed.md#untouched-memory) instead.
 - In run 2, misses that lasted under 10 ms fell from 5,602 to 3,776 with the longer wait. Rare collections and the
   warm-up were not timed apart.
 - Wrong guess: that the hypervisor or the collector caused the long stalls. They remained at 0.1% steal time and between
@@ -93,6 +93,53 @@ The final code ran every workload twice with seed 2028. The run with default set
 
 Runs on 12 CPUs of a shared machine could not judge the targets: at 11-35% steal time, the earlier code timed out 32-79% of
 requests, and missed 53% and 66% in two cascades.
+
+## Cold and crowded bidders
+
+`perf record --switch-events` on all CPUs, aligned with the output of `verify --failures`, showed what each thread did
+before each group of misses. One cascade for each row, on seed 21:
+
+| Cluster | Misses, % | What the trace showed |
+|---|---|---|
+| Not pinned | 5.9 | Two throttled periods caused 86%. About 30 other groups mostly followed a wait of 3 to 5 ms for a CPU or a sync. |
+| Pinned, with 7 CPUs for background threads | 21.7 | All but 25 misses fell in 3.5 s. The bidders' compilers filled the CPUs of the Raft threads, and had caused two elections before the load. |
+| Pinned, with warm bidders on 6 CPUs | 1.3 | Those CPUs were 60% busy, and bidders waited 2 to 17 ms for one about 800 times. Each bidder deoptimized its index at the start of the cascade. |
+| Pinned, with bidders on 11 CPUs, after 40 s of Zipf demand | 0 | 25 such waits |
+
+The changes, which were not timed apart on real processes:
+
+- The optimizing compiler gets nice 10 after the warm-up. `SCHED_IDLE` for compilers and collectors took the answers over
+  7 ms from 0.79% to 0.34% (medians of eight alternating seconds, 55,000 requests/s on 8 CPUs), but a starved compiler
+  can delay a safepoint. Where Linux groups processes by session, as under `cluster up`, a nice value acts only within a node.
+- The warm-up fills a large leaf of the index.
+- An overdue grant counts towards the throttle only if the wallet had 2.5 ms for it. The simulator has no cold bidders: its
+  stalling and distant runs did not change, and the tunneled cascade went from 39.3% to 40.4%.
+- An idle bidder wakes up 20 times a second instead of 100.
+
+A longer delay for runners-up, 6 ms instead of 3, gained nothing (see below), and raised the callers' p99 from 5.9 to over 8 ms.
+Keeping requests on one bidder, for its warm caches, took its loop from 145-159 µs per request to 139-153 µs, or to 132-142 µs
+without any rotation. That does not repay uneven bidders. `experiments/sticky-routing.patch` applies to commit `04cdc92`.
+
+## The reserve
+
+The misses that remained had latencies of 8 to 11 ms: a stall had left no time for the grant. The cell could have paid from
+its slice, but a cascade spends that slice in its first 2 ms, and saves no message by it.
+
+The stalling network hid the gain, because its long stalls dominate (0.89% without the reserve and 1.08% with it, four seeds).
+These are means of five seeds with 48 bidders, 10 s and shorter stalls; `--network short_stalls` is the first column.
+
+| Variant | Misses with stalls up to 7 ms, % | Up to 10 ms | Kept |
+|---|---|---|---|
+| No reserve | 0.27 | 0.37 | |
+| Runners-up wait 6 ms | 0.22, with 21% more timeouts | 0.37 | no |
+| Reserve | 0.070 | 0.30 | yes |
+| ... of which bidders get nothing | 0.059 | 0.19 | yes |
+| ... and grants are requested until a sync is 5 ms overdue, not 2 | 0.049 | 0.18 | no: within the noise |
+
+The reserve took misses at 1% left to 16% without stalls, and to 21% on real processes. I guessed that bidders hid the
+exhausted campaign while the cell could still pay, but showing it changed nothing. The wallet recalls slices as a budget
+ends, and the cell returned them at once, so they were in transit when the wallet ran out. Spending them until the next
+report gives 3.9%.
 
 ## Fewer commits
 
