@@ -77,8 +77,9 @@ cascades. Misses in % (worst campaign). Hosts differ, so only rows of one run co
   5.4% and 0.036%.
 - A leader's first advance linked lambdas for 12 ms. The wallet's warm-up now runs that path.
 
-The final code ran every workload twice with seed 2028. The run with default settings is in
-[docs/slices.md](../docs/slices.md#results-on-real-processes). The other, pinned and pre-touched, got a busy host:
+Commit `91266b4` ran every workload twice with seed 2028. Without pinning, the cascade missed 0.30% (43.9%), the cold start's
+worst campaign 1.56%, and the scale-in lost or refused 362 requests. Its 0.91% timeouts would fit a stall of the disk for
+270 ms, of which the last 20 ms are `unavailable`, but that is unproven. The other run, pinned and pre-touched, got a busy host:
 
 | Workload | Steal time, % | `timeout` or `overload`, % | Misses |
 |---|---|---|---|
@@ -139,7 +140,21 @@ These are means of five seeds with 48 bidders, 10 s and shorter stalls; `--netwo
 The reserve took misses at 1% left to 16% without stalls, and to 21% on real processes. I guessed that bidders hid the
 exhausted campaign while the cell could still pay, but showing it changed nothing. The wallet recalls slices as a budget
 ends, and the cell returned them at once, so they were in transit when the wallet ran out. Spending them until the next
-report gives 3.9%.
+report gives 3.9%. **With stalls, the reserve still costs misses at 1% left**: 16.5% in the last real cascade, against 2 to
+6% in earlier ones, which had less steal time.
+
+Real cascades with pinned threads, as misses in % (worst campaign):
+
+| Code | Steal time, % | Cascades |
+|---|---|---|
+| No reserve, bidders on 6 CPUs, with and without the longer delay and the throttle's new rule in turn | 0.1-2.3 | 0.14 (8.0); 0.035 (2.3); 0.030 (4.3); **0.0026 (0.53)**; 0.0074 (3.5); 0.17 (22) |
+| The same variants, bidders on 11 CPUs | 0-2 | **0**; 0.022 (2.6); 0.037 (8.7) |
+| The same | up to 27 | 16.7 (96); 22.7 (93); 5.0 (91) |
+| Reserve (`0013227`), seed 2029 | 3.8 | 0.051 (10) |
+| Reserve (`c9e0915`), seed 2030 | 5.1 | 0.15 (13) |
+
+Steal time differs too much for these to show the reserve's gain. With seed 2029 the scale-in also missed 0.011% (1.22%),
+as 100 bidders exited on the CPUs of the Raft threads, and the scale-out outlasted its load. Raft now has its own CPUs.
 
 ## Fewer commits
 
