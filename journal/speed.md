@@ -278,5 +278,7 @@ Real-time priority for the event loops was worse than none: 1.7% against 0.8% at
 - Bursts of the wallets' compilers, collectors, snapshots and spend reads take a share of some event loop's CPU for 20 to
   100 ms.
 - Traffic that starts at its full rate fails for its first seconds, while code is recompiled and creatives are encoded.
+- With `c9e0915`, no window under 75,000 requests/s had less than 98.5% good answers, but half missed 99.9%. The
+  machine was no longer fresh. Wallets still grow into untouched memory.
 - One of three runs of commit `a6ca2a9` at 60,000 requests/s violated P4. Its first 12 s were overloaded, and its record
   was not kept.
