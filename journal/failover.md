@@ -223,7 +223,7 @@ An import of 40,000 campaigns into nine new nodes on four cores used 15-19 s of 
 call, the compilers took 28% of the samples, converting rows 21%, the sequential reading of the table 9%, and growing the
 heap 5%. The command needed 0.85 s before it sent anything.
 
-Four changes went in together: `CsvScanner` finds only the offsets of cells, UTF-8 is decoded in one copy, new campaigns
+Commit `bdd2093` made four changes: a scanner of our own finds only the offsets of cells, UTF-8 is decoded in one copy, new campaigns
 skip the check that a change binds, and the command loads its libraries concurrently. Splitting the records fell from 5.8%
 of the samples to 1.6%. A cache of parsed amounts showed no clear gain, and was removed.
 

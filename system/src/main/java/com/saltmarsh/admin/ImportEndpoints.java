@@ -28,7 +28,6 @@ import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -40,8 +39,6 @@ import org.jspecify.annotations.Nullable;
 final class ImportEndpoints {
     private static final List<String> NDJSON_TYPES =
             List.of(Exchanges.NDJSON, "application/ndjson", "application/jsonl", "application/json");
-    private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
-    private static final char REPLACEMENT_CHARACTER = '\uFFFD';
 
     private final LedgerClient ledgerClient;
     private final CampaignWriter writer;
@@ -132,14 +129,6 @@ final class ImportEndpoints {
 
     private static String decodeText(byte[] body, String contentType) {
         Charset charset = HttpUtil.getCharset(contentType, UTF_8);
-        if (charset.equals(UTF_8)) {
-            // Without its byte order mark, most text is ASCII, which needs one copy of one byte per character.
-            int offset = Arrays.mismatch(body, BYTE_ORDER_MARK) == BYTE_ORDER_MARK.length ? BYTE_ORDER_MARK.length : 0;
-            String text = new String(body, offset, body.length - offset, UTF_8);
-            if (text.indexOf(REPLACEMENT_CHARACTER) < 0) {
-                return text;
-            }
-        }
         ByteBuffer bytes = ByteBuffer.wrap(body);
         try {
             return charset.newDecoder().decode(bytes).toString();

@@ -1,6 +1,5 @@
 package com.saltmarsh.cli;
 
-import com.saltmarsh.admin.client.AdminClient;
 import com.saltmarsh.transport.Address;
 import java.util.Arrays;
 import java.util.List;
@@ -35,9 +34,6 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
-        if (arguments.length > 1 && arguments[0].equals("campaign")) {
-            AdminClient.startLoadingLibraries();
-        }
         System.exit(createCommandLine(arguments).execute(arguments));
     }
 

@@ -60,14 +60,6 @@ public final class AdminClient implements AutoCloseable {
         httpClient = builder.build();
     }
 
-    /** Initializes the JSON and HTTP libraries on other threads, while a command parses its arguments. */
-    public static void startLoadingLibraries() {
-        Thread.ofPlatform().daemon().name("load-json").start(() -> {
-            var _ = ApiJson.MAPPER.readerFor(JsonNode.class);
-        });
-        Thread.ofPlatform().daemon().name("load-http").start(() -> new AdminClient(List.of(), "unused").close());
-    }
-
     /** Percent-encodes a path segment or a query value. */
     public static String encodeComponent(String text) {
         return URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20");

@@ -1,7 +1,8 @@
 package com.saltmarsh.admin.format;
 
 import com.saltmarsh.campaign.FieldError;
-import java.text.ParseException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
@@ -11,6 +12,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.CSVRecord;
 
 /** The cells of a campaign CSV file by row and column, without title rows, empty rows and comment columns. */
 final class CsvTable {
@@ -23,27 +27,18 @@ final class CsvTable {
 
     private static final CsvColumn[] ALL_COLUMNS = CsvColumn.values();
 
-    /** A row, numbered as in a spreadsheet. */
-    record Row(int number, List<String> cells, Map<CsvColumn, Integer> columnIndexes) {
+    /** A row, numbered as in a spreadsheet. One string holds all its cells, which keeps a large table cheap to collect. */
+    record Row(int number, String joinedCells, int[] cellOffsets) {
         /** Returns an empty cell for a column that the file lacks. */
         String getCell(CsvColumn column) {
-            Integer index = columnIndexes.get(column);
-            return index != null && index < cells.size() ? cells.get(index) : "";
-        }
-
-        private boolean isEmpty() {
-            for (CsvColumn column : ALL_COLUMNS) {
-                if (!getCell(column).isEmpty()) {
-                    return false;
-                }
-            }
-            return true;
+            return joinedCells.substring(cellOffsets[column.ordinal()], cellOffsets[column.ordinal() + 1]);
         }
     }
 
     private final CampaignBatch batch;
     private final Map<CsvColumn, Integer> columnIndexes = new EnumMap<>(CsvColumn.class);
     private final List<Row> rows = new ArrayList<>();
+    private final StringBuilder joinedCells = new StringBuilder();
     private List<String> headers = List.of();
     private boolean isCommaSeparated;
 
@@ -51,10 +46,10 @@ final class CsvTable {
     CsvTable(String text, CampaignBatch batch) {
         this.batch = batch;
         for (Predicate<List<String>> headerTest : HEADER_TESTS) {
-            for (char separator : List.of(',', ';', '\t', '|')) {
+            for (String separator : List.of(",", ";", "\t", "|")) {
                 readRecords(text, separator, headerTest);
                 if (!headers.isEmpty()) {
-                    isCommaSeparated = separator == ',';
+                    isCommaSeparated = separator.equals(",");
                     return;
                 }
             }
@@ -88,12 +83,19 @@ final class CsvTable {
         return cells;
     }
 
-    private void readRecords(String text, char separator, Predicate<List<String>> headerTest) {
-        var scanner = new CsvScanner(text, separator);
+    private void readRecords(String text, String separator, Predicate<List<String>> headerTest) {
+        CSVFormat format = CSVFormat.EXCEL
+                .builder()
+                .setDelimiter(separator)
+                .setTrailingData(false)
+                .setLenientEof(false)
+                .setIgnoreSurroundingSpaces(!separator.equals("\t"))
+                .get();
         int rowNumber = 0;
-        try {
-            while (scanner.hasRecord()) {
-                List<String> cells = scanner.readRecord();
+        try (CSVParser parser = CSVParser.parse(text, format)) {
+            for (CSVRecord record : parser) {
+                List<String> cells = Arrays.asList(record.values());
+                cells.replaceAll(CsvText::stripSpaces);
                 if (++rowNumber > MAX_ROWS) {
                     batch.addError(rowNumber, "row", "the file must have at most %d rows".formatted(MAX_ROWS));
                     return;
@@ -105,7 +107,7 @@ final class CsvTable {
                     return;
                 }
             }
-        } catch (ParseException _) {
+        } catch (IOException | UncheckedIOException _) {
             if (!headers.isEmpty()) {
                 batch.addError(rowNumber + 1, "row", "a quoted cell is not closed, or text follows its closing quote");
             }
@@ -113,7 +115,7 @@ final class CsvTable {
     }
 
     private void readHeaders(int rowNumber, List<String> cells) {
-        headers = List.copyOf(cells);
+        headers = cells;
         for (int index = 0; index < cells.size(); index++) {
             String header = cells.get(index);
             CsvColumn column = CsvColumn.findByHeader(header);
@@ -132,15 +134,23 @@ final class CsvTable {
         if (cells.equals(headers)) {
             return;
         }
+        joinedCells.setLength(0);
+        var cellOffsets = new int[ALL_COLUMNS.length + 1];
+        for (CsvColumn column : ALL_COLUMNS) {
+            Integer index = columnIndexes.get(column);
+            if (index != null && index < cells.size()) {
+                joinedCells.append(cells.get(index));
+            }
+            cellOffsets[column.ordinal() + 1] = joinedCells.length();
+        }
         for (int index = 0; index < cells.size(); index++) {
             if (!cells.get(index).isEmpty()
                     && (index >= headers.size() || headers.get(index).isEmpty())) {
                 addCellError(rowNumber, index, cells.get(index), "is in a column without a header");
             }
         }
-        var row = new Row(rowNumber, cells, columnIndexes);
-        if (!row.isEmpty()) {
-            rows.add(row);
+        if (!joinedCells.isEmpty()) {
+            rows.add(new Row(rowNumber, joinedCells.toString(), cellOffsets));
         }
     }
 
