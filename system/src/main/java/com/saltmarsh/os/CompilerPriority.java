@@ -24,13 +24,21 @@ public final class CompilerPriority {
     public static void lowerPriority() {
         try (var threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
             for (Path thread : threads) {
-                if (Files.readString(thread.resolve("comm")).startsWith("C2 Compiler")) {
+                if (isCompiler(thread)) {
                     SystemCall.SETPRIORITY.invoke(
                             PRIO_PROCESS, Long.parseLong(thread.getFileName().toString()), NICE_VALUE);
                 }
             }
         } catch (IOException | DirectoryIteratorException exception) {
             LOG.debug("Cannot list the threads, so the compiler keeps its priority", exception);
+        }
+    }
+
+    private static boolean isCompiler(Path thread) {
+        try {
+            return Files.readString(thread.resolve("comm")).startsWith("C2 Compiler");
+        } catch (IOException _) {
+            return false; // The thread has exited.
         }
     }
 }

@@ -32,6 +32,7 @@ public final class BareServer {
 
     /** Takes the port and the thread count. */
     public static void main(String[] arguments) throws IOException, InterruptedException {
+        FileDescriptors.growTable();
         listenForBids(
                 EventLoops.createGroup("bare", Integer.parseInt(arguments[1])),
                 Integer.parseInt(arguments[0]),
@@ -40,7 +41,7 @@ public final class BareServer {
     }
 
     static void listenForBids(EventLoopGroup group, int port, BidHandler handler) throws IOException {
-        FileDescriptors.growTable();
+
         var tokens = new TokenStore(List.of(new Token("benchmark", Scope.BID, BID_TOKEN)));
         new BidServer(tokens, new HealthEndpoints(new PrometheusRegistry(), () -> true), handler)
                 .listen(group, new HttpBinding(new Address(HOST, port), null));

@@ -3,6 +3,7 @@ package com.saltmarsh.benchmarks.peer;
 import com.saltmarsh.campaign.Campaign;
 import com.saltmarsh.campaign.CampaignJson;
 import com.saltmarsh.openrtb.CreativeTemplate;
+import com.saltmarsh.os.FileDescriptors;
 import com.saltmarsh.transport.EventLoops;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
@@ -56,6 +57,7 @@ public final class PeerServer implements Callable<Integer> {
                 .toList();
         CreativeTemplate[][] templates =
                 campaigns.stream().map(PeerServer::createTemplates).toArray(CreativeTemplate[][]::new);
+        FileDescriptors.growTable();
         for (int bidderIndex = 0; bidderIndex < bidderCount; bidderIndex++) {
             EventLoop loop = EventLoops.createLoop("bidder");
             var counter = new CounterClient(loop, valkeyPort, connectionCount, scriptSha, waitsForReplica);
