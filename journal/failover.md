@@ -230,7 +230,7 @@ of the samples to 1.6%. A cache of parsed amounts showed no clear gain, and was 
 | code | seconds for the command, in four alternating rounds at a load average of 22-34 |
 |---|---|
 | Before | 9.2, 5.2, 4.1, 4.3 |
-| Now | 7.8, 5.1, 5.5, 3.9 |
-| Now, with `-Xms1536m` for the wallet; not adopted | 3.7, 2.4, 3.1, 5.8 |
+| `bdd2093` | 7.8, 5.1, 5.5, 3.9 |
+| The same, with `-Xms1536m` for the wallet; not adopted | 3.7, 2.4, 3.1, 5.8 |
 
-**The target of 3 s is not met, and the gain is within the noise.** The larger initial heap needs a trial on idle cores.
+The gain was within the noise, so Commons CSV reads the table again, and only the skipped check remains.

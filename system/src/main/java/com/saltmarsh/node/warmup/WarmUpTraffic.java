@@ -20,7 +20,9 @@ record WarmUpTraffic(List<Campaign> campaigns, List<byte[]> bodies) {
     /** A cascade of small budgets, which on-demand grants fund. It fills several blocks of one leaf of the index. */
     private static final int ON_DEMAND_CAMPAIGN_COUNT = 600;
 
-    private static final int ON_DEMAND_BODY_INTERVAL = 8;
+    /** They follow each other, so that the cell sees a burst of grants. */
+    private static final int ON_DEMAND_BODY_COUNT = 64;
+
     private static final int MAX_ON_DEMAND_PRICES = 120;
 
     private static final String BANNER = "\"imp\":[{\"id\":\"1\",\"banner\":{\"w\":300,\"h\":250}}]";
@@ -77,7 +79,7 @@ record WarmUpTraffic(List<Campaign> campaigns, List<byte[]> bodies) {
             bodies.set(
                     index * IRREGULAR_BODY_INTERVAL, IRREGULAR_BODIES.get(index).getBytes(StandardCharsets.UTF_8));
         }
-        for (int index = 1; index < BODY_COUNT; index += ON_DEMAND_BODY_INTERVAL) {
+        for (int index = BODY_COUNT - ON_DEMAND_BODY_COUNT; index < BODY_COUNT; index++) {
             bodies.set(
                     index,
                     ("{\"id\":\"a\",\"site\":{\"domain\":\"on-demand.example\"}," + BANNER + "}")

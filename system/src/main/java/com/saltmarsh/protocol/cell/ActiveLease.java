@@ -47,7 +47,7 @@ final class ActiveLease {
         ticker = new Ticker(clock);
         wallet = new CellWallet(ticker);
         log = new LeaseLog(id, receiptLog, ticker);
-        throttle = new GrantThrottle(ticker, clock);
+        throttle = new GrantThrottle(ticker, clock, wallet.reserve::isActive);
         runnerUpDelay = new RunnerUpDelay(wallet, clock, config.deadline().toNanos());
         var planner = new AdvancePlanner(wallet, throttle, clock);
         var unusedGrants = new UnusedGrants(wallet);

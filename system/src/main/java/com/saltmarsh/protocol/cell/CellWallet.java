@@ -196,10 +196,9 @@ final class CellWallet {
         while (!refillQueue.isEmpty() && balances.size() < MAX_REFILLS_PER_REPORT) {
             CellAccount account = refillQueue.remove();
             account.refillQueued = false;
-            if (account.exhausted && !account.advanced && account.heldMicros > 0) {
-                returnExcess(account, 0);
-            } else if (account.recallDeferred && !account.advanced && account.heldMicros > account.limitMicros) {
-                returnExcess(account, account.limitMicros);
+            long keptMicros = account.exhausted ? 0 : account.limitMicros;
+            if ((account.exhausted || account.recallDeferred) && !account.advanced && account.heldMicros > keptMicros) {
+                returnExcess(account, keptMicros);
             }
             account.recallDeferred = false;
             balances.add(account.campaignIndex, account.heldMicros);

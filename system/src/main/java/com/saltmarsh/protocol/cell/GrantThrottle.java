@@ -2,6 +2,7 @@ package com.saltmarsh.protocol.cell;
 
 import com.saltmarsh.protocol.Clock;
 import com.saltmarsh.protocol.Ticker;
+import java.util.function.BooleanSupplier;
 
 /**
  * Detects that a cell's on-demand grants are late, and then limits their rate, because they may be what overloads the
@@ -14,6 +15,9 @@ final class GrantThrottle {
     /** Out of the latest 32 grants. */
     private static final int LATE_GRANT_THRESHOLD = 4;
 
+    /** The threshold while most offers need grants. Advances miss a third of such traffic. */
+    private static final int BURST_LATE_GRANT_THRESHOLD = 12;
+
     private static final long MIN_SAMPLE_INTERVAL_NANOS = 5_000_000;
     private static final long MIN_DURATION_NANOS = 250_000_000;
     private static final long MAX_DURATION_NANOS = 16_000_000_000L;
@@ -22,6 +26,7 @@ final class GrantThrottle {
 
     private final Ticker ticker;
     private final Clock clock;
+    private final BooleanSupplier isBurst;
     /** One bit for each of the latest grants, which is set if it was late. */
     private int lateGrantBits;
 
@@ -32,7 +37,8 @@ final class GrantThrottle {
     private long endNanos;
     private long nextGrantNanos;
 
-    GrantThrottle(Ticker ticker, Clock clock) {
+    GrantThrottle(Ticker ticker, Clock clock, BooleanSupplier isBurst) {
+        this.isBurst = isBurst;
         this.ticker = ticker;
         this.clock = clock;
         this.lastSampleNanos = clock.getNanos();
@@ -40,6 +46,11 @@ final class GrantThrottle {
 
     boolean isActive() {
         return ticker.getRunningNanos() < endNanos;
+    }
+
+    /** Returns whether more than one stall has made recent grants late. */
+    boolean hasRepeatedLateGrants() {
+        return Integer.bitCount(lateGrantBits) > 1;
     }
 
     void recordTimelyGrant() {
@@ -55,11 +66,12 @@ final class GrantThrottle {
         if (grantCount == 0 || clock.getNanos() - lastSampleNanos < MIN_SAMPLE_INTERVAL_NANOS) {
             return;
         }
-        if (lateGrantCount * Integer.SIZE < grantCount * LATE_GRANT_THRESHOLD) {
+        int threshold = isBurst.getAsBoolean() ? BURST_LATE_GRANT_THRESHOLD : LATE_GRANT_THRESHOLD;
+        if (lateGrantCount * Integer.SIZE < grantCount * threshold) {
             lateGrantBits = grantCount < Integer.SIZE ? lateGrantBits << grantCount : 0;
         } else {
             lateGrantBits = (lateGrantBits << 1) | 1;
-            if (Integer.bitCount(lateGrantBits) >= LATE_GRANT_THRESHOLD) {
+            if (Integer.bitCount(lateGrantBits) >= threshold) {
                 extendThrottle();
             }
         }

@@ -14,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.PriorityQueue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -50,8 +51,11 @@ final class OfferFunder {
     /** An overdue grant that the wallet had less time for is late because of its bidder or gateway. */
     private final long minLateWaitNanos;
 
+    private final long deadlineNanos;
+
     private final WalletBatcher<AwaitedGrant> batcher;
-    private final ArrayDeque<AwaitedGrant> fallbackQueue = new ArrayDeque<>();
+    private final PriorityQueue<AwaitedGrant> fallbackQueue = new PriorityQueue<>(
+            (first, second) -> Long.signum(first.request().cutoffNanos - second.request().cutoffNanos));
     private long refusalWindowEndNanos;
 
     OfferFunder(
@@ -72,6 +76,7 @@ final class OfferFunder {
         this.reporter = reporter;
         this.ticker = ticker;
         this.clock = clock;
+        this.deadlineNanos = deadlineNanos;
         this.minLateWaitNanos = deadlineNanos / 4;
         this.batcher = new WalletBatcher<>(
                 link,
@@ -100,10 +105,10 @@ final class OfferFunder {
     }
 
     boolean hasGrantBurst() {
-        return fallbackQueue.size() >= GRANT_BURST_SIZE;
+        return fallbackQueue.size() >= GRANT_BURST_SIZE || wallet.reserve.isActive();
     }
 
-    /** Funds the offer, voids it, or makes its request wait for a grant. */
+    /** Funds the offer, voids it, or counts it as an awaited grant of its request, for {@link #requestGrants}. */
     void fundOffer(PendingRequest request, PendingOffer pending) {
         if (throttle.isActive()) {
             extendRefusalWindow();
@@ -111,15 +116,10 @@ final class OfferFunder {
         boolean fromBidder = collectDebit(pending);
         List<Candidate> candidates = pending.offer.candidates();
         int localIndex = findLocalCandidate(pending);
-        if (shouldKeepSlice(pending, localIndex)) {
-            requestGrant(request, pending);
-        } else if (localIndex == 0
-                || (localIndex < candidates.size() && !reporter.isWalletResponsive())
-                || listGrantablePrices(candidates.subList(0, localIndex)).isEmpty()) {
-            // Waiting for a wallet that does not answer would only delay the runner-up's bid.
+        if (!needsGrant(pending, localIndex)) {
             fundLocally(pending, localIndex, fromBidder && localIndex == 0 ? FundingSource.BIDDER : FundingSource.CELL);
         } else if (!planner.isAwaitingPrice(candidates.getFirst()) && throttle.tryAcquireGrant()) {
-            requestGrant(request, pending);
+            request.awaitedGrantCount++;
         } else {
             listGrantablePrices(candidates.subList(0, localIndex)).forEach(planner::recordMissedGrant);
             fundLocally(pending, localIndex, FundingSource.CELL);
@@ -129,11 +129,17 @@ final class OfferFunder {
             wallet.recordDemand(
                     pending.stream.slices, winner, candidates.getFirst().priceMicros());
             // Grants that only the reserve causes must not prolong it.
-            wallet.reserve.recordOffer(pending.awaitingGrant && (localIndex > 0 || wallet.isDemandAboveLimit(winner)));
+            wallet.reserve.recordOffer(pending.needsFunding() && (localIndex > 0 || wallet.isDemandAboveLimit(winner)));
             if ((localIndex > 0 || winner.advanced) && throttle.isActive()) {
                 planner.recordOffer(candidates);
             }
         }
+    }
+
+    private boolean needsGrant(PendingOffer pending, int localIndex) {
+        // Waiting for a wallet that does not answer would only delay the runner-up's bid.
+        return (shouldKeepSlice(pending, localIndex) || hasBetterGrantableCandidate(pending, localIndex))
+                && (localIndex == pending.offer.candidates().size() || reporter.isWalletResponsive());
     }
 
     /** An offer that its bidder funded lists no runners-up, which it would need if the budget ran out meanwhile. */
@@ -143,12 +149,48 @@ final class OfferFunder {
         }
         CellAccount account =
                 wallet.getAccount(pending.offer.candidates().get(localIndex).campaignIndex());
-        return wallet.reserve.isReserved(account) && !throttle.isActive() && reporter.isWalletResponsive();
+        return wallet.reserve.isReserved(account) && !throttle.isActive();
+    }
+
+    /** Returns the index of the candidate that an offer which needs a grant will probably bid for. */
+    int predictCandidate(PendingOffer pending) {
+        return findGrantableCandidate(pending, pending.offer.candidates().size() - 1);
+    }
+
+    /** Asks the wallet to fund the unfunded offers of {@code request}, except those that need no grant by now. */
+    void requestGrants(PendingRequest request) {
+        for (PendingOffer pending : request.offers) {
+            if (!pending.needsFunding()) {
+                continue;
+            }
+            int localIndex = findLocalCandidate(pending);
+            if (needsGrant(pending, localIndex)) {
+                requestGrant(request, pending);
+            } else {
+                fundLocally(pending, localIndex, FundingSource.CELL);
+                request.awaitedGrantCount--;
+            }
+        }
+    }
+
+    /** Funds each unfunded offer of {@code request} if the cell can pay for its best candidate, and voids the others. */
+    void fundWithoutGrants(PendingRequest request) {
+        for (PendingOffer pending : request.offers) {
+            if (!pending.needsFunding()) {
+                continue;
+            }
+            int localIndex = findLocalCandidate(pending);
+            if (hasBetterGrantableCandidate(pending, localIndex)) {
+                voidOffer(pending);
+            } else {
+                fundLocally(pending, localIndex, FundingSource.CELL);
+            }
+        }
+        request.awaitedGrantCount = 0;
     }
 
     /** Candidates that the cell can pay for are listed too, because other offers may use up their slices first. */
     private void requestGrant(PendingRequest request, PendingOffer pending) {
-        request.awaitedGrantCount++;
         pending.awaitingGrant = true;
         Amounts prices = listGrantablePrices(pending.offer.candidates());
         var awaited = new AwaitedGrant(
@@ -163,12 +205,29 @@ final class OfferFunder {
     private Amounts listGrantablePrices(List<Candidate> candidates) {
         var prices = new Amounts();
         for (Candidate candidate : candidates) {
-            CellAccount account = findCurrentAccount(candidate);
-            if (account != null && !account.exhausted && !isRefusalCached(account, candidate)) {
+            if (isGrantable(candidate)) {
                 prices.add(candidate.campaignIndex(), candidate.priceMicros());
             }
         }
         return prices;
+    }
+
+    private boolean hasBetterGrantableCandidate(PendingOffer pending, int candidateIndex) {
+        return findGrantableCandidate(pending, candidateIndex) < candidateIndex;
+    }
+
+    /** Returns the index of the first candidate that the wallet may fund, or {@code maxIndex} if that is lower. */
+    private int findGrantableCandidate(PendingOffer pending, int maxIndex) {
+        int index = 0;
+        while (index < maxIndex && !isGrantable(pending.offer.candidates().get(index))) {
+            index++;
+        }
+        return index;
+    }
+
+    private boolean isGrantable(Candidate candidate) {
+        CellAccount account = findCurrentAccount(candidate);
+        return account != null && !account.exhausted && !isRefusalCached(account, candidate);
     }
 
     /**
@@ -252,31 +311,37 @@ final class OfferFunder {
     }
 
     /**
-     * Funds a runner-up from the cell's slices for each offer whose grant would come too late to be stored, so that a slow wallet does not cost the whole bid. Returns the delay until the next offer is due.
+     * Funds each offer whose grant is overdue from the cell's slices, so that a slow wallet does not cost the whole bid. Returns the delay until the next offer is due.
      *
-     * @param storedNanos the time by which a receipt that is appended now will be stored
+     * @param storeNanos the time to keep for storing a receipt. An offer with a stored receipt keeps it only while grants are unlikely to come, because only a runner-up needs another receipt.
      */
-    long fundOverdueOffers(long storedNanos, Consumer<PendingRequest> continuation) {
+    long fundOverdueOffers(long nowNanos, long storeNanos, Consumer<PendingRequest> continuation) {
         for (; !fallbackQueue.isEmpty(); fallbackQueue.remove()) {
             AwaitedGrant awaited = fallbackQueue.element();
             PendingOffer pending = awaited.pending();
             if (awaited.isObsolete()) {
                 continue;
             }
-            long delayNanos = awaited.request().cutoffNanos - storedNanos;
+            boolean needsStoreTime = pending.receipt == null
+                    || throttle.hasRepeatedLateGrants()
+                    || batcher.getWaitNanos(nowNanos) > deadlineNanos;
+            long delayNanos = awaited.request().cutoffNanos - nowNanos - (needsStoreTime ? storeNanos : 0);
             if (delayNanos > 0) {
                 return delayNanos;
             }
+            int localIndex = findLocalCandidate(pending);
+
             if (getAgeNanos(awaited) - pending.grantSendAgeNanos >= minLateWaitNanos) {
                 throttle.recordLateGrant();
             }
-            int localIndex = findLocalCandidate(pending);
             // This includes exhausted campaigns, because the late grant may be what exhausted them.
             pending.offer
                     .candidates()
                     .subList(0, localIndex)
                     .forEach(missed -> planner.recordMissedGrant(missed.campaignIndex(), missed.priceMicros()));
-            if (localIndex < pending.offer.candidates().size()) {
+            boolean canBid = awaited.request().cutoffNanos - nowNanos > 0
+                    || (pending.receipt != null && !hasBetterGrantableCandidate(pending, localIndex));
+            if (localIndex < pending.offer.candidates().size() && canBid) {
                 fundLocally(pending, localIndex, FundingSource.CELL);
                 stopAwaitingGrant(awaited, continuation);
             }

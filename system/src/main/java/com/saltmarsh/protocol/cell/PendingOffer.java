@@ -18,6 +18,7 @@ final class PendingOffer {
     @Nullable
     Funding funding;
 
+    /** While the offer needs funding, this names the predicted candidate. */
     @Nullable
     Receipt receipt;
 
@@ -36,5 +37,9 @@ final class PendingOffer {
     PendingOffer(BidderStream stream, Offer offer) {
         this.stream = stream;
         this.offer = offer;
+    }
+
+    boolean needsFunding() {
+        return funding == null && !decided;
     }
 }

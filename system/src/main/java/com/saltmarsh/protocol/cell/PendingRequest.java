@@ -71,10 +71,10 @@ final class PendingRequest {
         if (offers.isEmpty()) {
             return RequestStage.BIDDER;
         }
-        if (awaitedGrantCount > 0) {
-            return RequestStage.GRANT;
+        if (awaitedStoreCount > 0) {
+            return RequestStage.STORE;
         }
-        return awaitedStoreCount > 0 ? RequestStage.STORE : RequestStage.RESPONSE;
+        return awaitedGrantCount > 0 ? RequestStage.GRANT : RequestStage.RESPONSE;
     }
 
     boolean isAnswered() {

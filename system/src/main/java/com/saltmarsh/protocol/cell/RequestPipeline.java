@@ -12,6 +12,7 @@ import com.saltmarsh.protocol.message.StreamMessage.Rejection;
 import com.saltmarsh.protocol.model.LeaseTerms;
 import com.saltmarsh.protocol.model.NoBidReason;
 import com.saltmarsh.protocol.model.Offer;
+import com.saltmarsh.protocol.model.Receipt;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,6 +40,9 @@ final class RequestPipeline {
     private final Clock clock;
     private final long deadlineNanos;
     private final boolean quorumDurability;
+    /** A commit of the grant or of the receipt leaves no time to replace a wrong prediction. */
+    private final boolean canPredictReceipts;
+
     private final StreamRouter router;
     private final OfferFunder funder;
     private final RunnerUpDelay runnerUpDelay;
@@ -77,6 +81,7 @@ final class RequestPipeline {
         this.clock = clock;
         this.deadlineNanos = config.deadline().toNanos();
         this.quorumDurability = config.terms().durability() == LeaseTerms.Durability.QUORUM;
+        this.canPredictReceipts = !quorumDurability && config.terms().grantMode() == LeaseTerms.GrantMode.MEMORY;
         this.router = router;
         this.funder = funder;
         this.runnerUpDelay = runnerUpDelay;
@@ -174,6 +179,16 @@ final class RequestPipeline {
             request.offers.add(pending);
             funder.fundOffer(request, pending);
         }
+        // A burst can exhaust a campaign during one sync. Its grants come last, so that none waits for a stalled disk.
+        if (request.awaitedGrantCount == 0 || (canPredictReceipts && funder.hasGrantBurst())) {
+            recordReceipts(request);
+        } else {
+            requestGrants(request);
+        }
+    }
+
+    private void requestGrants(PendingRequest request) {
+        funder.requestGrants(request);
         if (request.awaitedGrantCount == 0) {
             recordReceipts(request);
         }
@@ -184,18 +199,25 @@ final class RequestPipeline {
     }
 
     private void recordReceipts(PendingRequest request) {
+        recordReceipts(request, NoBidReason.BUDGET);
+    }
+
+    private void recordReceipts(PendingRequest request, NoBidReason failureReason) {
+        boolean hasOffer = false;
         for (PendingOffer pending : request.offers) {
-            if (pending.funding != null) {
-                pending.receipt = pending.offer.createReceipt(
-                        pending.stream.id, request.requestId, pending.funding.candidateIndex(), clock.getEpochMillis());
-                pending.receiptPosition = log.appendReceipt(pending.receipt);
-                request.logPosition = pending.receiptPosition;
+            if (!pending.decided) {
+                hasOffer = true;
+                recordReceipt(request, pending);
             }
         }
-        if (request.logPosition == 0) {
+        if (!hasOffer) {
             // The bidders now learn why the candidates were refused, so a second auction can find others.
             request.offers = List.of();
-            retryRequest(request, NoBidReason.BUDGET);
+            retryRequest(request, failureReason);
+            return;
+        }
+        if (request.logPosition <= log.getSyncedPosition()) {
+            queueResponse(request);
             return;
         }
         request.awaitedStoreCount = quorumDurability ? 2 : 1;
@@ -204,6 +226,25 @@ final class RequestPipeline {
         if (quorumDurability) {
             pendingBatcher.addItem(request);
         }
+    }
+
+    /** Keeps the receipt of a correct prediction, and replaces that of a wrong one. */
+    private void recordReceipt(PendingRequest request, PendingOffer pending) {
+        int candidateIndex =
+                pending.funding == null ? funder.predictCandidate(pending) : pending.funding.candidateIndex();
+        Receipt receipt = pending.offer.createReceipt(
+                pending.stream.id, request.requestId, candidateIndex, clock.getEpochMillis());
+        Receipt predicted = pending.receipt;
+        if (predicted != null) {
+            if (predicted.campaignIndex() == receipt.campaignIndex()
+                    && predicted.priceMicros() == receipt.priceMicros()) {
+                return;
+            }
+            log.appendOutcome(predicted, false);
+        }
+        pending.receipt = receipt;
+        pending.receiptPosition = log.appendReceipt(receipt);
+        request.logPosition = pending.receiptPosition;
     }
 
     void onLogSynced() {
@@ -222,11 +263,24 @@ final class RequestPipeline {
     }
 
     private void onStored(PendingRequest request) {
-        if (--request.awaitedStoreCount == 0 && !request.isAnswered()) {
-            averageStoreNanos += (clock.getNanos() - request.appendNanos - averageStoreNanos) / 64;
-            if (!runnerUpDelay.tryDelayResponse(request)) {
-                sendQueue.add(request);
-            }
+        if (--request.awaitedStoreCount > 0 || request.isAnswered()) {
+            return;
+        }
+        long nowNanos = clock.getNanos();
+        averageStoreNanos += (nowNanos - request.appendNanos - averageStoreNanos) / 64;
+        if (request.awaitedGrantCount == 0) {
+            queueResponse(request);
+        } else if (request.cutoffNanos - nowNanos > deadlineNanos / 10) {
+            requestGrants(request);
+        } else {
+            funder.fundWithoutGrants(request);
+            recordReceipts(request, NoBidReason.TIMEOUT);
+        }
+    }
+
+    private void queueResponse(PendingRequest request) {
+        if (!runnerUpDelay.tryDelayResponse(request)) {
+            sendQueue.add(request);
         }
     }
 
@@ -260,7 +314,7 @@ final class RequestPipeline {
         if (bids.isEmpty()) {
             // Every winner was paused while its receipt was being stored, and a runner-up may still be eligible.
             request.offers = List.of();
-            request.logPosition = 0;
+
             retryRequest(request, NoBidReason.BUDGET);
             return;
         }
@@ -292,27 +346,19 @@ final class RequestPipeline {
 
     /** Runs the timers, and returns the delay until the next one. */
     long runTimers(long nowNanos) {
-        long delayNanos = expireRequests(cutoffQueue, nowNanos);
-        delayNanos = Math.min(delayNanos, expireRequests(earlyCutoffQueue, nowNanos));
-        delayNanos = Math.min(delayNanos, hedger.hedgeLateRequests(nowNanos));
         // The lower bound covers this timer's own delay, which on a fast disk exceeds the time of a sync.
         long storeNanos = Math.clamp(
                 Math.max(2 * averageStoreNanos, deadlineNanos - GRANT_TIMEOUT_NANOS),
                 deadlineNanos / 20,
                 deadlineNanos / 4);
-        delayNanos = Math.min(delayNanos, funder.fundOverdueOffers(nowNanos + storeNanos, this::recordReceipts));
+        long delayNanos = funder.fundOverdueOffers(nowNanos, storeNanos, this::recordReceipts);
+        delayNanos = Math.min(delayNanos, expireRequests(cutoffQueue, nowNanos));
+        delayNanos = Math.min(delayNanos, expireRequests(earlyCutoffQueue, nowNanos));
+        delayNanos = Math.min(delayNanos, hedger.hedgeLateRequests(nowNanos));
         delayNanos = Math.min(delayNanos, runnerUpDelay.releaseResponses(nowNanos, sendQueue));
         router.endBatch();
-        if (!isSyncOverdue(nowNanos)) {
-            delayNanos = Math.min(delayNanos, funder.sendBatchIfDue(nowNanos));
-        }
+        delayNanos = Math.min(delayNanos, funder.sendBatchIfDue(nowNanos));
         return Math.min(delayNanos, pendingBatcher.sendBatchIfDue(nowNanos));
-    }
-
-    /** Grants would wait for a stalled disk, while the other cells found the campaign exhausted. */
-    private boolean isSyncOverdue(long nowNanos) {
-        return !syncQueue.isEmpty()
-                && nowNanos - syncQueue.getFirst().appendNanos > Math.max(deadlineNanos / 5, 2 * averageStoreNanos);
     }
 
     private long expireRequests(Queue<PendingRequest> queue, long nowNanos) {

@@ -17,9 +17,13 @@ final class SliceReserve {
         grantShare += ((needsGrant ? 1 : 0) - grantShare) / SAMPLE_COUNT;
     }
 
+    boolean isActive() {
+        return grantShare > MIN_GRANT_SHARE;
+    }
+
     /** Returns whether the slice is too thin for the present demand. */
     boolean isThin(CellAccount account) {
-        return grantShare > MIN_GRANT_SHARE && account.limitMicros < MAX_SLICE_PRICES * account.getBidPriceMicros();
+        return isActive() && account.limitMicros < MAX_SLICE_PRICES * account.getBidPriceMicros();
     }
 
     boolean isReserved(CellAccount account) {

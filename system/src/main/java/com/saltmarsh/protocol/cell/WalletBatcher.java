@@ -8,9 +8,12 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
-/** Sends items to the wallet in numbered batches, at most one new batch per interval. */
+/** Sends items to the wallet in numbered batches, on average at most one new batch per interval. */
 final class WalletBatcher<T> {
     private static final long MIN_INTERVAL_NANOS = 1_000_000;
+
+    /** The batches that may follow each other at once after a pause, in which their items have lost time. */
+    private static final int BURST_SIZE = 3;
 
     /** Creates the message of one batch. */
     interface Encoder<T> {
@@ -26,7 +29,7 @@ final class WalletBatcher<T> {
     private final NavigableMap<Long, Batch<T>> unanswered = new TreeMap<>();
     private List<T> queued = new ArrayList<>();
     private long lastBatchId;
-    private long lastSendNanos;
+    private long nextSendNanos;
 
     WalletBatcher(WalletLink wallet, long timeoutNanos, Encoder<T> encoder) {
         this(wallet, MIN_INTERVAL_NANOS, timeoutNanos, encoder);
@@ -53,6 +56,13 @@ final class WalletBatcher<T> {
         return batch == null ? List.of() : batch.items();
     }
 
+    /** Returns the age of the oldest unanswered batch. */
+    long getWaitNanos(long nowNanos) {
+        return unanswered.isEmpty()
+                ? 0
+                : nowNanos - unanswered.firstEntry().getValue().sendNanos();
+    }
+
     /** Repeats each unanswered batch that has not timed out. The batches must be idempotent. */
     void resendBatches(long nowNanos) {
         unanswered.forEach((batchId, batch) -> {
@@ -67,15 +77,14 @@ final class WalletBatcher<T> {
         if (queued.isEmpty()) {
             return Long.MAX_VALUE;
         }
-        long delayNanos = lastSendNanos + intervalNanos - nowNanos;
+        long delayNanos = nextSendNanos - nowNanos;
         if (lastBatchId > 0 && delayNanos > 0) {
             return delayNanos;
         }
-        while (!unanswered.isEmpty()
-                && nowNanos - unanswered.firstEntry().getValue().sendNanos() > timeoutNanos) {
+        while (getWaitNanos(nowNanos) > timeoutNanos) {
             unanswered.pollFirstEntry();
         }
-        lastSendNanos = nowNanos;
+        nextSendNanos = nowNanos + intervalNanos + Math.clamp(delayNanos, (1 - BURST_SIZE) * intervalNanos, 0);
         unanswered.put(++lastBatchId, new Batch<>(nowNanos, queued));
         wallet.send(encoder.createMessage(lastBatchId, queued));
         queued = new ArrayList<>();

@@ -11,7 +11,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class GrantThrottleTest {
     private final ManualClock clock = new ManualClock();
-    private final GrantThrottle throttle = new GrantThrottle(new Ticker(clock), clock);
+    private boolean isBurst;
+    private final GrantThrottle throttle = new GrantThrottle(new Ticker(clock), clock, () -> isBurst);
 
     @Test
     void ignoresLateGrantsWhoseRepliesArriveTogether() {
@@ -30,6 +31,18 @@ class GrantThrottleTest {
             assertThat(throttle.isActive()).isFalse();
             clock.advanceTime(Duration.ofMillis(5));
             receiveReply(lateCount, timelyCount);
+        }
+
+        assertThat(throttle.isActive()).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"11, 0, false", "12, 5, true", "12, 6, false"})
+    void throttlesABurstAfterTwelveSamplesWithThreeEighthsLate(int sampleCount, int timelyCount, boolean expected) {
+        isBurst = true;
+        for (int sampleIndex = 0; sampleIndex < sampleCount; sampleIndex++) {
+            clock.advanceTime(Duration.ofMillis(5));
+            receiveReply(3, timelyCount);
         }
 
         assertThat(throttle.isActive()).isEqualTo(expected);

@@ -2,74 +2,18 @@ package com.saltmarsh.protocol.cell;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.saltmarsh.protocol.ManualClock;
-import com.saltmarsh.protocol.RecordingConnection;
-import com.saltmarsh.protocol.Ticker;
-import com.saltmarsh.protocol.Timeouts;
-import com.saltmarsh.protocol.WalletLink;
 import com.saltmarsh.protocol.message.CellMessage.BudgetNotice;
 import com.saltmarsh.protocol.message.CellMessage.GrantBatch;
-import com.saltmarsh.protocol.message.CellMessage.GrantReply;
-import com.saltmarsh.protocol.message.Message.LeaderAnnouncement;
 import com.saltmarsh.protocol.model.Amounts;
-import com.saltmarsh.protocol.model.CampaignDefinition;
-import com.saltmarsh.protocol.model.Candidate;
-import com.saltmarsh.protocol.model.CatalogEntry;
 import com.saltmarsh.protocol.model.FundingSource;
 import com.saltmarsh.protocol.model.Grant;
-import com.saltmarsh.protocol.model.LeaseTerms;
-import com.saltmarsh.protocol.model.NodeInfo;
-import com.saltmarsh.protocol.model.Offer;
-import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class OfferFunderTest {
-    private static final long PRICE = 1000;
-    private static final int WINNER = 0;
-    private static final int RUNNER_UP = 1;
-    private static final long DEADLINE_NANOS = 10_000_000;
-
-    private final ManualClock clock = new ManualClock();
-    private final Ticker ticker = new Ticker(clock);
-    private final CellWallet wallet = new CellWallet(ticker);
-    private final UnusedGrants unusedGrants = new UnusedGrants(wallet);
-    private final RecordingConnection leader = new RecordingConnection();
-    private final GrantThrottle throttle = new GrantThrottle(ticker, clock);
-    private BidderStream stream;
-    private OfferFunder funder;
-    private long nextSequence;
-
-    @BeforeEach
-    void createCell() {
-        for (int index : List.of(WINNER, RUNNER_UP)) {
-            wallet.putCampaign(new CatalogEntry(
-                    index,
-                    1,
-                    new CampaignDefinition("c" + index, PRICE, PRICE, Long.MAX_VALUE, new byte[0], new byte[0])));
-        }
-        var link = new WalletLink();
-        link.tryFollow(leader, new LeaderAnnouncement(1, 0));
-        var discardingLog = (ReceiptLog)
-                Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {ReceiptLog.class}, (_, _, _) -> 0L);
-        var log = new LeaseLog(1, discardingLog, ticker);
-        var terms = new LeaseTerms(
-                new NodeInfo(NodeInfo.Role.GATEWAY, "gateway", 1, "host", "", "", ""),
-                LeaseTerms.Durability.LOCAL,
-                LeaseTerms.GrantMode.MEMORY);
-        var config = new CellConfig(terms, Duration.ofNanos(DEADLINE_NANOS), Timeouts.DEFAULT);
-        var planner = new AdvancePlanner(wallet, throttle, clock);
-        var reporter = new SpendReporter(1, config, clock, link, wallet, unusedGrants, planner, log, List.of());
-        stream = new BidderStream(1, log);
-        wallet.addBidder(stream.slices);
-        funder = new OfferFunder(
-                1, wallet, unusedGrants, throttle, planner, reporter, link, ticker, clock, DEADLINE_NANOS);
-    }
-
+class OfferFunderTest extends CellFixture {
     @Test
     void fundsOneOtherOfferWithTheGrantOfAVoidOffer() {
         PendingOffer first = receiveOffer();
@@ -112,7 +56,7 @@ class OfferFunderTest {
         funder.voidOffer(first);
         wallet.creditAccount(wallet.getAccount(WINNER), PRICE);
 
-        funder.fundOverdueOffers(clock.getNanos() + DEADLINE_NANOS, _ -> {});
+        funder.fundOverdueOffers(clock.getNanos(), DEADLINE_NANOS, _ -> {});
 
         assertThat(second.funding.source()).isEqualTo(FundingSource.CELL);
     }
@@ -120,7 +64,7 @@ class OfferFunderTest {
     @Test
     void requestsAGrantForAnOverdueOfferThatNoSliceCanFund() {
         addOffer();
-        funder.fundOverdueOffers(clock.getNanos() + DEADLINE_NANOS, _ -> {});
+        funder.fundOverdueOffers(clock.getNanos(), DEADLINE_NANOS, _ -> {});
 
         funder.sendBatchIfDue(clock.getNanos());
 
@@ -135,7 +79,7 @@ class OfferFunderTest {
         PendingOffer timely = receiveOffer();
         receiveGrant(timely, WINNER);
         PendingOffer overdue = receiveOffer();
-        funder.fundOverdueOffers(clock.getNanos() + DEADLINE_NANOS, _ -> {});
+        funder.fundOverdueOffers(clock.getNanos(), DEADLINE_NANOS, _ -> {});
 
         assertThat(timely.funding.source()).isEqualTo(FundingSource.ON_DEMAND);
         assertThat(overdue.funding.source()).isEqualTo(FundingSource.CELL);
@@ -190,7 +134,7 @@ class OfferFunderTest {
         for (int count = 0; count < 8; count++) {
             PendingOffer pending = receiveOffer();
             clock.advanceTime(Duration.ofMillis(waitMillis));
-            funder.fundOverdueOffers(clock.getNanos() + DEADLINE_NANOS, _ -> {});
+            funder.fundOverdueOffers(clock.getNanos(), DEADLINE_NANOS, _ -> {});
             funder.voidOffer(pending);
             clock.advanceTime(Duration.ofMillis(10));
             throttle.onWalletReply();
@@ -206,10 +150,11 @@ class OfferFunderTest {
     }
 
     private PendingOffer addOffer() {
-        List<Candidate> candidates =
-                List.of(new Candidate(WINNER, 1, 0, PRICE, ""), new Candidate(RUNNER_UP, 1, 0, PRICE, ""));
-        PendingOffer pending = stream.addOffer(new Offer(nextSequence++, "1", false, candidates));
-        funder.fundOffer(new PendingRequest(new byte[0], clock.getNanos(), DEADLINE_NANOS, null), pending);
+        PendingOffer pending = stream.addOffer(createOffer());
+        var request = new PendingRequest(new byte[0], clock.getNanos(), DEADLINE_NANOS, null);
+        request.offers = List.of(pending);
+        funder.fundOffer(request, pending);
+        funder.requestGrants(request);
         return pending;
     }
 
@@ -222,8 +167,6 @@ class OfferFunderTest {
     }
 
     private void receiveGrant(PendingOffer pending, int campaignIndex) {
-        long sequence = pending.offer.sequence();
-        funder.onGrantReply(
-                new GrantReply(1, sequence + 1, List.of(new Grant(1, sequence, campaignIndex, PRICE))), _ -> {});
+        funder.onGrantReply(createGrantReply(pending.offer.sequence(), campaignIndex), _ -> {});
     }
 }

@@ -1,0 +1,96 @@
+package com.saltmarsh.protocol.cell;
+
+import com.saltmarsh.protocol.ManualClock;
+import com.saltmarsh.protocol.RecordingConnection;
+import com.saltmarsh.protocol.Ticker;
+import com.saltmarsh.protocol.Timeouts;
+import com.saltmarsh.protocol.WalletLink;
+import com.saltmarsh.protocol.message.CellMessage.GrantReply;
+import com.saltmarsh.protocol.message.Message.LeaderAnnouncement;
+import com.saltmarsh.protocol.model.CampaignDefinition;
+import com.saltmarsh.protocol.model.Candidate;
+import com.saltmarsh.protocol.model.CatalogEntry;
+import com.saltmarsh.protocol.model.Grant;
+import com.saltmarsh.protocol.model.LeaseTerms;
+import com.saltmarsh.protocol.model.NodeInfo;
+import com.saltmarsh.protocol.model.Offer;
+import com.saltmarsh.protocol.model.Receipt;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+
+/** The funding components of a cell with two campaigns, one stream and no slices. */
+abstract class CellFixture {
+    static final long PRICE = 1000;
+    static final int WINNER = 0;
+    static final int RUNNER_UP = 1;
+    static final long DEADLINE_NANOS = 10_000_000;
+
+    final ManualClock clock = new ManualClock();
+    final Ticker ticker = new Ticker(clock);
+    final CellWallet wallet = new CellWallet(ticker);
+    final UnusedGrants unusedGrants = new UnusedGrants(wallet);
+    final RecordingConnection leader = new RecordingConnection();
+    final GrantThrottle throttle = new GrantThrottle(ticker, clock, wallet.reserve::isActive);
+    final List<String> logRecords = new ArrayList<>();
+    final WalletLink link = new WalletLink();
+    CellConfig config;
+    long logPosition;
+    LeaseLog log;
+    SpendReporter reporter;
+    BidderStream stream;
+    OfferFunder funder;
+    long nextSequence;
+
+    @BeforeEach
+    void createCell() {
+        for (int index : List.of(WINNER, RUNNER_UP)) {
+            wallet.putCampaign(new CatalogEntry(
+                    index,
+                    1,
+                    new CampaignDefinition("c" + index, PRICE, PRICE, Long.MAX_VALUE, new byte[0], new byte[0])));
+        }
+
+        link.tryFollow(leader, new LeaderAnnouncement(1, 0));
+        var recordingLog = (ReceiptLog) Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {ReceiptLog.class},
+                (_, method, arguments) -> recordLogCall(method.getName(), arguments));
+        log = new LeaseLog(1, recordingLog, ticker);
+        var terms = new LeaseTerms(
+                new NodeInfo(NodeInfo.Role.GATEWAY, "gateway", 1, "host", "", "", ""),
+                LeaseTerms.Durability.LOCAL,
+                LeaseTerms.GrantMode.MEMORY);
+        config = new CellConfig(terms, Duration.ofNanos(DEADLINE_NANOS), Timeouts.DEFAULT);
+        var planner = new AdvancePlanner(wallet, throttle, clock);
+        reporter = new SpendReporter(1, config, clock, link, wallet, unusedGrants, planner, log, List.of());
+        stream = new BidderStream(1, log);
+        wallet.addBidder(stream.slices);
+        funder = new OfferFunder(
+                1, wallet, unusedGrants, throttle, planner, reporter, link, ticker, clock, DEADLINE_NANOS);
+    }
+
+    Offer createOffer() {
+        return new Offer(
+                nextSequence++,
+                "1",
+                false,
+                List.of(new Candidate(WINNER, 1, 0, PRICE, ""), new Candidate(RUNNER_UP, 1, 0, PRICE, "")));
+    }
+
+    /** Assumes that each offer had a batch of its own. */
+    static GrantReply createGrantReply(long sequence, int campaignIndex) {
+        return new GrantReply(1, sequence + 1, List.of(new Grant(1, sequence, campaignIndex, PRICE)));
+    }
+
+    private long recordLogCall(String methodName, Object[] arguments) {
+        if (methodName.equals("appendReceipt")) {
+            logRecords.add("receipt " + ((Receipt) arguments[0]).campaignIndex());
+        } else if (methodName.equals("appendOutcome")) {
+            logRecords.add((boolean) arguments[2] ? "sent" : "void");
+        }
+        return ++logPosition;
+    }
+}

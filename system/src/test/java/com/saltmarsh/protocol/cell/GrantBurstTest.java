@@ -1,0 +1,151 @@
+package com.saltmarsh.protocol.cell;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.saltmarsh.protocol.message.CellMessage.CellPhase;
+import com.saltmarsh.protocol.message.CellMessage.GrantBatch;
+import com.saltmarsh.protocol.message.CellMessage.ReportReply;
+import com.saltmarsh.protocol.message.StreamMessage.Offers;
+import com.saltmarsh.protocol.model.Amounts;
+import com.saltmarsh.protocol.model.LeaseState;
+import com.saltmarsh.protocol.model.NoBidReason;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The order of receipts and grants while most offers need a grant. */
+class GrantBurstTest extends CellFixture implements Caller {
+    private final List<String> answers = new ArrayList<>();
+    private RequestPipeline pipeline;
+
+    @BeforeEach
+    void startBurst() {
+        log.onSynced(logPosition);
+        reporter.sendReportIfDue(CellPhase.SERVING, 0, clock.getNanos());
+        reporter.tryAcceptReply(
+                new ReportReply(1, 1, LeaseState.OPEN, 0, 0, 0, new Amounts(), new Amounts(), List.of(), List.of()));
+        stream.state = BidderStream.State.READY;
+        pipeline = new RequestPipeline(
+                1,
+                config,
+                clock,
+                link,
+                new StreamRouter(List.of(stream), DEADLINE_NANOS),
+                funder,
+                new RunnerUpDelay(wallet, clock, DEADLINE_NANOS),
+                reporter,
+                log);
+        while (!funder.hasGrantBurst()) {
+            wallet.reserve.recordOffer(true);
+        }
+    }
+
+    @Test
+    void requestsTheGrantAfterTheSyncAndBidsWithoutAnother() {
+        receiveOffer();
+        advanceMillis(1);
+        assertThat(leader.takeMessages(GrantBatch.class)).isEmpty();
+
+        finishSync();
+        assertThat(leader.takeMessages(GrantBatch.class)).hasSize(1);
+        assertThat(answers).isEmpty();
+
+        receiveGrant(WINNER);
+        assertThat(answers).containsExactly("bid 0");
+        assertThat(logRecords).containsExactly("receipt 0", "sent");
+    }
+
+    @Test
+    void storesAnotherReceiptBeforeTheRunnerUpBids() {
+        receiveOffer();
+        finishSync();
+        receiveGrant(RUNNER_UP);
+        assertThat(answers).isEmpty();
+
+        finishSync();
+        assertThat(answers).containsExactly("bid 1");
+        assertThat(logRecords).containsExactly("receipt 0", "void", "receipt 1", "sent");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, bid 0", "1, timeout"})
+    void requestsNoGrantAfterASyncThatLeftNoTime(int reservedCampaignIndex, String expectedAnswer) {
+        wallet.creditAccount(wallet.getAccount(reservedCampaignIndex), PRICE);
+        receiveOffer();
+        advanceMillis(8);
+        finishSync();
+
+        assertThat(leader.takeMessages(GrantBatch.class)).isEmpty();
+        assertThat(answers).containsExactly(expectedAnswer);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, bid 0", "1, budget"})
+    void awaitsTheGrantUntilTheCutoff(int reservedCampaignIndex, String expectedAnswer) {
+        wallet.creditAccount(wallet.getAccount(reservedCampaignIndex), PRICE);
+        receiveOffer();
+        finishSync();
+        clock.advanceTime(Duration.ofNanos(8_999_000));
+        advanceMillis(0);
+        assertThat(answers).isEmpty();
+
+        clock.advanceTime(Duration.ofNanos(1000));
+        advanceMillis(0);
+        assertThat(answers).containsExactly(expectedAnswer);
+    }
+
+    @Test
+    void fundsTheRunnerUpOnceTheWalletIsSilentForADeadline() {
+        wallet.creditAccount(wallet.getAccount(RUNNER_UP), PRICE);
+        for (int count = 0; count < 2; count++) {
+            receiveOffer();
+            finishSync();
+            clock.advanceTime(Duration.ofNanos(8_600_000));
+            advanceMillis(0);
+        }
+        finishSync();
+
+        assertThat(answers).containsExactly("budget", "bid 1");
+    }
+
+    @Override
+    public void sendBids(String requestId, List<Bid> bids) {
+        answers.add("bid " + bids.getFirst().receipt().campaignIndex());
+    }
+
+    @Override
+    public void sendNoBid(NoBidReason reason) {
+        answers.add(reason.getHeaderValue());
+    }
+
+    @Override
+    public void sendRejection(String error) {
+        answers.add(error);
+    }
+
+    private void receiveOffer() {
+        pipeline.onRequest(new byte[0], clock.getNanos(), this);
+        pipeline.onReply(stream, new Offers("request", 0, List.of(createOffer()), 0));
+    }
+
+    private void finishSync() {
+        log.onSynced(logPosition);
+        pipeline.onLogSynced();
+        advanceMillis(0);
+    }
+
+    private void receiveGrant(int campaignIndex) {
+        pipeline.onGrantReply(createGrantReply(0, campaignIndex));
+        advanceMillis(0);
+    }
+
+    private void advanceMillis(int millis) {
+        clock.advanceTime(Duration.ofMillis(millis));
+        pipeline.runTimers(clock.getNanos());
+        pipeline.sendResponses();
+    }
+}
