@@ -37,7 +37,7 @@ final class RunnerUpDelay {
         this.wallet = wallet;
         this.clock = clock;
         this.delayNanos = Math.min(MAX_DELAY_NANOS, deadlineNanos * 3 / 10);
-        this.marginNanos = delayNanos / 3;
+        this.marginNanos = delayNanos / 6;
     }
 
     /** Must precede the {@link CellWallet}'s update, which would hide the campaigns from the bidders. */

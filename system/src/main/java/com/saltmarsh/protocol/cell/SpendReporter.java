@@ -23,6 +23,8 @@ final class SpendReporter {
     private static final long MIN_INTERVAL_NANOS = 25_000_000;
     /** A fence presumes every unreported bid of a quorum lease, so such a lease reports as often as it ticks. */
     private static final long QUORUM_INTERVAL_NANOS = Timeouts.TICK_NANOS;
+    /** A burst spends its unused grants sooner than the wallet could grant their money again, so a report waits for that. */
+    private static final long MAX_UNUSED_GRANT_WAIT_NANOS = 15_000_000;
     /** An election must not make every gateway unready at once. */
     private static final long MAX_ELECTION_NANOS = 2_000_000_000;
 
@@ -108,6 +110,9 @@ final class SpendReporter {
             return Long.MAX_VALUE;
         }
         long delayNanos = sendNanos + getIntervalNanos(phase, catalogVersion) - nowNanos;
+        if (!unusedGrants.isEmpty() && wallet.reserve.isActive()) {
+            delayNanos += MAX_UNUSED_GRANT_WAIT_NANOS;
+        }
         if (delayNanos > 0) {
             return delayNanos;
         }

@@ -3,6 +3,7 @@ package com.saltmarsh.protocol.cell;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.saltmarsh.protocol.message.CellMessage.CellPhase;
+import com.saltmarsh.protocol.message.CellMessage.CellReport;
 import com.saltmarsh.protocol.message.CellMessage.GrantBatch;
 import com.saltmarsh.protocol.message.CellMessage.ReportReply;
 import com.saltmarsh.protocol.message.StreamMessage.Offers;
@@ -110,6 +111,20 @@ class GrantBurstTest extends CellFixture implements Caller {
         finishSync();
 
         assertThat(answers).containsExactly("budget", "bid 1");
+    }
+
+    @Test
+    void delaysTheReportUntilUnusedGrantsAreSpent() {
+        unusedGrants.addGrant(stream.addOffer(createOffer()), WINNER, PRICE);
+        clock.advanceTime(Duration.ofMillis(25));
+        assertThat(reporter.sendReportIfDue(CellPhase.SERVING, 0, clock.getNanos()))
+                .isEqualTo(15_000_000);
+
+        leader.takeMessages(CellReport.class);
+        receiveOffer();
+        wallet.queueUrgentRefill(wallet.getAccount(WINNER));
+        reporter.sendReportIfDue(CellPhase.SERVING, 0, clock.getNanos());
+        assertThat(leader.takeMessages(CellReport.class)).hasSize(1);
     }
 
     @Override

@@ -143,6 +143,19 @@ class OfferFunderTest extends CellFixture {
         assertThat(throttle.isActive()).isEqualTo(expectedThrottled);
     }
 
+    @Test
+    void sendsThreeBatchesAtOnceAfterAPauseAndThenOnePerMillisecond() {
+        receiveOffer();
+        clock.advanceTime(Duration.ofMillis(20));
+        for (int count = 0; count < 50; count++) {
+            addOffer();
+            funder.sendBatchIfDue(clock.getNanos());
+            clock.advanceTime(Duration.ofNanos(100_000));
+        }
+
+        assertThat(leader.takeMessages(GrantBatch.class)).hasSize(1 + 3 + 4);
+    }
+
     private void receiveGrantBurst() {
         for (int count = 0; count < 16; count++) {
             receiveGrant(receiveOffer(), WINNER);
