@@ -11,6 +11,7 @@ import com.saltmarsh.node.bidder.BidderNode;
 import com.saltmarsh.node.bidder.BidderProcesses;
 import com.saltmarsh.node.bidder.IncarnationFile;
 import com.saltmarsh.node.warmup.WarmUp;
+import com.saltmarsh.os.CompilerPriority;
 import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.NodeInfo.Role;
@@ -86,6 +87,7 @@ final class BidderCommand implements Callable<Integer> {
         bidder.joinCluster();
         new WarmUp(context, warmUpLimit).warmBidder();
         bidder.setWarmingUp(false);
+        CompilerPriority.lowerPriority();
         process.awaitExit();
         return 0;
     }

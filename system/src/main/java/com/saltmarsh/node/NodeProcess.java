@@ -1,7 +1,6 @@
 package com.saltmarsh.node;
 
 import com.saltmarsh.http.HttpBinding;
-import com.saltmarsh.os.CompilerPriority;
 import com.saltmarsh.security.ClusterTls;
 import com.saltmarsh.security.TokenStore;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -68,7 +67,7 @@ public final class NodeProcess {
 
     /** Ends the start of the node, and blocks for the life of the process. */
     public void awaitExit() throws InterruptedException {
-        CompilerPriority.lowerPriority();
+
         LOG.info(
                 "Started name={} pid={} http_url={}",
                 options.getName(),

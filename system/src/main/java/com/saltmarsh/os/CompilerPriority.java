@@ -9,7 +9,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The priority of the JVM's optimizing compiler, which needs seconds of CPU time after a warm-up. On a host with many
- * nodes, it would otherwise delay bids and Raft heartbeats. See journal/stalls.md.
+ * bidders, it would otherwise delay bids and Raft heartbeats. A starved compiler can block its own event loop, which hedging
+ * covers only for a bidder. See journal/stalls.md.
  */
 public final class CompilerPriority {
     private static final Logger LOG = LoggerFactory.getLogger(CompilerPriority.class);
