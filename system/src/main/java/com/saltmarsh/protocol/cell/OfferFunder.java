@@ -311,9 +311,11 @@ final class OfferFunder {
     }
 
     /**
-     * Funds each offer whose grant is overdue from the cell's slices, so that a slow wallet does not cost the whole bid. Returns the delay until the next offer is due.
+     * Funds each offer whose grant is overdue from the cell's slices, so that a slow wallet does not cost the whole bid.
+     * Returns the delay until the next offer is due.
      *
-     * @param storeNanos the time to keep for storing a receipt. An offer with a stored receipt keeps it only while grants are unlikely to come, because only a runner-up needs another receipt.
+     * @param storeNanos the time to keep for storing a receipt, within a quarter of the request's timeout. An offer with
+     *     a stored receipt needs it only for a runner-up, and keeps it only while grants are unlikely to come.
      */
     long fundOverdueOffers(long nowNanos, long storeNanos, Consumer<PendingRequest> continuation) {
         for (; !fallbackQueue.isEmpty(); fallbackQueue.remove()) {
@@ -325,7 +327,9 @@ final class OfferFunder {
             boolean needsStoreTime = pending.receipt == null
                     || throttle.hasRepeatedLateGrants()
                     || batcher.getWaitNanos(nowNanos) > deadlineNanos;
-            long delayNanos = awaited.request().cutoffNanos - nowNanos - (needsStoreTime ? storeNanos : 0);
+            long delayNanos = awaited.request().cutoffNanos
+                    - nowNanos
+                    - (needsStoreTime ? Math.min(storeNanos, awaited.request().getTimeoutNanos() / 4) : 0);
             if (delayNanos > 0) {
                 return delayNanos;
             }

@@ -67,6 +67,14 @@ final class PendingRequest {
         return nowNanos - arrivalNanos < timeoutNanos - getMarginNanos() / 5;
     }
 
+    boolean hasTimeForGrant(long nowNanos) {
+        return cutoffNanos - nowNanos > getMarginNanos();
+    }
+
+    long getTimeoutNanos() {
+        return timeoutNanos;
+    }
+
     RequestStage getStage() {
         if (offers.isEmpty()) {
             return RequestStage.BIDDER;

@@ -270,7 +270,7 @@ final class RequestPipeline {
         averageStoreNanos += (nowNanos - request.appendNanos - averageStoreNanos) / 64;
         if (request.awaitedGrantCount == 0) {
             queueResponse(request);
-        } else if (request.cutoffNanos - nowNanos > deadlineNanos / 10) {
+        } else if (request.hasTimeForGrant(nowNanos)) {
             requestGrants(request);
         } else {
             funder.fundWithoutGrants(request);
@@ -347,10 +347,8 @@ final class RequestPipeline {
     /** Runs the timers, and returns the delay until the next one. */
     long runTimers(long nowNanos) {
         // The lower bound covers this timer's own delay, which on a fast disk exceeds the time of a sync.
-        long storeNanos = Math.clamp(
-                Math.max(2 * averageStoreNanos, deadlineNanos - GRANT_TIMEOUT_NANOS),
-                deadlineNanos / 20,
-                deadlineNanos / 4);
+        long storeNanos =
+                Math.max(Math.max(2 * averageStoreNanos, deadlineNanos - GRANT_TIMEOUT_NANOS), deadlineNanos / 20);
         long delayNanos = funder.fundOverdueOffers(nowNanos, storeNanos, this::recordReceipts);
         delayNanos = Math.min(delayNanos, expireRequests(cutoffQueue, nowNanos));
         delayNanos = Math.min(delayNanos, expireRequests(earlyCutoffQueue, nowNanos));

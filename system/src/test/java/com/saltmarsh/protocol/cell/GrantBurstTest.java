@@ -22,6 +22,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class GrantBurstTest extends CellFixture implements Caller {
     private final List<String> answers = new ArrayList<>();
     private RequestPipeline pipeline;
+    private int tmaxMillis;
 
     @BeforeEach
     void startBurst() {
@@ -58,6 +59,16 @@ class GrantBurstTest extends CellFixture implements Caller {
         receiveGrant(WINNER);
         assertThat(answers).containsExactly("bid 0");
         assertThat(logRecords).containsExactly("receipt 0", "sent");
+    }
+
+    @Test
+    void requestsAGrantWithinATmaxFarBelowTheDeadline() {
+        tmaxMillis = 1;
+        receiveOffer();
+        finishSync();
+        receiveGrant(WINNER);
+
+        assertThat(answers).containsExactly("bid 0");
     }
 
     @Test
@@ -144,7 +155,7 @@ class GrantBurstTest extends CellFixture implements Caller {
 
     private void receiveOffer() {
         pipeline.onRequest(new byte[0], clock.getNanos(), this);
-        pipeline.onReply(stream, new Offers("request", 0, List.of(createOffer()), 0));
+        pipeline.onReply(stream, new Offers("request", tmaxMillis, List.of(createOffer()), 0));
     }
 
     private void finishSync() {

@@ -14,6 +14,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class OfferFunderTest extends CellFixture {
+    private PendingRequest request;
+
     @Test
     void fundsOneOtherOfferWithTheGrantOfAVoidOffer() {
         PendingOffer first = receiveOffer();
@@ -56,7 +58,7 @@ class OfferFunderTest extends CellFixture {
         funder.voidOffer(first);
         wallet.creditAccount(wallet.getAccount(WINNER), PRICE);
 
-        funder.fundOverdueOffers(clock.getNanos(), DEADLINE_NANOS, _ -> {});
+        fundOverdueOffers();
 
         assertThat(second.funding.source()).isEqualTo(FundingSource.CELL);
     }
@@ -64,7 +66,7 @@ class OfferFunderTest extends CellFixture {
     @Test
     void requestsAGrantForAnOverdueOfferThatNoSliceCanFund() {
         addOffer();
-        funder.fundOverdueOffers(clock.getNanos(), DEADLINE_NANOS, _ -> {});
+        fundOverdueOffers();
 
         funder.sendBatchIfDue(clock.getNanos());
 
@@ -79,7 +81,7 @@ class OfferFunderTest extends CellFixture {
         PendingOffer timely = receiveOffer();
         receiveGrant(timely, WINNER);
         PendingOffer overdue = receiveOffer();
-        funder.fundOverdueOffers(clock.getNanos(), DEADLINE_NANOS, _ -> {});
+        fundOverdueOffers();
 
         assertThat(timely.funding.source()).isEqualTo(FundingSource.ON_DEMAND);
         assertThat(overdue.funding.source()).isEqualTo(FundingSource.CELL);
@@ -134,7 +136,7 @@ class OfferFunderTest extends CellFixture {
         for (int count = 0; count < 8; count++) {
             PendingOffer pending = receiveOffer();
             clock.advanceTime(Duration.ofMillis(waitMillis));
-            funder.fundOverdueOffers(clock.getNanos(), DEADLINE_NANOS, _ -> {});
+            fundOverdueOffers();
             funder.voidOffer(pending);
             clock.advanceTime(Duration.ofMillis(10));
             throttle.onWalletReply();
@@ -156,6 +158,20 @@ class OfferFunderTest extends CellFixture {
         assertThat(leader.takeMessages(GrantBatch.class)).hasSize(1 + 3 + 4);
     }
 
+    @Test
+    void keepsAtMostAQuarterOfTheTimeoutForARunnerUp() {
+        wallet.creditAccount(wallet.getAccount(RUNNER_UP), PRICE);
+        receiveOffer();
+
+        assertThat(funder.fundOverdueOffers(request.arrivalNanos, 10 * DEADLINE_NANOS, _ -> {}))
+                .isEqualTo(6_500_000);
+    }
+
+    /** Runs the timer just before the cutoff of the latest request. */
+    private void fundOverdueOffers() {
+        funder.fundOverdueOffers(request.cutoffNanos - 1, DEADLINE_NANOS, _ -> {});
+    }
+
     private void receiveGrantBurst() {
         for (int count = 0; count < 16; count++) {
             receiveGrant(receiveOffer(), WINNER);
@@ -164,7 +180,7 @@ class OfferFunderTest extends CellFixture {
 
     private PendingOffer addOffer() {
         PendingOffer pending = stream.addOffer(createOffer());
-        var request = new PendingRequest(new byte[0], clock.getNanos(), DEADLINE_NANOS, null);
+        request = new PendingRequest(new byte[0], clock.getNanos(), DEADLINE_NANOS, null);
         request.offers = List.of(pending);
         funder.fundOffer(request, pending);
         funder.requestGrants(request);
