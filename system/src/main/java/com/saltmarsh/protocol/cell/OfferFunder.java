@@ -34,6 +34,9 @@ final class OfferFunder {
     /** A grant that arrives within this time after the deadline can still fund another offer. */
     private static final long MAX_REUSABLE_DELAY_NANOS = 100_000_000;
 
+    /** The offers that a stalled disk releases have no time to wait for a batch interval. */
+    private static final int MAX_CONSECUTIVE_BATCHES = 3;
+
     private record AwaitedGrant(PendingRequest request, PendingOffer pending, GrantRequest message) {
         boolean isObsolete() {
             return pending.decided || !pending.awaitingGrant;
@@ -80,6 +83,8 @@ final class OfferFunder {
         this.minLateWaitNanos = deadlineNanos / 4;
         this.batcher = new WalletBatcher<>(
                 link,
+                WalletBatcher.MIN_INTERVAL_NANOS,
+                MAX_CONSECUTIVE_BATCHES,
                 deadlineNanos + MAX_REUSABLE_DELAY_NANOS,
                 (batchId, items) -> new GrantBatch(leaseId, batchId, deadlineNanos, markSent(items)));
     }

@@ -93,6 +93,7 @@ final class RequestPipeline {
         this.pendingBatcher = new WalletBatcher<>(
                 link,
                 Math.min(deadlineNanos / 20, MAX_PENDING_INTERVAL_NANOS),
+                /* burstSize= */ 1,
                 deadlineNanos,
                 (batchId, requests) -> new PendingBatch(
                         leaseId,

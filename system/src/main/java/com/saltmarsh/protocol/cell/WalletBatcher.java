@@ -10,10 +10,7 @@ import java.util.function.Predicate;
 
 /** Sends items to the wallet in numbered batches, on average at most one new batch per interval. */
 final class WalletBatcher<T> {
-    private static final long MIN_INTERVAL_NANOS = 1_000_000;
-
-    /** The batches that may follow each other at once after a pause, in which their items have lost time. */
-    private static final int BURST_SIZE = 3;
+    static final long MIN_INTERVAL_NANOS = 1_000_000;
 
     /** Creates the message of one batch. */
     interface Encoder<T> {
@@ -25,17 +22,16 @@ final class WalletBatcher<T> {
     private final WalletLink wallet;
     private final Encoder<T> encoder;
     private final long intervalNanos;
+    private final int burstSize;
     private final long timeoutNanos;
     private final NavigableMap<Long, Batch<T>> unanswered = new TreeMap<>();
     private List<T> queued = new ArrayList<>();
     private long lastBatchId;
     private long nextSendNanos;
 
-    WalletBatcher(WalletLink wallet, long timeoutNanos, Encoder<T> encoder) {
-        this(wallet, MIN_INTERVAL_NANOS, timeoutNanos, encoder);
-    }
-
-    WalletBatcher(WalletLink wallet, long intervalNanos, long timeoutNanos, Encoder<T> encoder) {
+    /** After a pause, {@code burstSize} batches may follow each other at once. */
+    WalletBatcher(WalletLink wallet, long intervalNanos, int burstSize, long timeoutNanos, Encoder<T> encoder) {
+        this.burstSize = burstSize;
         this.wallet = wallet;
         this.intervalNanos = Math.max(MIN_INTERVAL_NANOS, intervalNanos);
         this.timeoutNanos = timeoutNanos;
@@ -84,7 +80,7 @@ final class WalletBatcher<T> {
         while (getWaitNanos(nowNanos) > timeoutNanos) {
             unanswered.pollFirstEntry();
         }
-        nextSendNanos = nowNanos + intervalNanos + Math.clamp(delayNanos, (1 - BURST_SIZE) * intervalNanos, 0);
+        nextSendNanos = nowNanos + intervalNanos + Math.clamp(delayNanos, (1 - burstSize) * intervalNanos, 0);
         unanswered.put(++lastBatchId, new Batch<>(nowNanos, queued));
         wallet.send(encoder.createMessage(lastBatchId, queued));
         queued = new ArrayList<>();
