@@ -255,7 +255,7 @@ medians of eight alternating seconds:
 | Background threads on one CPU | 2.6% | no |
 | ... and a CPU for each gateway | 1.0% | no |
 | A CPU for each gateway, and one for each bidder and log writer | 0.58% | yes |
-| ... and a low priority for background threads | 0.41% | for compilers and collectors |
+| ... and a low priority for background threads | 0.41% | for bidders' compilers; [not for others](stalls.md#event-loops-wait-for-compilers) |
 | ... and real-time priority for log writers | 0.43% | no |
 
 Real-time priority for the event loops was worse than none: 1.7% against 0.8% at 55,000 requests/s.
@@ -269,6 +269,8 @@ Real-time priority for the event loops was worse than none: 1.7% against 0.8% at
 | Bidder with 2 MB of young space | 22.8 µs | 23.4 µs | no |
 | Signatures beside their postings (`experiments/inline-signatures.patch`, for commit `9c95fbf`), although loading them was 9% of the profile | 22.1 µs | 22.2 µs | no |
 | Gateway with generational Shenandoah and huge pages; with the pooled allocator; without Netty's checks and recycler | 37.4 µs | 38.7; 37.9; 37.5 µs | no |
+| Seven cells on 8 CPUs, each with its loop, log writer and bidder on one CPU, so that no wake-up crosses CPUs | 63 µs | 57-65 µs, saturated | no: the other threads overloaded the last CPU |
+| Backup batches every 100 ms instead of 40: the gateways' and bidders' background threads | 4.3 µs | 3.1 µs | no: within the noise |
 | One Jackson factory for the warm-up and real requests | not timed | | yes |
 
 ## Open

@@ -161,3 +161,68 @@ as 100 bidders exited on the CPUs of the Raft threads, and the scale-out outlast
 Answered grants were committed by a 10 ms timer, so up to 100 times a second. They now share the commit of the next other
 command, at the latest their cell's report, or are committed when more than 64 have accumulated. The CPU time that this saves
 was not measured.
+
+Letting four reports share a commit (`experiments/report-group-commit.patch`, for commit `590bf78`) was not kept. Under Zipf
+demand a cell reports only 12 times a second, and the wallets took 10.6 µs per request instead of 11.8. Two real cascades
+missed 0.04% with it and 0.09% and 0.35% without, but with less steal time. Simulated misses under short stalls rose by 39%.
+
+## The receipt before the grant
+
+A trace of each request's stages showed that the largest groups of misses on a busy host followed a sync of 6 to 10 ms **on
+all gateways at once**, since they share a disk. The simulator's disks stall independently, which had hidden this. Granted
+money waited for the disk, some of it timed out, and the wallet meanwhile funded runners-up.
+
+The grant is now the last step. The receipt names the predicted winner, and a wrong one is voided and replaced. Every reader
+of the log already handled that sequence, so the format is unchanged. A receipt that lists all candidates would save the
+second sync, but needs a new format. The fault simulator catches a missing replacement, and an unsynced one, within 40 seeds.
+
+Misses in six simulated cascades of 160,000 requests with short stalls, each row on top of the previous:
+
+| Change | Misses | Timeouts |
+|---|---|---|
+| Before | 558 | 1,535 |
+| The receipt first, which leaves a stalled wallet less time | 953 | 1,466 |
+| A stored offer awaits its grant until the cutoff | 228 | 1,757 |
+| Overdue offers are handled in the order of their cutoffs | 172 | 1,782 |
+| Three batches may follow a pause at once | 155 | 1,558 |
+
+A first version of the third row had 133 misses. It funded a runner-up too late to store it, so its misses were merely
+answered `timeout`. Both columns must be read together.
+
+Real cascades with 16 bidders, as misses in % (worst campaign). The versions did not alternate, so rows pair runs with similar
+steal time.
+
+| Cascade | Steal time, cores | Before | After |
+|---|---|---|---|
+| The cluster's first | 3.2 and 3.5 | 8.2 (95) | 0.78 (42) |
+| Its second | 2.8 and 2.6 | 1.07 (83) | 0.069 (12) |
+
+Later runs missed 0.02 to 0.35% at 1.8 to 2.9 cores of steal time once warm, and 1.9 to 2.5% above 3.5 cores. A burst's
+throttle now needs 12 late samples instead of 4: one run at 5.5 cores had missed 25% while throttled, and none has been
+throttled since. Most remaining misses are `budget` answers, for offers that were stored at an age of 7 to 8 ms.
+
+At full size most predictions are wrong, and the second sync reordered bids: 169 to 234 misses in 3 s. Letting runners-up wait
+until 0.5 ms before the cutoff, instead of 1 ms, removed those. Predicting only while few grants are refused was no better
+(`experiments/adaptive-prediction.patch`, for commit `590bf78`).
+
+New seeds also exposed an older defect, with 4,820 misses in one of four. Cells prefer a campaign's reserve to the next one's
+grants, and reported those unused grants at the same instant, so over 5% of a small budget was in transit for 20 ms. A
+report now waits for them to be spent, a rule that the first table had dismissed. Eight seeds then had 3 misses in all.
+
+Fewer syncs did not shorten the stalls. At 20,000 requests/s on eight gateways, intervals of 1.2 and 2 ms, or syncs at common
+instants, cut the disk's operations by 40 to 55%, and raised the answers over 6 ms. Busy loops at idle priority on every CPU cut
+the steal time from 2.9-5.5 cores to 0.3-1.0, and the answers over 8 ms by 41 to 89%. So most steal time is the host's delay in
+waking a halted CPU. No published figure uses such loops.
+
+## Event loops wait for compilers
+
+A cluster's first cascade had stalls of 10 to 76 ms in the wallet's loop, without a CPU sample. Stacks at context switches
+showed the loop in `CompileBroker::compile_method`: on the queue's lock, or in `pthread_cond_broadcast`. Queuing a compilation
+can wait until a compiler thread has run, and I had given those threads a low priority and four CPUs for all nodes.
+
+| Compilers of gateways and wallets | Longest such wait, ms | Kept |
+|---|---|---|
+| Nice 10, on the CPUs of every node's background threads | 42 | |
+| `SCHED_IDLE`, on their own loop's CPU | 267, and leases were fenced | no |
+| No optimizing compiler in wallets | 4 | no: the median grant of a full-size cascade took 4.5 ms instead of 0.9 |
+| Normal priority, two threads in a wallet, and separate CPUs for each role | 5 | yes |
