@@ -23,6 +23,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.Lock;
+import java.util.stream.Stream;
 
 /** Configures a JRaft node, and confines the use of its internals to one class. */
 final class JRaftNode {
@@ -188,22 +189,16 @@ final class JRaftNode {
         return result;
     }
 
-    /** Starts a transfer to {@code target}, or if that is empty, to a live follower. */
-    void transferLeadership(String target) {
+    /** Starts a transfer to {@code target}. If that is empty, a live follower is chosen, from {@code preferredPeers} first. */
+    void transferLeadership(String target, List<String> preferredPeers) {
         List<PeerId> alivePeers = node.listAlivePeers();
-        PeerId peerId;
-        if (!target.isEmpty()) {
-            peerId = RaftAddresses.toPeerId(target);
-        } else if (alivePeers.size() > 1
-                && alivePeers.size() == node.listPeers().size()) {
-            peerId = PeerId.ANY_PEER;
-        } else {
-            // ANY_PEER selects the longest log, which in an idle group can belong to a dead follower.
-            peerId = alivePeers.stream()
-                    .filter(peer -> !peer.equals(node.getServerId()))
-                    .findAny()
-                    .orElseThrow(() -> new RaftRequestException(RaftError.EINVAL, "no follower is alive"));
-        }
+        // ANY_PEER selects the longest log, which in an idle group can belong to a dead follower.
+        PeerId peerId = target.isEmpty()
+                ? Stream.concat(preferredPeers.stream().map(RaftAddresses::toPeerId), alivePeers.stream())
+                        .filter(peer -> alivePeers.contains(peer) && !peer.equals(node.getServerId()))
+                        .findFirst()
+                        .orElseThrow(() -> new RaftRequestException(RaftError.EINVAL, "no follower is alive"))
+                : RaftAddresses.toPeerId(target);
         Status status = node.transferLeadershipTo(peerId);
         if (!status.isOk()) {
             throw new RaftRequestException(status);

@@ -148,7 +148,7 @@ public final class RaftLog implements AutoCloseable {
             return;
         }
         try {
-            replica.awaitNode().transferLeadership("");
+            replica.transferLeadership("");
         } catch (RaftRequestException | IllegalStateException exception) {
             LOG.info("The leadership is not transferred: {}", exception.getMessage());
             return;

@@ -39,6 +39,7 @@ final class Replica {
     private final Executor blockingExecutor;
     private final Logger logger;
     private final VoteFilter voteFilter;
+    private final SuccessorSelector successors = new SuccessorSelector();
     private final Map<String, ReplicaStatus> lastStatusByAddress = new ConcurrentHashMap<>();
     private volatile List<ReplicaStatus> reachableReplicas = List.of();
     private volatile @Nullable Member member;
@@ -84,6 +85,9 @@ final class Replica {
             }
             ReplicaStatus local = readStatus();
             publishStatuses(local, replies);
+            successors.recordProbe(replies.stream()
+                    .collect(Collectors.toMap(
+                            ReplicaStatus::address, reply -> reply.lastLogId().index(), Math::max)));
             if (System.nanoTime() - lastWarningNanos > WARNING_INTERVAL_NANOS) {
                 lastWarningNanos = System.nanoTime();
                 logWarnings(local, replies);
@@ -101,6 +105,11 @@ final class Replica {
     /** Waits for {@link #startNode}, during which the only member of a group already elects itself. */
     synchronized JRaftNode awaitNode() {
         return Objects.requireNonNull(member).node();
+    }
+
+    /** Starts a transfer to {@code target}, or if that is empty, to a live follower. */
+    void transferLeadership(String target) {
+        awaitNode().transferLeadership(target, successors.listSuccessors());
     }
 
     @Nullable
@@ -150,7 +159,7 @@ final class Replica {
                             aliveReplicas)
                     .join();
         } else if (type == RequestType.TRANSFER_LEADERSHIP) {
-            node.transferLeadership(new String(body, StandardCharsets.UTF_8));
+            transferLeadership(new String(body, StandardCharsets.UTF_8));
         } else {
             logger.warn("An operator overrode the vote filter, which had awaitedPeers={}", voteFilter.awaitedPeers());
             voteFilter.override(readStatus(), probePeers());
