@@ -234,3 +234,12 @@ of the samples to 1.6%. A cache of parsed amounts showed no clear gain, and was 
 | The same, with `-Xms1536m` for the wallet; not adopted | 3.7, 2.4, 3.1, 5.8 |
 
 The gain was within the noise, so Commons CSV reads the table again, and only the skipped check remains.
+
+## A cold successor
+
+`quorum-rolling-restart` failed with 38 timeouts on commit `3548ca2`. I blamed the new bursts of pending batches, and
+removed them; it then failed with 4. In both runs the timeouts came within 2 s of a transfer to the replica that had started
+0.2 s earlier. JRaft chooses the longest log, which favours neither follower.
+
+The leader now prefers the follower that has answered its probes longest, unless it lags. All 56 scenarios then passed, on
+commit `6301d26`. That is one run, and the scenario had passed before without this rule, so its gain is not proven.

@@ -197,9 +197,11 @@ steal time.
 | The cluster's first | 3.2 and 3.5 | 8.2 (95) | 0.78 (42) |
 | Its second | 2.8 and 2.6 | 1.07 (83) | 0.069 (12) |
 
-Later runs missed 0.02 to 0.35% at 1.8 to 2.9 cores of steal time once warm, and 1.9 to 2.5% above 3.5 cores. A burst's
+Later runs missed 0.02 to 0.35% at 1.8 to 2.9 cores of steal time once warm, and 1.9 to 2.5% above 3.5 cores. First cascades of 4 s, with
+the final compiler settings, still missed 0.4 and 1.4% at 2 cores. A burst's
 throttle now needs 12 late samples instead of 4: one run at 5.5 cores had missed 25% while throttled, and none has been
-throttled since. Most remaining misses are `budget` answers, for offers that were stored at an age of 7 to 8 ms.
+throttled since. With 100 bidders on a quiet host, a cluster's first cascade had one group of 96 misses, in which
+73 prices of one campaign arrived 7 ms late. That fits a stalled gateway, but the run was not traced. On busy hosts, most remaining misses are `budget` answers, for offers that were stored at an age of 7 to 8 ms.
 
 At full size most predictions are wrong, and the second sync reordered bids: 169 to 234 misses in 3 s. Letting runners-up wait
 until 0.5 ms before the cutoff, instead of 1 ms, removed those. Predicting only while few grants are refused was no better

@@ -26,7 +26,6 @@ final class ComparisonOptions {
     @Option(names = "--systems", split = ",", paramLabel = "NAME", description = "Any of the default systems.")
     List<SystemKind> systems = List.of(SystemKind.values());
 
-    /** On 8 CPUs, pinning helps the peer and not Saltmarsh. See journal/central-counter-peer.md. */
     @Option(
             names = "--pinned",
             split = ",",

@@ -339,7 +339,6 @@ final class OfferFunder {
                 return delayNanos;
             }
             int localIndex = findLocalCandidate(pending);
-
             if (getAgeNanos(awaited) - pending.grantSendAgeNanos >= minLateWaitNanos) {
                 throttle.recordLateGrant();
             }

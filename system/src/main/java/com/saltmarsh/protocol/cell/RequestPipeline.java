@@ -315,7 +315,6 @@ final class RequestPipeline {
         if (bids.isEmpty()) {
             // Every winner was paused while its receipt was being stored, and a runner-up may still be eligible.
             request.offers = List.of();
-
             retryRequest(request, NoBidReason.BUDGET);
             return;
         }
