@@ -18,6 +18,7 @@ final class ActiveLease {
     final LeaseLog log;
     final SpendReporter reporter;
     final StreamRouter router;
+    final ReceiptRecorder recorder;
     final RequestPipeline pipeline;
     final StreamTable streamTable;
 
@@ -43,28 +44,24 @@ final class ActiveLease {
         this.config = config;
         this.clock = clock;
         this.catalog = catalog;
+        long deadlineNanos = config.deadline().toNanos();
         List<BidderStream> streams = new ArrayList<>();
         ticker = new Ticker(clock);
         wallet = new CellWallet(ticker);
         log = new LeaseLog(id, receiptLog, ticker);
         throttle = new GrantThrottle(ticker, clock, wallet.reserve::isActive);
-        runnerUpDelay = new RunnerUpDelay(wallet, clock, config.deadline().toNanos());
+        runnerUpDelay = new RunnerUpDelay(wallet, clock, deadlineNanos);
         var planner = new AdvancePlanner(wallet, throttle, clock);
         var unusedGrants = new UnusedGrants(wallet);
         reporter = new SpendReporter(id, config, clock, link, wallet, unusedGrants, planner, log, streams);
-        router = new StreamRouter(streams, config.deadline().toNanos());
-        var funder = new OfferFunder(
-                id,
-                wallet,
-                unusedGrants,
-                throttle,
-                planner,
-                reporter,
-                link,
-                ticker,
-                clock,
-                config.deadline().toNanos());
-        pipeline = new RequestPipeline(id, config, clock, link, router, funder, runnerUpDelay, reporter, log);
+        router = new StreamRouter(streams, deadlineNanos);
+        var selector = new CandidateSelector(wallet, ticker);
+        var funder = new OfferFunder(wallet, selector, unusedGrants, throttle, planner, reporter, ticker);
+        var grants =
+                new GrantRequester(id, funder, selector, wallet.reserve, throttle, planner, link, clock, deadlineNanos);
+        recorder = new ReceiptRecorder(id, config, clock, link, log, selector);
+        pipeline = new RequestPipeline(
+                deadlineNanos, clock, router, funder, grants, recorder, runnerUpDelay, reporter, log);
         streamTable = new StreamTable(streams, wallet, pipeline, log, ticker, listener);
         for (int campaignIndex = 0; campaignIndex < catalog.size(); campaignIndex++) {
             if (catalog.getEntry(campaignIndex).revision() != 0) {

@@ -104,7 +104,7 @@ public final class Cell implements ProtocolNode {
         if (lease != null) {
             link.send(new CellHello(link.getTerm(), config.terms(), lease.id));
             lease.reporter.resendReport();
-            lease.pipeline.resendPendingReceipts();
+            lease.recorder.resendPendingReceipts();
         } else if (!draining) {
             link.send(new CellHello(link.getTerm(), config.terms(), 0));
         }

@@ -1,7 +1,9 @@
 package com.saltmarsh.protocol.cell;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A bid request from its arrival until its answer. */
@@ -26,7 +28,6 @@ final class PendingRequest {
     /** The offers that are being funded or recorded; empty while the request waits for a bidder. */
     List<PendingOffer> offers = List.of();
 
-    int awaitedGrantCount;
     /** The stores that have yet to confirm the receipts: the disk and, under quorum durability, the ledger. */
     int awaitedStoreCount;
 
@@ -82,7 +83,35 @@ final class PendingRequest {
         if (awaitedStoreCount > 0) {
             return RequestStage.STORE;
         }
-        return awaitedGrantCount > 0 ? RequestStage.GRANT : RequestStage.RESPONSE;
+        return needsFunding() ? RequestStage.GRANT : RequestStage.RESPONSE;
+    }
+
+    boolean needsFunding() {
+        return hasOffer(PendingOffer::needsFunding);
+    }
+
+    boolean hasOffer(Predicate<PendingOffer> condition) {
+        for (int index = 0; index < offers.size(); index++) {
+            if (condition.test(offers.get(index))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    List<Caller.Bid> listBids() {
+        List<Caller.Bid> bids = new ArrayList<>(offers.size());
+        for (PendingOffer pending : offers) {
+            PendingOffer.Funding funding = pending.funding;
+            if (funding != null && pending.receipt != null) {
+                bids.add(new Caller.Bid(
+                        pending.receipt,
+                        funding.campaign(),
+                        pending.offer.candidates().get(funding.candidateIndex()),
+                        funding.source()));
+            }
+        }
+        return bids;
     }
 
     boolean isAnswered() {

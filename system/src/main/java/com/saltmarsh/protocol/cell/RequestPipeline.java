@@ -1,18 +1,14 @@
 package com.saltmarsh.protocol.cell;
 
 import com.saltmarsh.protocol.Clock;
-import com.saltmarsh.protocol.WalletLink;
 import com.saltmarsh.protocol.message.CellMessage.GrantReply;
 import com.saltmarsh.protocol.message.CellMessage.PendingAccepted;
-import com.saltmarsh.protocol.message.CellMessage.PendingBatch;
 import com.saltmarsh.protocol.message.StreamMessage.AuctionReply;
 import com.saltmarsh.protocol.message.StreamMessage.NoOffer;
 import com.saltmarsh.protocol.message.StreamMessage.Offers;
 import com.saltmarsh.protocol.message.StreamMessage.Rejection;
-import com.saltmarsh.protocol.model.LeaseTerms;
 import com.saltmarsh.protocol.model.NoBidReason;
 import com.saltmarsh.protocol.model.Offer;
-import com.saltmarsh.protocol.model.Receipt;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,12 +21,6 @@ final class RequestPipeline {
 
     /** Each response is a system call. Between these many, the event loop serves the bidders and the log. */
     private static final int MAX_RESPONSES_PER_POLL = 32;
-    /** Each batch of pending receipts costs a commit on every replica, so a longer deadline gets fewer batches. */
-    private static final long MAX_PENDING_INTERVAL_NANOS = 5_000_000;
-
-    /** A later grant is probably lost, so the rest of a long deadline is better spent on storing a runner-up's bid. */
-    private static final long GRANT_TIMEOUT_NANOS = 50_000_000;
-
     /** With fewer requests in flight, a delay would add few requests to a batch. */
     private static final int MIN_DELAYED_REQUESTS = 12;
 
@@ -39,23 +29,18 @@ final class RequestPipeline {
 
     private final Clock clock;
     private final long deadlineNanos;
-    private final boolean quorumDurability;
-    /** A commit of the grant or of the receipt leaves no time to replace a wrong prediction. */
-    private final boolean canPredictReceipts;
-
     private final StreamRouter router;
     private final OfferFunder funder;
+    private final GrantRequester grants;
+    private final ReceiptRecorder recorder;
     private final RunnerUpDelay runnerUpDelay;
     private final SpendReporter reporter;
     private final LeaseLog log;
-    private final WalletBatcher<PendingRequest> pendingBatcher;
     private final RequestHedger hedger;
     private final ArrayDeque<PendingRequest> cutoffQueue = new ArrayDeque<>();
     /** Requests whose {@code tmax} is below the gateway's deadline, which are also in {@link #cutoffQueue}. */
     private final PriorityQueue<PendingRequest> earlyCutoffQueue =
             new PriorityQueue<>((first, second) -> Long.signum(first.cutoffNanos - second.cutoffNanos));
-
-    private final ArrayDeque<PendingRequest> syncQueue = new ArrayDeque<>();
 
     /** Requests whose bids are stored and not sent yet. */
     private final ArrayDeque<PendingRequest> sendQueue = new ArrayDeque<>();
@@ -63,45 +48,29 @@ final class RequestPipeline {
     private final ShedQueue shedQueue = new ShedQueue();
 
     private final InFlightLimit inFlightLimit;
-    /** The moving average of the time from appending a receipt until its bid may be sent. */
-    private long averageStoreNanos;
-
     private int inFlightCount;
 
     RequestPipeline(
-            long leaseId,
-            CellConfig config,
+            long deadlineNanos,
             Clock clock,
-            WalletLink link,
             StreamRouter router,
             OfferFunder funder,
+            GrantRequester grants,
+            ReceiptRecorder recorder,
             RunnerUpDelay runnerUpDelay,
             SpendReporter reporter,
             LeaseLog log) {
         this.clock = clock;
-        this.deadlineNanos = config.deadline().toNanos();
-        this.quorumDurability = config.terms().durability() == LeaseTerms.Durability.QUORUM;
-        this.canPredictReceipts = !quorumDurability && config.terms().grantMode() == LeaseTerms.GrantMode.MEMORY;
+        this.deadlineNanos = deadlineNanos;
         this.router = router;
         this.funder = funder;
+        this.grants = grants;
+        this.recorder = recorder;
         this.runnerUpDelay = runnerUpDelay;
         this.reporter = reporter;
         this.log = log;
-
         this.hedger = new RequestHedger(router, funder::getCandidateLimit, deadlineNanos);
         this.inFlightLimit = new InFlightLimit(deadlineNanos);
-        this.pendingBatcher = new WalletBatcher<>(
-                link,
-                Math.min(deadlineNanos / 20, MAX_PENDING_INTERVAL_NANOS),
-                /* burstSize= */ 1,
-                deadlineNanos,
-                (batchId, requests) -> new PendingBatch(
-                        leaseId,
-                        batchId,
-                        requests.stream()
-                                .flatMap(request -> listBids(request).stream())
-                                .map(Caller.Bid::receipt)
-                                .toList()));
     }
 
     int getInFlightCount() {
@@ -110,7 +79,7 @@ final class RequestPipeline {
 
     boolean canDelayEvents() {
         return inFlightCount >= MIN_DELAYED_REQUESTS
-                && !funder.hasGrantBurst()
+                && !grants.hasGrantBurst()
                 && sendQueue.isEmpty()
                 && shedQueue.isEmpty()
                 && earlyCutoffQueue.isEmpty()
@@ -178,110 +147,61 @@ final class RequestPipeline {
         for (Offer offer : reply.offers()) {
             PendingOffer pending = stream.addOffer(offer);
             request.offers.add(pending);
-            funder.fundOffer(request, pending);
+            funder.fundOffer(pending);
         }
         // A burst can exhaust a campaign during one sync. Its grants come last, so that none waits for a stalled disk.
-        if (request.awaitedGrantCount == 0 || (canPredictReceipts && funder.hasGrantBurst())) {
-            recordReceipts(request);
-        } else {
-            requestGrants(request);
+        if (request.needsFunding() && !(recorder.canPredictReceipts && grants.hasGrantBurst())) {
+            grants.requestGrants(request);
         }
-    }
-
-    private void requestGrants(PendingRequest request) {
-        funder.requestGrants(request);
-        if (request.awaitedGrantCount == 0) {
+        if (recorder.canPredictReceipts || !request.needsFunding()) {
             recordReceipts(request);
         }
     }
 
     void onGrantReply(GrantReply reply) {
-        funder.onGrantReply(reply, this::recordReceipts);
+        grants.onGrantReply(reply, this::recordReceipts);
+    }
+
+    void onLogSynced() {
+        recorder.onLogSynced(this::onStored);
+    }
+
+    void onPendingAccepted(PendingAccepted accepted) {
+        recorder.onPendingAccepted(accepted, this::onStored);
     }
 
     private void recordReceipts(PendingRequest request) {
         recordReceipts(request, NoBidReason.BUDGET);
     }
 
+    /** Stores the receipts that {@code request} lacks, or else queues its response. */
     private void recordReceipts(PendingRequest request, NoBidReason failureReason) {
-        boolean hasOffer = false;
-        for (PendingOffer pending : request.offers) {
-            if (!pending.decided) {
-                hasOffer = true;
-                recordReceipt(request, pending);
-            }
+        if (request.awaitedStoreCount > 0) {
+            return; // The request continues when its predicted receipts are stored.
         }
-        if (!hasOffer) {
+        if (!request.hasOffer(pending -> !pending.decided)) {
             // The bidders now learn why the candidates were refused, so a second auction can find others.
             request.offers = List.of();
             retryRequest(request, failureReason);
             return;
         }
-        if (request.logPosition <= log.getSyncedPosition()) {
-            queueResponse(request);
-            return;
+        recorder.recordReceipts(request);
+        if (request.awaitedStoreCount == 0 && !runnerUpDelay.tryDelayResponse(request)) {
+            sendQueue.add(request);
         }
-        request.awaitedStoreCount = quorumDurability ? 2 : 1;
-        request.appendNanos = clock.getNanos();
-        syncQueue.add(request);
-        if (quorumDurability) {
-            pendingBatcher.addItem(request);
-        }
-    }
-
-    /** Keeps the receipt of a correct prediction, and replaces that of a wrong one. */
-    private void recordReceipt(PendingRequest request, PendingOffer pending) {
-        int candidateIndex =
-                pending.funding == null ? funder.predictCandidate(pending) : pending.funding.candidateIndex();
-        Receipt receipt = pending.offer.createReceipt(
-                pending.stream.id, request.requestId, candidateIndex, clock.getEpochMillis());
-        Receipt predicted = pending.receipt;
-        if (predicted != null) {
-            if (predicted.campaignIndex() == receipt.campaignIndex()
-                    && predicted.priceMicros() == receipt.priceMicros()) {
-                return;
-            }
-            log.appendOutcome(predicted, false);
-        }
-        pending.receipt = receipt;
-        pending.receiptPosition = log.appendReceipt(receipt);
-        request.logPosition = pending.receiptPosition;
-    }
-
-    void onLogSynced() {
-        while (!syncQueue.isEmpty() && syncQueue.getFirst().logPosition <= log.getSyncedPosition()) {
-            onStored(syncQueue.remove());
-        }
-    }
-
-    void onPendingAccepted(PendingAccepted accepted) {
-        pendingBatcher.takeBatch(accepted.batchId()).forEach(this::onStored);
-    }
-
-    /** A new leader never answers what its predecessor received. Recording a pending receipt twice has no effect. */
-    void resendPendingReceipts() {
-        pendingBatcher.resendBatches(clock.getNanos());
     }
 
     private void onStored(PendingRequest request) {
-        if (--request.awaitedStoreCount > 0 || request.isAnswered()) {
-            return;
-        }
-        long nowNanos = clock.getNanos();
-        averageStoreNanos += (nowNanos - request.appendNanos - averageStoreNanos) / 64;
-        if (request.awaitedGrantCount == 0) {
-            queueResponse(request);
-        } else if (request.hasTimeForGrant(nowNanos)) {
-            requestGrants(request);
-        } else {
-            funder.fundWithoutGrants(request);
-            recordReceipts(request, NoBidReason.TIMEOUT);
-        }
-    }
-
-    private void queueResponse(PendingRequest request) {
-        if (!runnerUpDelay.tryDelayResponse(request)) {
-            sendQueue.add(request);
+        if (!request.needsFunding()) {
+            recordReceipts(request);
+        } else if (!request.hasOffer(pending -> pending.awaitingGrant)) {
+            long nowNanos = clock.getNanos();
+            funder.fundStoredOffers(request, nowNanos);
+            if (request.needsFunding()) {
+                grants.requestGrants(request);
+            } else {
+                recordReceipts(request, request.hasTimeForGrant(nowNanos) ? NoBidReason.BUDGET : NoBidReason.TIMEOUT);
+            }
         }
     }
 
@@ -311,7 +231,7 @@ final class RequestPipeline {
     private void sendBids(PendingRequest request) {
         List<PendingOffer> offers = request.offers;
         offers.forEach(funder::voidIfPaused);
-        List<Caller.Bid> bids = listBids(request);
+        List<Caller.Bid> bids = request.listBids();
         if (bids.isEmpty()) {
             // Every winner was paused while its receipt was being stored, and a runner-up may still be eligible.
             request.offers = List.of();
@@ -346,17 +266,14 @@ final class RequestPipeline {
 
     /** Runs the timers, and returns the delay until the next one. */
     long runTimers(long nowNanos) {
-        // The lower bound covers this timer's own delay, which on a fast disk exceeds the time of a sync.
-        long storeNanos =
-                Math.max(Math.max(2 * averageStoreNanos, deadlineNanos - GRANT_TIMEOUT_NANOS), deadlineNanos / 20);
-        long delayNanos = funder.fundOverdueOffers(nowNanos, storeNanos, this::recordReceipts);
+        long delayNanos = grants.fundOverdueOffers(nowNanos, recorder.getAverageStoreNanos(), this::recordReceipts);
         delayNanos = Math.min(delayNanos, expireRequests(cutoffQueue, nowNanos));
         delayNanos = Math.min(delayNanos, expireRequests(earlyCutoffQueue, nowNanos));
         delayNanos = Math.min(delayNanos, hedger.hedgeLateRequests(nowNanos));
         delayNanos = Math.min(delayNanos, runnerUpDelay.releaseResponses(nowNanos, sendQueue));
         router.endBatch();
-        delayNanos = Math.min(delayNanos, funder.sendBatchIfDue(nowNanos));
-        return Math.min(delayNanos, pendingBatcher.sendBatchIfDue(nowNanos));
+        delayNanos = Math.min(delayNanos, grants.sendBatchIfDue(nowNanos));
+        return Math.min(delayNanos, recorder.sendBatchIfDue(nowNanos));
     }
 
     private long expireRequests(Queue<PendingRequest> queue, long nowNanos) {
@@ -417,20 +334,5 @@ final class RequestPipeline {
             inFlightLimit.recordAnswer(clock.getNanos() - request.arrivalNanos);
         }
         return request.takeCaller();
-    }
-
-    private static List<Caller.Bid> listBids(PendingRequest request) {
-        List<Caller.Bid> bids = new ArrayList<>(request.offers.size());
-        for (PendingOffer pending : request.offers) {
-            PendingOffer.Funding funding = pending.funding;
-            if (funding != null && pending.receipt != null) {
-                bids.add(new Caller.Bid(
-                        pending.receipt,
-                        funding.campaign(),
-                        pending.offer.candidates().get(funding.candidateIndex()),
-                        funding.source()));
-            }
-        }
-        return bids;
     }
 }

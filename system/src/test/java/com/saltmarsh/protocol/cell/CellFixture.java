@@ -31,6 +31,7 @@ abstract class CellFixture {
     final ManualClock clock = new ManualClock();
     final Ticker ticker = new Ticker(clock);
     final CellWallet wallet = new CellWallet(ticker);
+    final CandidateSelector selector = new CandidateSelector(wallet, ticker);
     final UnusedGrants unusedGrants = new UnusedGrants(wallet);
     final RecordingConnection leader = new RecordingConnection();
     final GrantThrottle throttle = new GrantThrottle(ticker, clock, wallet.reserve::isActive);
@@ -42,6 +43,7 @@ abstract class CellFixture {
     SpendReporter reporter;
     BidderStream stream;
     OfferFunder funder;
+    GrantRequester grants;
     long nextSequence;
 
     @BeforeEach
@@ -68,8 +70,9 @@ abstract class CellFixture {
         reporter = new SpendReporter(1, config, clock, link, wallet, unusedGrants, planner, log, List.of());
         stream = new BidderStream(1, log);
         wallet.addBidder(stream.slices);
-        funder = new OfferFunder(
-                1, wallet, unusedGrants, throttle, planner, reporter, link, ticker, clock, DEADLINE_NANOS);
+        funder = new OfferFunder(wallet, selector, unusedGrants, throttle, planner, reporter, ticker);
+        grants =
+                new GrantRequester(1, funder, selector, wallet.reserve, throttle, planner, link, clock, DEADLINE_NANOS);
     }
 
     Offer createOffer() {

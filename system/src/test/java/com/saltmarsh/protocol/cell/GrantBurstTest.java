@@ -5,43 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.saltmarsh.protocol.message.CellMessage.CellPhase;
 import com.saltmarsh.protocol.message.CellMessage.CellReport;
 import com.saltmarsh.protocol.message.CellMessage.GrantBatch;
-import com.saltmarsh.protocol.message.CellMessage.ReportReply;
-import com.saltmarsh.protocol.message.StreamMessage.Offers;
-import com.saltmarsh.protocol.model.Amounts;
-import com.saltmarsh.protocol.model.LeaseState;
-import com.saltmarsh.protocol.model.NoBidReason;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** The order of receipts and grants while most offers need a grant. */
-class GrantBurstTest extends CellFixture implements Caller {
-    private final List<String> answers = new ArrayList<>();
-    private RequestPipeline pipeline;
-    private int tmaxMillis;
-
+class GrantBurstTest extends PipelineFixture {
     @BeforeEach
     void startBurst() {
-        log.onSynced(logPosition);
-        reporter.sendReportIfDue(CellPhase.SERVING, 0, clock.getNanos());
-        reporter.tryAcceptReply(
-                new ReportReply(1, 1, LeaseState.OPEN, 0, 0, 0, new Amounts(), new Amounts(), List.of(), List.of()));
-        stream.state = BidderStream.State.READY;
-        pipeline = new RequestPipeline(
-                1,
-                config,
-                clock,
-                link,
-                new StreamRouter(List.of(stream), DEADLINE_NANOS),
-                funder,
-                new RunnerUpDelay(wallet, clock, DEADLINE_NANOS),
-                reporter,
-                log);
-        while (!funder.hasGrantBurst()) {
+        while (!grants.hasGrantBurst()) {
             wallet.reserve.recordOffer(true);
         }
     }
@@ -136,42 +110,5 @@ class GrantBurstTest extends CellFixture implements Caller {
         wallet.queueUrgentRefill(wallet.getAccount(WINNER));
         reporter.sendReportIfDue(CellPhase.SERVING, 0, clock.getNanos());
         assertThat(leader.takeMessages(CellReport.class)).hasSize(1);
-    }
-
-    @Override
-    public void sendBids(String requestId, List<Bid> bids) {
-        answers.add("bid " + bids.getFirst().receipt().campaignIndex());
-    }
-
-    @Override
-    public void sendNoBid(NoBidReason reason) {
-        answers.add(reason.getHeaderValue());
-    }
-
-    @Override
-    public void sendRejection(String error) {
-        answers.add(error);
-    }
-
-    private void receiveOffer() {
-        pipeline.onRequest(new byte[0], clock.getNanos(), this);
-        pipeline.onReply(stream, new Offers("request", tmaxMillis, List.of(createOffer()), 0));
-    }
-
-    private void finishSync() {
-        log.onSynced(logPosition);
-        pipeline.onLogSynced();
-        advanceMillis(0);
-    }
-
-    private void receiveGrant(int campaignIndex) {
-        pipeline.onGrantReply(createGrantReply(0, campaignIndex));
-        advanceMillis(0);
-    }
-
-    private void advanceMillis(int millis) {
-        clock.advanceTime(Duration.ofMillis(millis));
-        pipeline.runTimers(clock.getNanos());
-        pipeline.sendResponses();
     }
 }

@@ -68,7 +68,7 @@ class OfferFunderTest extends CellFixture {
         addOffer();
         fundOverdueOffers();
 
-        funder.sendBatchIfDue(clock.getNanos());
+        grants.sendBatchIfDue(clock.getNanos());
 
         assertThat(leader.takeMessages(GrantBatch.class)).hasSize(1);
     }
@@ -151,7 +151,7 @@ class OfferFunderTest extends CellFixture {
         clock.advanceTime(Duration.ofMillis(20));
         for (int count = 0; count < 50; count++) {
             addOffer();
-            funder.sendBatchIfDue(clock.getNanos());
+            grants.sendBatchIfDue(clock.getNanos());
             clock.advanceTime(Duration.ofNanos(100_000));
         }
 
@@ -163,13 +163,13 @@ class OfferFunderTest extends CellFixture {
         wallet.creditAccount(wallet.getAccount(RUNNER_UP), PRICE);
         receiveOffer();
 
-        assertThat(funder.fundOverdueOffers(request.arrivalNanos, 10 * DEADLINE_NANOS, _ -> {}))
+        assertThat(grants.fundOverdueOffers(request.arrivalNanos, 10 * DEADLINE_NANOS, _ -> {}))
                 .isEqualTo(6_500_000);
     }
 
     /** Runs the timer just before the cutoff of the latest request. */
     private void fundOverdueOffers() {
-        funder.fundOverdueOffers(request.cutoffNanos - 1, DEADLINE_NANOS, _ -> {});
+        grants.fundOverdueOffers(request.cutoffNanos - 1, DEADLINE_NANOS, _ -> {});
     }
 
     private void receiveGrantBurst() {
@@ -182,8 +182,8 @@ class OfferFunderTest extends CellFixture {
         PendingOffer pending = stream.addOffer(createOffer());
         request = new PendingRequest(new byte[0], clock.getNanos(), DEADLINE_NANOS, null);
         request.offers = List.of(pending);
-        funder.fundOffer(request, pending);
-        funder.requestGrants(request);
+        funder.fundOffer(pending);
+        grants.requestGrants(request);
         return pending;
     }
 
@@ -191,11 +191,11 @@ class OfferFunderTest extends CellFixture {
     private PendingOffer receiveOffer() {
         PendingOffer pending = addOffer();
         clock.advanceTime(Duration.ofMillis(1));
-        funder.sendBatchIfDue(clock.getNanos());
+        grants.sendBatchIfDue(clock.getNanos());
         return pending;
     }
 
     private void receiveGrant(PendingOffer pending, int campaignIndex) {
-        funder.onGrantReply(createGrantReply(pending.offer.sequence(), campaignIndex), _ -> {});
+        grants.onGrantReply(createGrantReply(pending.offer.sequence(), campaignIndex), _ -> {});
     }
 }

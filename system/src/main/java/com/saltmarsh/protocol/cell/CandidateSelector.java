@@ -1,0 +1,96 @@
+package com.saltmarsh.protocol.cell;
+
+import com.saltmarsh.protocol.Ticker;
+import com.saltmarsh.protocol.model.Amounts;
+import com.saltmarsh.protocol.model.Candidate;
+import com.saltmarsh.protocol.model.Grant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the candidates of an offer that the cell can pay for, and those that the wallet may fund. */
+final class CandidateSelector {
+    private final CellWallet wallet;
+    private final Ticker ticker;
+
+    CandidateSelector(CellWallet wallet, Ticker ticker) {
+        this.wallet = wallet;
+        this.ticker = ticker;
+    }
+
+    /** A candidate that matched another revision is never funded, so a pause binds as soon as the gateway has it. */
+    @Nullable
+    CellAccount findCurrentAccount(Candidate candidate) {
+        CellAccount account = wallet.findAccount(candidate.campaignIndex());
+        return account != null && account.revision == candidate.revision() ? account : null;
+    }
+
+    /** Returns the index of the first candidate that the cell can pay for, or the number of candidates. */
+    int findLocalCandidate(PendingOffer pending) {
+        List<Candidate> candidates = pending.offer.candidates();
+        for (int index = 0; index < candidates.size(); index++) {
+            CellAccount account = findCurrentAccount(candidates.get(index));
+            if (account != null
+                    && Math.max(account.heldMicros, pending.awaitingGrant ? 0 : account.unusedGrantMicros)
+                            >= candidates.get(index).priceMicros()) {
+                return index;
+            }
+        }
+        return candidates.size();
+    }
+
+    /** Returns the index of the candidate that an offer which needs a grant will probably bid for. */
+    int predictCandidate(PendingOffer pending) {
+        return findGrantableCandidate(pending, pending.offer.candidates().size() - 1);
+    }
+
+    boolean hasBetterGrantableCandidate(PendingOffer pending, int candidateIndex) {
+        return findGrantableCandidate(pending, candidateIndex) < candidateIndex;
+    }
+
+    Amounts listGrantablePrices(List<Candidate> candidates) {
+        var prices = new Amounts();
+        for (Candidate candidate : candidates) {
+            if (isGrantable(candidate)) {
+                prices.add(candidate.campaignIndex(), candidate.priceMicros());
+            }
+        }
+        return prices;
+    }
+
+    /**
+     * A campaign whose remainder is between its bid price and a floor is not exhausted, and stays the first candidate of
+     * every impression with that floor.
+     */
+    void cacheRefusals(List<Candidate> candidates, @Nullable Grant grant) {
+        for (Candidate candidate : candidates) {
+            if (grant != null && grant.campaignIndex() == candidate.campaignIndex()) {
+                return;
+            }
+            CellAccount account = findCurrentAccount(candidate);
+            if (account != null
+                    && !account.exhausted
+                    && candidate.priceMicros() > account.getBidPriceMicros()
+                    && !isRefusalCached(account, candidate)) {
+                account.cacheRefusal(candidate.priceMicros(), ticker.getRunningNanos());
+            }
+        }
+    }
+
+    /** Returns the index of the first candidate that the wallet may fund, or {@code maxIndex} if that is lower. */
+    private int findGrantableCandidate(PendingOffer pending, int maxIndex) {
+        int index = 0;
+        while (index < maxIndex && !isGrantable(pending.offer.candidates().get(index))) {
+            index++;
+        }
+        return index;
+    }
+
+    private boolean isGrantable(Candidate candidate) {
+        CellAccount account = findCurrentAccount(candidate);
+        return account != null && !account.exhausted && !isRefusalCached(account, candidate);
+    }
+
+    private boolean isRefusalCached(CellAccount account, Candidate candidate) {
+        return account.isRefusalCached(candidate.priceMicros(), ticker.getRunningNanos());
+    }
+}

@@ -1,0 +1,199 @@
+package com.saltmarsh.protocol.cell;
+
+import com.saltmarsh.protocol.Clock;
+import com.saltmarsh.protocol.WalletLink;
+import com.saltmarsh.protocol.message.CellMessage.GrantBatch;
+import com.saltmarsh.protocol.message.CellMessage.GrantReply;
+import com.saltmarsh.protocol.message.CellMessage.GrantRequest;
+import com.saltmarsh.protocol.model.Amounts;
+import com.saltmarsh.protocol.model.FundingSource;
+import com.saltmarsh.protocol.model.Grant;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.function.Consumer;
+
+/** Requests on-demand grants in batches, and follows each until its answer or its fallback. */
+final class GrantRequester {
+    /** This many grants in flight predict a refusal, which would arrive too late to lengthen the next offers. */
+    private static final int GRANT_BURST_SIZE = 8;
+
+    /** A later grant is probably lost, so the rest of a long deadline is better spent on storing a runner-up's bid. */
+    private static final long GRANT_TIMEOUT_NANOS = 50_000_000;
+
+    /** A grant that arrives within this time after the deadline can still fund another offer. */
+    private static final long MAX_REUSABLE_DELAY_NANOS = 100_000_000;
+
+    /** The offers that a stalled disk releases have no time to wait for a batch interval. */
+    private static final int MAX_CONSECUTIVE_BATCHES = 3;
+
+    private record AwaitedGrant(PendingRequest request, PendingOffer pending, GrantRequest message) {
+        boolean isObsolete() {
+            return pending.decided || !pending.awaitingGrant;
+        }
+    }
+
+    private final OfferFunder funder;
+    private final CandidateSelector selector;
+    private final SliceReserve reserve;
+    private final AdvancePlanner planner;
+    private final GrantThrottle throttle;
+    private final Clock clock;
+    private final long deadlineNanos;
+
+    /** An overdue grant that the wallet had less time for is late because of its bidder or gateway. */
+    private final long minLateWaitNanos;
+
+    private final WalletBatcher<AwaitedGrant> batcher;
+    private final PriorityQueue<AwaitedGrant> fallbackQueue = new PriorityQueue<>(
+            (first, second) -> Long.signum(first.request().cutoffNanos - second.request().cutoffNanos));
+
+    GrantRequester(
+            long leaseId,
+            OfferFunder funder,
+            CandidateSelector selector,
+            SliceReserve reserve,
+            GrantThrottle throttle,
+            AdvancePlanner planner,
+            WalletLink link,
+            Clock clock,
+            long deadlineNanos) {
+        this.funder = funder;
+        this.selector = selector;
+        this.reserve = reserve;
+        this.planner = planner;
+        this.throttle = throttle;
+        this.clock = clock;
+        this.deadlineNanos = deadlineNanos;
+        this.minLateWaitNanos = deadlineNanos / 4;
+        this.batcher = new WalletBatcher<>(
+                link,
+                WalletBatcher.MIN_INTERVAL_NANOS,
+                MAX_CONSECUTIVE_BATCHES,
+                deadlineNanos + MAX_REUSABLE_DELAY_NANOS,
+                (batchId, items) -> new GrantBatch(leaseId, batchId, deadlineNanos, markSent(items)));
+    }
+
+    boolean hasGrantBurst() {
+        return fallbackQueue.size() >= GRANT_BURST_SIZE || reserve.isActive();
+    }
+
+    /** Asks the wallet to fund each offer of {@code request} that needs funding. */
+    void requestGrants(PendingRequest request) {
+        for (PendingOffer pending : request.offers) {
+            if (pending.needsFunding()) {
+                requestGrant(request, pending);
+            }
+        }
+    }
+
+    /** Candidates that the cell can pay for are listed too, because other offers may use up their slices first. */
+    private void requestGrant(PendingRequest request, PendingOffer pending) {
+        pending.awaitingGrant = true;
+        Amounts prices = selector.listGrantablePrices(pending.offer.candidates());
+        var awaited = new AwaitedGrant(
+                request, pending, new GrantRequest(pending.stream.id, pending.offer.sequence(), prices));
+        batcher.addItem(awaited);
+        fallbackQueue.add(awaited);
+        if (hasGrantBurst()) {
+            funder.extendRefusalWindow();
+        }
+    }
+
+    long sendBatchIfDue(long nowNanos) {
+        batcher.removeQueuedItems(AwaitedGrant::isObsolete);
+        return batcher.sendBatchIfDue(nowNanos);
+    }
+
+    private List<GrantRequest> markSent(List<AwaitedGrant> batch) {
+        List<GrantRequest> messages = new ArrayList<>(batch.size());
+        for (AwaitedGrant awaited : batch) {
+            awaited.pending().grantSendAgeNanos = getAgeNanos(awaited);
+            messages.add(awaited.message());
+        }
+        return messages;
+    }
+
+    private long getAgeNanos(AwaitedGrant awaited) {
+        return clock.getNanos() - awaited.request().arrivalNanos;
+    }
+
+    /** Applies the wallet's answer, and passes each request that waits for no other grant to {@code continuation}. */
+    void onGrantReply(GrantReply reply, Consumer<PendingRequest> continuation) {
+        var grants = new ArrayDeque<>(reply.grants());
+        for (AwaitedGrant awaited : batcher.takeBatch(reply.batchId())) {
+            PendingOffer pending = awaited.pending();
+            Grant next = grants.peek();
+            Grant grant =
+                    next != null && next.streamId() == pending.stream.id && next.sequence() == pending.offer.sequence()
+                            ? grants.remove()
+                            : null;
+            if (awaited.isObsolete()) {
+                funder.keepUnusedGrant(pending, grant);
+                continue;
+            }
+            pending.awaitingGrant = false;
+            throttle.recordTimelyGrant();
+            selector.cacheRefusals(pending.offer.candidates(), grant);
+            if (grant == null || !funder.tryUseGrant(pending, grant)) {
+                funder.keepUnusedGrant(pending, grant);
+                funder.fundLocally(pending, selector.findLocalCandidate(pending), FundingSource.CELL);
+            }
+            stopAwaitingGrant(awaited, continuation);
+        }
+        throttle.onWalletReply();
+    }
+
+    /**
+     * Funds each offer whose grant is overdue from the cell's slices, so that a slow wallet does not cost the whole bid.
+     * Returns the delay until the next offer is due.
+     *
+     * <p>An offer keeps time to store a receipt, within a quarter of the request's timeout. With a predicted receipt it
+     * needs that only for a runner-up, and keeps it only while grants are unlikely to come.
+     */
+    long fundOverdueOffers(long nowNanos, long averageStoreNanos, Consumer<PendingRequest> continuation) {
+        // The lower bound covers this timer's own delay, which on a fast disk exceeds the time of a sync.
+        long storeNanos =
+                Math.max(Math.max(2 * averageStoreNanos, deadlineNanos - GRANT_TIMEOUT_NANOS), deadlineNanos / 20);
+        for (; !fallbackQueue.isEmpty(); fallbackQueue.remove()) {
+            AwaitedGrant awaited = fallbackQueue.element();
+            PendingOffer pending = awaited.pending();
+            if (awaited.isObsolete()) {
+                continue;
+            }
+            boolean needsStoreTime = pending.receipt == null
+                    || throttle.hasRepeatedLateGrants()
+                    || batcher.getWaitNanos(nowNanos) > Math.min(deadlineNanos, GRANT_TIMEOUT_NANOS);
+            long delayNanos = awaited.request().cutoffNanos
+                    - nowNanos
+                    - (needsStoreTime ? Math.min(storeNanos, awaited.request().getTimeoutNanos() / 4) : 0);
+            if (delayNanos > 0) {
+                return delayNanos;
+            }
+            int localIndex = selector.findLocalCandidate(pending);
+            if (getAgeNanos(awaited) - pending.grantSendAgeNanos >= minLateWaitNanos) {
+                throttle.recordLateGrant();
+            }
+            // This includes exhausted campaigns, because the late grant may be what exhausted them.
+            pending.offer
+                    .candidates()
+                    .subList(0, localIndex)
+                    .forEach(missed -> planner.recordMissedGrant(missed.campaignIndex(), missed.priceMicros()));
+            boolean canBid = awaited.request().cutoffNanos - nowNanos > 0
+                    || (pending.receipt != null && !selector.hasBetterGrantableCandidate(pending, localIndex));
+            if (localIndex < pending.offer.candidates().size() && canBid) {
+                funder.fundLocally(pending, localIndex, FundingSource.CELL);
+                stopAwaitingGrant(awaited, continuation);
+            }
+        }
+        return Long.MAX_VALUE;
+    }
+
+    private static void stopAwaitingGrant(AwaitedGrant awaited, Consumer<PendingRequest> continuation) {
+        awaited.pending().awaitingGrant = false;
+        if (!awaited.request().needsFunding()) {
+            continuation.accept(awaited.request());
+        }
+    }
+}

@@ -1,0 +1,118 @@
+package com.saltmarsh.protocol.cell;
+
+import com.saltmarsh.protocol.Clock;
+import com.saltmarsh.protocol.WalletLink;
+import com.saltmarsh.protocol.message.CellMessage.PendingAccepted;
+import com.saltmarsh.protocol.message.CellMessage.PendingBatch;
+import com.saltmarsh.protocol.model.Candidate;
+import com.saltmarsh.protocol.model.LeaseTerms;
+import com.saltmarsh.protocol.model.Receipt;
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+
+/** Stores the receipts of requests: on the disk and, under quorum durability, in the ledger. */
+final class ReceiptRecorder {
+    /** Each batch of pending receipts costs a commit on every replica, so a longer deadline gets fewer batches. */
+    private static final long MAX_PENDING_INTERVAL_NANOS = 5_000_000;
+
+    /** A commit of the grant or of the receipt leaves no time to replace a wrong prediction. */
+    final boolean canPredictReceipts;
+
+    private final boolean quorumDurability;
+    private final Clock clock;
+    private final LeaseLog log;
+    private final CandidateSelector selector;
+    private final WalletBatcher<PendingRequest> pendingBatcher;
+    private final ArrayDeque<PendingRequest> syncQueue = new ArrayDeque<>();
+    private long averageStoreNanos;
+
+    ReceiptRecorder(
+            long leaseId, CellConfig config, Clock clock, WalletLink link, LeaseLog log, CandidateSelector selector) {
+        this.quorumDurability = config.terms().durability() == LeaseTerms.Durability.QUORUM;
+        this.canPredictReceipts = !quorumDurability && config.terms().grantMode() == LeaseTerms.GrantMode.MEMORY;
+        this.clock = clock;
+        this.log = log;
+        this.selector = selector;
+        long deadlineNanos = config.deadline().toNanos();
+        this.pendingBatcher = new WalletBatcher<>(
+                link,
+                Math.min(deadlineNanos / 20, MAX_PENDING_INTERVAL_NANOS),
+                /* burstSize= */ 1,
+                deadlineNanos,
+                (batchId, requests) -> new PendingBatch(
+                        leaseId,
+                        batchId,
+                        requests.stream()
+                                .flatMap(request -> request.listBids().stream())
+                                .map(Caller.Bid::receipt)
+                                .toList()));
+    }
+
+    /** Returns the moving average of the time from appending a receipt until it is stored. */
+    long getAverageStoreNanos() {
+        return averageStoreNanos;
+    }
+
+    /** Gives each undecided offer the receipt of its funded or predicted candidate. {@code request} must await no store. */
+    void recordReceipts(PendingRequest request) {
+        for (PendingOffer pending : request.offers) {
+            if (!pending.decided) {
+                recordReceipt(request, pending);
+            }
+        }
+        if (request.logPosition > log.getSyncedPosition()) {
+            request.awaitedStoreCount = quorumDurability ? 2 : 1;
+            request.appendNanos = clock.getNanos();
+            syncQueue.add(request);
+            if (quorumDurability) {
+                pendingBatcher.addItem(request);
+            }
+        }
+    }
+
+    /** Keeps the receipt of a correct prediction, and replaces that of a wrong one. */
+    private void recordReceipt(PendingRequest request, PendingOffer pending) {
+        int candidateIndex =
+                pending.funding == null ? selector.predictCandidate(pending) : pending.funding.candidateIndex();
+        Receipt predicted = pending.receipt;
+        if (predicted != null) {
+            Candidate candidate = pending.offer.candidates().get(candidateIndex);
+            if (predicted.campaignIndex() == candidate.campaignIndex()
+                    && predicted.priceMicros() == candidate.priceMicros()) {
+                return;
+            }
+            log.appendOutcome(predicted, false);
+        }
+        pending.receipt = pending.offer.createReceipt(
+                pending.stream.id, request.requestId, candidateIndex, clock.getEpochMillis());
+        pending.receiptPosition = log.appendReceipt(pending.receipt);
+        request.logPosition = pending.receiptPosition;
+    }
+
+    /** Passes each unanswered request whose receipts are now stored to {@code continuation}. */
+    void onLogSynced(Consumer<PendingRequest> continuation) {
+        while (!syncQueue.isEmpty() && syncQueue.getFirst().logPosition <= log.getSyncedPosition()) {
+            confirmStore(syncQueue.remove(), continuation);
+        }
+    }
+
+    void onPendingAccepted(PendingAccepted accepted, Consumer<PendingRequest> continuation) {
+        pendingBatcher.takeBatch(accepted.batchId()).forEach(request -> confirmStore(request, continuation));
+    }
+
+    private void confirmStore(PendingRequest request, Consumer<PendingRequest> continuation) {
+        if (--request.awaitedStoreCount == 0 && !request.isAnswered()) {
+            averageStoreNanos += (clock.getNanos() - request.appendNanos - averageStoreNanos) / 64;
+            continuation.accept(request);
+        }
+    }
+
+    /** A new leader never answers what its predecessor received. Recording a pending receipt twice has no effect. */
+    void resendPendingReceipts() {
+        pendingBatcher.resendBatches(clock.getNanos());
+    }
+
+    long sendBatchIfDue(long nowNanos) {
+        return pendingBatcher.sendBatchIfDue(nowNanos);
+    }
+}

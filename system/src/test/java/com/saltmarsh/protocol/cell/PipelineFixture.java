@@ -1,0 +1,75 @@
+package com.saltmarsh.protocol.cell;
+
+import com.saltmarsh.protocol.message.CellMessage.CellPhase;
+import com.saltmarsh.protocol.message.CellMessage.ReportReply;
+import com.saltmarsh.protocol.message.StreamMessage.Offers;
+import com.saltmarsh.protocol.model.Amounts;
+import com.saltmarsh.protocol.model.LeaseState;
+import com.saltmarsh.protocol.model.NoBidReason;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+
+/** A request pipeline with a valid lease, which records its answers. */
+abstract class PipelineFixture extends CellFixture implements Caller {
+    final List<String> answers = new ArrayList<>();
+    RequestPipeline pipeline;
+    int tmaxMillis;
+
+    @BeforeEach
+    void createPipeline() {
+        log.onSynced(logPosition);
+        reporter.sendReportIfDue(CellPhase.SERVING, 0, clock.getNanos());
+        reporter.tryAcceptReply(
+                new ReportReply(1, 1, LeaseState.OPEN, 0, 0, 0, new Amounts(), new Amounts(), List.of(), List.of()));
+        stream.state = BidderStream.State.READY;
+        pipeline = new RequestPipeline(
+                DEADLINE_NANOS,
+                clock,
+                new StreamRouter(List.of(stream), DEADLINE_NANOS),
+                funder,
+                grants,
+                new ReceiptRecorder(1, config, clock, link, log, selector),
+                new RunnerUpDelay(wallet, clock, DEADLINE_NANOS),
+                reporter,
+                log);
+    }
+
+    @Override
+    public void sendBids(String requestId, List<Bid> bids) {
+        answers.add("bid " + bids.getFirst().receipt().campaignIndex());
+    }
+
+    @Override
+    public void sendNoBid(NoBidReason reason) {
+        answers.add(reason.getHeaderValue());
+    }
+
+    @Override
+    public void sendRejection(String error) {
+        answers.add(error);
+    }
+
+    void receiveOffer() {
+        pipeline.onRequest(new byte[0], clock.getNanos(), this);
+        pipeline.onReply(stream, new Offers("request", tmaxMillis, List.of(createOffer()), 0));
+    }
+
+    void finishSync() {
+        log.onSynced(logPosition);
+        pipeline.onLogSynced();
+        advanceMillis(0);
+    }
+
+    void receiveGrant(int campaignIndex) {
+        pipeline.onGrantReply(createGrantReply(0, campaignIndex));
+        advanceMillis(0);
+    }
+
+    void advanceMillis(int millis) {
+        clock.advanceTime(Duration.ofMillis(millis));
+        pipeline.runTimers(clock.getNanos());
+        pipeline.sendResponses();
+    }
+}

@@ -1,0 +1,61 @@
+package com.saltmarsh.protocol.cell;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.saltmarsh.protocol.message.CellMessage.GrantBatch;
+import org.junit.jupiter.api.Test;
+
+/** Outside a burst, an offer's grant and the sync of its receipt overlap. */
+class PredictedReceiptTest extends PipelineFixture {
+    @Test
+    void bidsWhenTheGrantFollowsTheSync() {
+        receiveOffer();
+        finishSync();
+        advanceMillis(8);
+        assertThat(answers).isEmpty();
+
+        receiveGrant(WINNER);
+
+        assertThat(answers).containsExactly("bid 0");
+        assertThat(leader.takeMessages(GrantBatch.class)).hasSize(1);
+    }
+
+    @Test
+    void bidsWhenTheSyncFollowsTheGrant() {
+        receiveOffer();
+        advanceMillis(0);
+        receiveGrant(WINNER);
+        assertThat(answers).isEmpty();
+
+        finishSync();
+
+        assertThat(answers).containsExactly("bid 0");
+        assertThat(logRecords).containsExactly("receipt 0", "sent");
+    }
+
+    @Test
+    void replacesAPredictionThatFailsDuringItsSync() {
+        receiveOffer();
+        advanceMillis(0);
+        receiveGrant(RUNNER_UP);
+        finishSync();
+        assertThat(answers).isEmpty();
+
+        finishSync();
+
+        assertThat(answers).containsExactly("bid 1");
+        assertThat(logRecords).containsExactly("receipt 0", "void", "receipt 1", "sent");
+    }
+
+    @Test
+    void keepsTheGrantOfAnOfferWhoseSyncTimesOut() {
+        receiveOffer();
+        advanceMillis(0);
+        receiveGrant(WINNER);
+
+        advanceMillis(9);
+
+        assertThat(answers).containsExactly("timeout");
+        assertThat(wallet.getAccount(WINNER).unusedGrantMicros).isEqualTo(PRICE);
+    }
+}
