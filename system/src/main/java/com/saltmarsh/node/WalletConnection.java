@@ -1,5 +1,7 @@
 package com.saltmarsh.node;
 
+import com.saltmarsh.protocol.message.CellMessage.GrantBatch;
+import com.saltmarsh.protocol.message.CellMessage.GrantReply;
 import com.saltmarsh.protocol.message.Message;
 import com.saltmarsh.protocol.message.MessageCodec;
 import com.saltmarsh.transport.Connection;
@@ -7,6 +9,7 @@ import com.saltmarsh.transport.ConnectionListener;
 import com.saltmarsh.transport.Service;
 import com.saltmarsh.wire.WireReader;
 import com.saltmarsh.wire.WireWriter;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -93,12 +96,21 @@ public final class WalletConnection implements com.saltmarsh.protocol.Connection
             openSocket.close();
             return;
         }
-        executor.execute(() -> {
-            queuedMessageCount.decrementAndGet();
-            if (!isClosed) {
-                handler.onMessage(this, message);
-            }
-        });
+        long arrivalNanos = System.nanoTime();
+        executor.execute(() -> deliverMessage(message, arrivalNanos));
+    }
+
+    /** Refuses the grants whose requests have timed out in the queue, so that a backlog of them cannot delay reports. */
+    private void deliverMessage(Message message, long arrivalNanos) {
+        queuedMessageCount.decrementAndGet();
+        if (isClosed) {
+            return;
+        }
+        if (message instanceof GrantBatch batch && System.nanoTime() - arrivalNanos > batch.timeoutNanos()) {
+            send(new GrantReply(batch.leaseId(), batch.batchId(), List.of()));
+        } else {
+            handler.onMessage(this, message);
+        }
     }
 
     /** Part of a large frame also ends the silence. */

@@ -3,13 +3,17 @@ package com.saltmarsh.protocol.wallet;
 import com.saltmarsh.protocol.Clock;
 import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.LeaderCommand;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
 
 /** The commands that the leader of one term has appended and not yet applied, each with its continuation. */
 final class CommandPipeline {
-    /** A quarter of the limit on uncommitted grants, so that deferral does not make a burst wait for commits. */
+    /** For each cell, a quarter of the limit on uncommitted grants, so that deferral does not make a burst wait for commits. */
     private static final int MAX_DEFERRED_GRANTS = 64;
+
+    /** Grants wait while a group of commands is appended or applied. */
+    private static final int MAX_DEFERRED_COMMANDS = 64;
 
     private record DeferredCommand(LeaderCommand command, Consumer<CommandResult> continuation) {}
 
@@ -20,7 +24,7 @@ final class CommandPipeline {
     private final Clock clock;
     private final ArrayDeque<Entry> uncommitted = new ArrayDeque<>();
     private final ArrayDeque<DeferredCommand> deferred = new ArrayDeque<>();
-    private int deferredGrantCount;
+    private final Long2IntOpenHashMap deferredGrantCounts = new Long2IntOpenHashMap();
 
     CommandPipeline(long term, ReplicatedLog log, Clock clock) {
         this.term = term;
@@ -40,11 +44,12 @@ final class CommandPipeline {
         deferred.add(new DeferredCommand(command, continuation));
         if (command instanceof LeaderCommand.RecordGrants batch
                 && batch.answered()
-                && deferredGrantCount + batch.grants().size() <= MAX_DEFERRED_GRANTS) {
-            deferredGrantCount += batch.grants().size();
+                && deferred.size() < MAX_DEFERRED_COMMANDS
+                && deferredGrantCounts.mergeInt(batch.leaseId(), batch.grants().size(), Integer::sum)
+                        <= MAX_DEFERRED_GRANTS) {
             return;
         }
-        deferredGrantCount = 0;
+        deferredGrantCounts.clear();
         while (!deferred.isEmpty()) {
             DeferredCommand next = deferred.remove();
             uncommitted.add(new Entry(clock.getNanos(), next.continuation()));

@@ -1,0 +1,67 @@
+package com.saltmarsh.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.saltmarsh.protocol.message.CellMessage.GrantBatch;
+import com.saltmarsh.protocol.message.CellMessage.GrantReply;
+import com.saltmarsh.protocol.message.Message;
+import com.saltmarsh.security.ClusterTls;
+import com.saltmarsh.security.SecretsDirectory;
+import com.saltmarsh.transport.Address;
+import com.saltmarsh.transport.EventLoops;
+import com.saltmarsh.transport.Transport;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class WalletConnectionTest {
+    private static final class RecordingHandler implements WalletConnection.Handler {
+        final CompletableFuture<WalletConnection> connected = new CompletableFuture<>();
+        final CompletableFuture<Message> firstMessage = new CompletableFuture<>();
+
+        @Override
+        public void onConnected(WalletConnection connection) {
+            connected.complete(connection);
+        }
+
+        @Override
+        public void onMessage(WalletConnection connection, Message message) {
+            firstMessage.complete(message);
+        }
+
+        @Override
+        public void onClosed(WalletConnection connection) {}
+    }
+
+    @Test
+    void refusesOnlyTheGrantBatchThatTimedOutInTheQueue(@TempDir Path secrets) throws Exception {
+        SecretsDirectory.initialize(secrets);
+        var loop = EventLoops.createLoop("test");
+        var transport = new Transport(loop, ClusterTls.load(secrets));
+        var wallet = new RecordingHandler();
+        var cell = new RecordingHandler();
+        var slowExecutor = CompletableFuture.delayedExecutor(20, TimeUnit.MILLISECONDS, loop);
+
+        try (var socket = transport.listen(
+                new Address("127.0.0.1", 0),
+                Map.of(WalletConnection.SERVICE, () -> new WalletConnection(slowExecutor, wallet)))) {
+            transport.connect(
+                    new Address("127.0.0.1", socket.getPort()),
+                    WalletConnection.SERVICE,
+                    new WalletConnection(Runnable::run, cell));
+            WalletConnection connection = cell.connected.get(30, TimeUnit.SECONDS);
+            connection.send(new GrantBatch(1, 1, TimeUnit.MILLISECONDS.toNanos(10), List.of()));
+            var timelyBatch = new GrantBatch(1, 2, TimeUnit.MINUTES.toNanos(1), List.of());
+            connection.send(timelyBatch);
+
+            assertThat(cell.firstMessage.get(30, TimeUnit.SECONDS)).isEqualTo(new GrantReply(1, 1, List.of()));
+            assertThat(wallet.firstMessage.get(30, TimeUnit.SECONDS)).isEqualTo(timelyBatch);
+        } finally {
+            loop.shutdownGracefully();
+        }
+    }
+}
