@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 
@@ -53,8 +54,8 @@ public final class HeapSizer {
     }
 
     /** Fills the heap in the background. {@code AlwaysPreTouch} would delay the node's start by seconds. */
-    public static void startTouching(Duration timeout) {
-        findMajorCycles().ifPresent(_ -> EXECUTOR.execute(Halt.guardTask(() -> touchHeap(timeout))));
+    public static Future<?> startTouching(Duration timeout) {
+        return EXECUTOR.submit(Halt.guardTask(() -> findMajorCycles().ifPresent(_ -> touchHeap(timeout))));
     }
 
     private static Optional<GarbageCollectorMXBean> findMajorCycles() {

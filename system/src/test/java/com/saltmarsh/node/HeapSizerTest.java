@@ -3,7 +3,6 @@ package com.saltmarsh.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
-import com.sun.management.VMOption;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -39,14 +38,9 @@ class HeapSizerTest {
     static final class ChildProcess {
         private ChildProcess() {}
 
-        static void main() throws InterruptedException {
+        static void main() throws Exception {
             var jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
-            HeapSizer.startTouching(Duration.ofSeconds(25));
-            for (int count = 0;
-                    count < 3000 && jvm.getVMOption("SoftMaxHeapSize").getOrigin() != VMOption.Origin.MANAGEMENT;
-                    count++) {
-                Thread.sleep(10);
-            }
+            HeapSizer.startTouching(Duration.ofSeconds(25)).get();
             System.out.println(Runtime.getRuntime().totalMemory() >> 20);
             System.out.println(Long.parseLong(jvm.getVMOption("SoftMaxHeapSize").getValue()) >> 20);
         }

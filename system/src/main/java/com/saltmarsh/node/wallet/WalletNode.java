@@ -9,6 +9,7 @@ import com.saltmarsh.admin.TokenService;
 import com.saltmarsh.http.HealthEndpoints;
 import com.saltmarsh.http.HttpServer;
 import com.saltmarsh.http.Router;
+import com.saltmarsh.node.HeapSizer;
 import com.saltmarsh.node.NodeOptions;
 import com.saltmarsh.node.NodeProcess;
 import com.saltmarsh.node.SystemClock;
@@ -35,6 +36,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,6 +49,7 @@ public final class WalletNode {
     /** Below the 1 s after which health probes commonly time out. */
     private static final Duration READINESS_TIMEOUT = Duration.ofMillis(500);
 
+    private static final Duration HEAP_TOUCH_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(3);
     /** Lets admin requests that are in progress finish before the process exits. */
     private static final Duration DRAIN_DELAY = Duration.ofMillis(250);
@@ -56,12 +59,15 @@ public final class WalletNode {
     private volatile boolean isRegistered;
     private volatile boolean isDraining;
 
+    /** A leader whose heap grows stalls its grants for 10 ms at a time. See journal/stalls.md. */
+    private volatile Future<?> heapTouch = new CompletableFuture<>();
+
     private WalletNode(ReplicatedWallet wallet, ReceiptNode receipts) {
         this.wallet = wallet;
         this.receipts = receipts;
     }
 
-    /** Returns once the ports are open. The node is ready later, when it has caught up with a leader. */
+    /** Returns once the ports are open. The node is ready later, when it has caught up and filled its heap. */
     public static WalletNode start(NodeProcess process, RaftConfig raftConfig, Timeouts timeouts)
             throws IOException, InterruptedException {
         NodeOptions options = process.getOptions();
@@ -101,6 +107,7 @@ public final class WalletNode {
                 .map(_ -> new Ledger(wallet.readLedger(Ledger::captureSnapshot).join())));
         WalletWarmUp.warmWallet();
         RaftWarmUp.warmRaft(process.getTls(), options.getDataDirectory());
+        node.heapTouch = HeapSizer.startTouching(HEAP_TOUCH_TIMEOUT);
         node.registerNode(options.createIdentity(NodeInfo.Role.WALLET));
         return node;
     }
@@ -124,6 +131,7 @@ public final class WalletNode {
     /** Blocks for a read barrier, because a replica that knows its leader can still be far behind it. */
     private boolean isReady() {
         return isRegistered
+                && heapTouch.isDone()
                 && !isDraining
                 && wallet.getLog().findLeader().isPresent()
                 && wallet.requestReadBarrier(READINESS_TIMEOUT)

@@ -93,7 +93,7 @@ public final class WarmUp {
                     process, durability, traffic, new Stage(WarmUpCluster.DEADLINE, sixth, MIN_ROUND_COUNT));
             roundCount += runGatewayStage(process, durability, traffic, new Stage(SHORT_DEADLINE, sixth, 1));
             // Any earlier, this would slow down the recovery of the gateway's money.
-            HeapSizer.startTouching(sixth.multipliedBy(7).dividedBy(2));
+            var _ = HeapSizer.startTouching(sixth.multipliedBy(7).dividedBy(2));
             roundCount += runGatewayStage(
                     process, durability, traffic, new Stage(WarmUpCluster.DEADLINE, sixth.multipliedBy(4), 1));
             LOG.info("Warmed up with roundCount={}", roundCount);
