@@ -67,7 +67,6 @@ public final class NodeProcess {
 
     /** Ends the start of the node, and blocks for the life of the process. */
     public void awaitExit() throws InterruptedException {
-
         LOG.info(
                 "Started name={} pid={} http_url={}",
                 options.getName(),

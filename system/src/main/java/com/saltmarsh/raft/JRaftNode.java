@@ -192,7 +192,7 @@ final class JRaftNode {
     /** Starts a transfer to {@code target}. If that is empty, a live follower is chosen, from {@code preferredPeers} first. */
     void transferLeadership(String target, List<String> preferredPeers) {
         List<PeerId> alivePeers = node.listAlivePeers();
-        // ANY_PEER selects the longest log, which in an idle group can belong to a dead follower.
+        // JRaft's own choice is the longest log, which in an idle group can belong to a dead follower.
         PeerId peerId = target.isEmpty()
                 ? Stream.concat(preferredPeers.stream().map(RaftAddresses::toPeerId), alivePeers.stream())
                         .filter(peer -> alivePeers.contains(peer) && !peer.equals(node.getServerId()))

@@ -41,7 +41,6 @@ public final class BareServer {
     }
 
     static void listenForBids(EventLoopGroup group, int port, BidHandler handler) throws IOException {
-
         var tokens = new TokenStore(List.of(new Token("benchmark", Scope.BID, BID_TOKEN)));
         new BidServer(tokens, new HealthEndpoints(new PrometheusRegistry(), () -> true), handler)
                 .listen(group, new HttpBinding(new Address(HOST, port), null));
