@@ -5,6 +5,7 @@ import com.saltmarsh.simulator.cluster.Latencies.Distribution;
 import com.saltmarsh.simulator.cluster.Scheduler;
 import com.saltmarsh.simulator.cluster.SimulatedNode;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 
@@ -21,7 +22,10 @@ enum NetworkProfile {
     /** Every delay has a long tail, and each process and disk stalls at random, as on a busy virtual machine. */
     STALLING,
     /** As {@link #STALLING}, but no stall exceeds 7 ms, as on a quiet host. */
-    SHORT_STALLS;
+    SHORT_STALLS,
+
+    /** Ten times a second, all disks stall together, and some processes stall meanwhile, as on one busy host. */
+    SHARED_HOST;
 
     private static final long SYNC_MICROS = 500;
     private static final int GATEWAYS_PER_DISTANT_GATEWAY = 8;
@@ -37,6 +41,11 @@ enum NetworkProfile {
     private static final double MAX_STALL_NANOS = 100_000_000;
     private static final double MAX_SHORT_STALL_NANOS = 7_000_000;
     private static final double STALL_SHAPE = 1.6;
+
+    private static final long MEAN_HOST_STALL_INTERVAL_NANOS = 100_000_000;
+    private static final long MAX_HOST_STALL_NANOS = 10_000_000;
+    private static final long MAX_HOST_PAUSE_NANOS = 4_000_000;
+    private static final double HOST_PAUSE_PROBABILITY = 0.3;
 
     Latencies createLatencies(long roundTripMicros, long commitMicros) {
         return new Latencies(
@@ -68,6 +77,27 @@ enum NetworkProfile {
         }
     }
 
+    void scheduleHostStalls(List<SimulatedNode> nodes, Scheduler scheduler, RandomGenerator random) {
+        if (this != SHARED_HOST) {
+            return;
+        }
+        scheduler.scheduleAfter((long) (MEAN_HOST_STALL_INTERVAL_NANOS * random.nextExponential()), () -> {
+            long endNanos = scheduler.getNanos() + random.nextLong(MIN_STALL_NANOS, MAX_HOST_STALL_NANOS);
+            for (SimulatedNode node : nodes) {
+                node.getDisk().stallUntil(endNanos);
+                Duration pause = Duration.ofNanos(random.nextLong(MAX_HOST_PAUSE_NANOS));
+                if (random.nextDouble() < HOST_PAUSE_PROBABILITY) {
+                    scheduler.scheduleAfter(random.nextLong(MAX_HOST_STALL_NANOS), () -> {
+                        if (node.isUp()) {
+                            node.getProcess().pauseFor(pause);
+                        }
+                    });
+                }
+            }
+            scheduleHostStalls(nodes, scheduler, random);
+        });
+    }
+
     private void scheduleNextStall(
             SimulatedNode node, Scheduler scheduler, RandomGenerator random, LongConsumer stall) {
         scheduler.scheduleAfter((long) (MEAN_STALL_INTERVAL_NANOS * random.nextExponential()), () -> {
@@ -84,7 +114,7 @@ enum NetworkProfile {
         return switch (this) {
             case CONSTANT -> _ -> micros * 1000;
             case UNIFORM, DISTANT -> Distribution.createUniform(micros * 9 / 10, micros * 11 / 10);
-            case TUNNELED, STALLING, SHORT_STALLS ->
+            case TUNNELED, STALLING, SHORT_STALLS, SHARED_HOST ->
                 random -> {
                     double tailScale = random.nextDouble() < STALL_PROBABILITY ? 2 : 0.25;
                     return (long) (micros * 1000 * (1 + tailScale * random.nextExponential()));

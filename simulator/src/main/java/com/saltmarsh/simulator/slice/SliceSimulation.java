@@ -147,9 +147,11 @@ final class SliceSimulation {
     private void configureNetwork() {
         cluster.listNodes(Role.WALLET).forEach(wallet -> config.network().configureWallet(wallet, config.cellCount()));
         var stallRandom = new SplittableRandom(config.seed()).split();
-        cluster.listNodes().stream()
+        List<SimulatedNode> sortedNodes = cluster.listNodes().stream()
                 .sorted(Comparator.comparing(SimulatedNode::getName))
-                .forEach(node -> config.network().scheduleStalls(node, scheduler, stallRandom));
+                .toList();
+        sortedNodes.forEach(node -> config.network().scheduleStalls(node, scheduler, stallRandom));
+        config.network().scheduleHostStalls(sortedNodes, scheduler, stallRandom);
         List<SimulatedNode> nodes = cluster.listNodes(Role.GATEWAY);
         for (int index = 0; index < nodes.size(); index++) {
             config.network().configureGateway(nodes.get(index), index);

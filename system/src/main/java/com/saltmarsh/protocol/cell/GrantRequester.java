@@ -10,6 +10,7 @@ import com.saltmarsh.protocol.model.FundingSource;
 import com.saltmarsh.protocol.model.Grant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.function.Consumer;
@@ -46,8 +47,9 @@ final class GrantRequester {
     private final long minLateWaitNanos;
 
     private final WalletBatcher<AwaitedGrant> batcher;
-    private final PriorityQueue<AwaitedGrant> fallbackQueue = new PriorityQueue<>(
-            (first, second) -> Long.signum(first.request().cutoffNanos - second.request().cutoffNanos));
+    private final PriorityQueue<PendingRequest> deferredRequests = new PriorityQueue<>(PendingRequest.CUTOFF_ORDER);
+    private final PriorityQueue<AwaitedGrant> fallbackQueue =
+            new PriorityQueue<>(Comparator.comparing(AwaitedGrant::request, PendingRequest.CUTOFF_ORDER));
 
     GrantRequester(
             long leaseId,
@@ -86,6 +88,38 @@ final class GrantRequester {
                 requestGrant(request, pending);
             }
         }
+    }
+
+    /** Leaves the grants of {@code request} until its receipts are stored, or until a third of its timeout before the cutoff. */
+    void deferGrants(PendingRequest request) {
+        deferredRequests.add(request);
+    }
+
+    /** Requests the deferred grants that the offers still need. */
+    void requestDeferredGrants(PendingRequest request) {
+        for (PendingOffer pending : request.offers) {
+            if (pending.needsFunding() && !pending.awaitingGrant) {
+                funder.fundDeferredOffer(pending);
+                if (pending.needsFunding()) {
+                    requestGrant(request, pending);
+                }
+            }
+        }
+    }
+
+    /** Requests the grants that can no longer wait for a sync, and returns the delay until the next are due. */
+    long requestDueGrants(long nowNanos) {
+        for (; !deferredRequests.isEmpty(); deferredRequests.remove()) {
+            PendingRequest request = deferredRequests.element();
+            if (request.awaitedStoreCount > 0 && request.needsFunding()) {
+                long delayNanos = request.cutoffNanos - request.getTimeoutNanos() / 3 - nowNanos;
+                if (delayNanos > 0) {
+                    return delayNanos;
+                }
+                requestDeferredGrants(request);
+            }
+        }
+        return Long.MAX_VALUE;
     }
 
     /** Candidates that the cell can pay for are listed too, because other offers may use up their slices first. */

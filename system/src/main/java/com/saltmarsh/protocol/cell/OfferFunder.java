@@ -77,22 +77,11 @@ final class OfferFunder {
         }
     }
 
-    /**
-     * Funds the offers of {@code request} that no longer need the grant for which their receipts were stored. Without
-     * time for a grant, it funds those whose best candidate the cell can pay for, and voids the others.
-     */
-    void fundStoredOffers(PendingRequest request, long nowNanos) {
-        boolean hasTimeForGrant = request.hasTimeForGrant(nowNanos);
-        for (PendingOffer pending : request.offers) {
-            if (!pending.needsFunding()) {
-                continue;
-            }
-            int localIndex = selector.findLocalCandidate(pending);
-            if (!hasTimeForGrant && selector.hasBetterGrantableCandidate(pending, localIndex)) {
-                voidOffer(pending);
-            } else if (!hasTimeForGrant || !needsGrant(pending, localIndex)) {
-                fundLocally(pending, localIndex, FundingSource.CELL);
-            }
+    /** Funds or voids an offer whose grant was deferred, unless it still needs that grant. */
+    void fundDeferredOffer(PendingOffer pending) {
+        int localIndex = selector.findLocalCandidate(pending);
+        if (!needsGrant(pending, localIndex)) {
+            fundLocally(pending, localIndex, FundingSource.CELL);
         }
     }
 

@@ -1,6 +1,7 @@
 package com.saltmarsh.protocol.cell;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -8,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A bid request from its arrival until its answer. */
 final class PendingRequest {
+    static final Comparator<PendingRequest> CUTOFF_ORDER =
+            (first, second) -> Long.signum(first.cutoffNanos - second.cutoffNanos);
+
     private static final byte[] NO_BODY = {};
 
     /** The part of a timeout that is kept for timer delay and for writing the answer, at most a tenth. */
@@ -66,10 +70,6 @@ final class PendingRequest {
     /** A stored bid waits for no timer, so it needs only a fifth of the margin, for the write. */
     boolean hasTimeForBid(long nowNanos) {
         return nowNanos - arrivalNanos < timeoutNanos - getMarginNanos() / 5;
-    }
-
-    boolean hasTimeForGrant(long nowNanos) {
-        return cutoffNanos - nowNanos > getMarginNanos();
     }
 
     long getTimeoutNanos() {

@@ -39,8 +39,7 @@ final class RequestPipeline {
     private final RequestHedger hedger;
     private final ArrayDeque<PendingRequest> cutoffQueue = new ArrayDeque<>();
     /** Requests whose {@code tmax} is below the gateway's deadline, which are also in {@link #cutoffQueue}. */
-    private final PriorityQueue<PendingRequest> earlyCutoffQueue =
-            new PriorityQueue<>((first, second) -> Long.signum(first.cutoffNanos - second.cutoffNanos));
+    private final PriorityQueue<PendingRequest> earlyCutoffQueue = new PriorityQueue<>(PendingRequest.CUTOFF_ORDER);
 
     /** Requests whose bids are stored and not sent yet. */
     private final ArrayDeque<PendingRequest> sendQueue = new ArrayDeque<>();
@@ -150,7 +149,9 @@ final class RequestPipeline {
             funder.fundOffer(pending);
         }
         // A burst can exhaust a campaign during one sync. Its grants come last, so that none waits for a stalled disk.
-        if (request.needsFunding() && !(recorder.canPredictReceipts && grants.hasGrantBurst())) {
+        if (request.needsFunding() && recorder.canPredictReceipts && grants.hasGrantBurst()) {
+            grants.deferGrants(request);
+        } else {
             grants.requestGrants(request);
         }
         if (recorder.canPredictReceipts || !request.needsFunding()) {
@@ -170,19 +171,15 @@ final class RequestPipeline {
         recorder.onPendingAccepted(accepted, this::onStored);
     }
 
-    private void recordReceipts(PendingRequest request) {
-        recordReceipts(request, NoBidReason.BUDGET);
-    }
-
     /** Stores the receipts that {@code request} lacks, or else queues its response. */
-    private void recordReceipts(PendingRequest request, NoBidReason failureReason) {
+    private void recordReceipts(PendingRequest request) {
         if (request.awaitedStoreCount > 0) {
             return; // The request continues when its predicted receipts are stored.
         }
         if (!request.hasOffer(pending -> !pending.decided)) {
             // The bidders now learn why the candidates were refused, so a second auction can find others.
             request.offers = List.of();
-            retryRequest(request, failureReason);
+            retryRequest(request, NoBidReason.BUDGET);
             return;
         }
         recorder.recordReceipts(request);
@@ -192,16 +189,9 @@ final class RequestPipeline {
     }
 
     private void onStored(PendingRequest request) {
+        grants.requestDeferredGrants(request);
         if (!request.needsFunding()) {
             recordReceipts(request);
-        } else if (!request.hasOffer(pending -> pending.awaitingGrant)) {
-            long nowNanos = clock.getNanos();
-            funder.fundStoredOffers(request, nowNanos);
-            if (request.needsFunding()) {
-                grants.requestGrants(request);
-            } else {
-                recordReceipts(request, request.hasTimeForGrant(nowNanos) ? NoBidReason.BUDGET : NoBidReason.TIMEOUT);
-            }
         }
     }
 
@@ -272,6 +262,7 @@ final class RequestPipeline {
         delayNanos = Math.min(delayNanos, hedger.hedgeLateRequests(nowNanos));
         delayNanos = Math.min(delayNanos, runnerUpDelay.releaseResponses(nowNanos, sendQueue));
         router.endBatch();
+        delayNanos = Math.min(delayNanos, grants.requestDueGrants(nowNanos));
         delayNanos = Math.min(delayNanos, grants.sendBatchIfDue(nowNanos));
         return Math.min(delayNanos, recorder.sendBatchIfDue(nowNanos));
     }

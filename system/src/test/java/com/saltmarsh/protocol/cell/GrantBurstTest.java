@@ -57,16 +57,31 @@ class GrantBurstTest extends PipelineFixture {
         assertThat(logRecords).containsExactly("receipt 0", "void", "receipt 1", "sent");
     }
 
-    @ParameterizedTest
-    @CsvSource({"0, bid 0", "1, timeout"})
-    void requestsNoGrantAfterASyncThatLeftNoTime(int reservedCampaignIndex, String expectedAnswer) {
-        wallet.creditAccount(wallet.getAccount(reservedCampaignIndex), PRICE);
+    @Test
+    void requestsTheGrantOnceWhenTheSyncIsOverdue() {
         receiveOffer();
-        advanceMillis(8);
+        advanceMillis(5);
+        assertThat(leader.takeMessages(GrantBatch.class)).isEmpty();
+        advanceMillis(1);
+        assertThat(leader.takeMessages(GrantBatch.class)).hasSize(1);
+
+        advanceMillis(2);
+        finishSync();
+        receiveGrant(WINNER);
+
+        assertThat(leader.takeMessages(GrantBatch.class)).isEmpty();
+        assertThat(answers).containsExactly("bid 0");
+    }
+
+    @Test
+    void usesAnUnusedGrantThatArrivedDuringTheSync() {
+        receiveOffer();
+        unusedGrants.addGrant(stream.addOffer(createOffer()), WINNER, PRICE);
+
         finishSync();
 
         assertThat(leader.takeMessages(GrantBatch.class)).isEmpty();
-        assertThat(answers).containsExactly(expectedAnswer);
+        assertThat(answers).containsExactly("bid 0");
     }
 
     @ParameterizedTest
