@@ -39,6 +39,7 @@ final class SyntheticCell extends SyntheticNode {
     private static final int SLICE_SECONDS = 10;
     private static final int MAX_REFILLS_PER_REPORT = 2048;
     private static final long URGENT_INTERVAL_NANOS = 25_000_000;
+    private static final long MAX_TICK_NANOS = 20_000_000;
     private static final long GRANT_DEADLINE_NANOS = 8_000_000;
     /** Later replies are not measured. */
     private static final long GRANT_TIMEOUT_NANOS = 500_000_000;
@@ -112,7 +113,11 @@ final class SyntheticCell extends SyntheticNode {
     /** Runs every millisecond. Bids are open loop: they fall due whether or not the wallet answers. */
     void runTick() {
         long nowNanos = System.nanoTime();
-        dueBidCount += bidsPerSecond * (nowNanos - tickNanos) / 1e9;
+        // A real cell sheds what falls due in a long stall. Without that, a saturated generator's ticks would grow to
+        // seconds.
+        long shedNanos = Math.max(0, nowNanos - tickNanos - MAX_TICK_NANOS);
+        statistics.requestedGrants.add(Math.round(onDemandShare * bidsPerSecond * shedNanos / 1e9));
+        dueBidCount += bidsPerSecond * (nowNanos - tickNanos - shedNanos) / 1e9;
         tickNanos = nowNanos;
         if (dueBidCount >= 1 && !streams.isEmpty()) {
             generateBids((long) dueBidCount);
@@ -152,16 +157,14 @@ final class SyntheticCell extends SyntheticNode {
     private void generateBids(long bidCount) {
         List<GrantRequest> requests = new ArrayList<>();
         int cascadeRank = 1 + Math.floorMod(tickNanos / CASCADE_CAMPAIGN_NANOS, heldMicros.length);
+        Amounts cascadePrices = listPrices(cascadeRank, CASCADE_CANDIDATE_COUNT);
         for (long remainingCount = bidCount; remainingCount > 0; remainingCount--) {
             int rank = cascade ? cascadeRank : (int) Math.exp(random.nextDouble(logCampaignCount));
             int campaignIndex = toCampaignIndex(rank);
             Stream stream = streams.get(random.nextInt(streams.size()));
             if (heldMicros[campaignIndex] < PRICE_MICROS || random.nextDouble() < onDemandShare) {
-                var prices = new Amounts();
-                for (int offset = 0; offset < (cascade ? CASCADE_CANDIDATE_COUNT : 1); offset++) {
-                    prices.add(toCampaignIndex(rank + offset), PRICE_MICROS);
-                }
-                requests.add(new GrantRequest(stream.id, stream.nextSequence, prices));
+                requests.add(new GrantRequest(
+                        stream.id, stream.nextSequence, cascade ? cascadePrices : listPrices(rank, 1)));
             } else {
                 heldMicros[campaignIndex] -= PRICE_MICROS;
                 stream.sliceSpend.addTo(campaignIndex, PRICE_MICROS);
@@ -178,6 +181,14 @@ final class SyntheticCell extends SyntheticNode {
             unansweredBatches.put(++lastBatchId, new SentBatch(System.nanoTime(), requests));
             sendToLeader(new GrantBatch(leaseId, lastBatchId, GRANT_DEADLINE_NANOS, requests));
         }
+    }
+
+    private Amounts listPrices(int firstRank, int candidateCount) {
+        var prices = new Amounts();
+        for (int offset = 0; offset < candidateCount; offset++) {
+            prices.add(toCampaignIndex(firstRank + offset), PRICE_MICROS);
+        }
+        return prices;
     }
 
     private CellReport createReport(long nowNanos) {
