@@ -165,7 +165,7 @@ public final class Comparison implements Callable<Integer> {
             group.moveToCpus(group.equals(running.processes()) ? options.systemCpus : options.loadCpus);
         }
         if (options.pinnedSystems.contains(running.kind())) {
-            running.processes().pinThreads(running.kind().getEventLoopPatterns());
+            running.processes().pinThreads(running.kind().getEventLoopPatterns(options));
         }
         Path recordFile = runDirectory.resolve("window.record");
         LoadTarget target = running.system()

@@ -98,6 +98,11 @@ final class ComparisonOptions {
         return bidderCount > 0 ? bidderCount : getGatewayCount();
     }
 
+    /** Leaves a CPU for each gateway, and an eighth of all for the wallets and background threads. */
+    int getBidderCpuCount() {
+        return Math.max(1, parseCpus(systemCpus).cardinality() * 7 / 8 - getGatewayCount());
+    }
+
     int getPeerBidderCount() {
         return resolveCount(peerBidderCount, 4);
     }

@@ -12,10 +12,11 @@ enum SystemKind {
     /** An HTTP server with a constant response. */
     BARE;
 
-    /** Returns patterns of the event loops' thread names, the busiest first. */
-    List<String> getEventLoopPatterns() {
+    /** Returns patterns of the event loops' thread names, the busiest first.  */
+    List<String> getEventLoopPatterns(ComparisonOptions options) {
         return switch (this) {
-            case SALTMARSH -> List.of("^gateway-[0-9]", "^bidder-[0-9]", "^receipt-writer");
+            case SALTMARSH ->
+                List.of("^gateway-[0-9]", "^(bidder-[0-9]|receipt-writer|VM Thread)=" + options.getBidderCpuCount());
             case PEER, REPLICATED_PEER -> List.of("^bidder", "^haproxy$", "^valkey-server$");
             case BARE -> List.of("^bare-");
         };
