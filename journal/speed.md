@@ -284,3 +284,37 @@ Real-time priority for the event loops was worse than none: 1.7% against 0.8% at
   machine was no longer fresh. Wallets still grow into untouched memory.
 - One of three runs of commit `a6ca2a9` at 60,000 requests/s violated P4. Its first 12 s were overloaded, and its record
   was not kept.
+
+## JVM options side by side
+
+Six cells at 19,000 deal requests/s each, with one variant in each, in two windows of 30 s. CPU µs of the event loop:
+
+| option | gateway | bidder | kept |
+|---|---|---|---|
+| None, on two nodes | 36.3-38.4 | 22.0-23.0 | |
+| Default inlining | 35.2; 35.8 | 20.4; 21.2 | for gateways, which have cores of their own and warm up for 10 s |
+| Longer allocation prefetches | 36.8; 37.1 | 22.6; 23.3 | no |
+| Promotion after one collection | 37.0; 37.6 | | no |
+| 24 MB of young space | | 22.0; 22.4, and 1 µs less in the collector | no: longer pauses during an import |
+
+## A CPU for background threads
+
+At 70,000 requests/s on 8 CPUs, with no steal time, 2 to 10% of answers took over 8 ms. Wallets, collectors, compilers and
+backups need about one CPU together, in bursts, and shared the bidders' CPUs. Linux gives each node's session an equal
+weight, so no priority inside a node helps. Three idle wallets alone take 0.4 cores, in about 2,200 wake-ups a second.
+
+| layout, switched in one cluster | answers over 8 ms in seven windows, % |
+|---|---|
+| Background threads on the four CPUs of the bidders and log writers | 11.5; 2.3; 7.0; 10.4; 5.0; 10.6; 9.0 |
+| One CPU for them, and three for the bidders and log writers (kept) | 0.34; 2.6; 2.1; 5.6; 1.3; 2.5; 13.6 |
+| ... and each log writer on its gateway's CPU; the last four with a pacer period of 0.8 ms | 1.4; 0.55; 1.2; 1.6; 0.02; 3.4; 6.9 |
+
+The last layout takes CPU time from the loop that saturates first. From one window to the next, the same gateway loop took 32
+to 46 µs per request, presumably as other tenants used the caches.
+
+## What a relay reaches
+
+`benchmarks/relay` has the two hops and the sync, and no TLS, parsing, matching or wallet. With pinned threads, in one run each,
+four relays on 8 CPUs answered 99.995% of 130,000 requests/s in time. Eight on 16 CPUs answered 98.2% of 250,000, and may have
+been saturated. So this machine's disk and scheduler do not rule out twice the peer's rate. The CPU time of the real work does:
+110,000 to 140,000 requests/s at three quarters of 8 CPUs allow 43 to 55 µs each.

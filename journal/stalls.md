@@ -228,3 +228,64 @@ can wait until a compiler thread has run, and I had given those threads a low pr
 | `SCHED_IDLE`, on their own loop's CPU | 267, and leases were fenced | no |
 | No optimizing compiler in wallets | 4 | no: the median grant of a full-size cascade took 4.5 ms instead of 0.9 |
 | Normal priority, two threads in a wallet, and separate CPUs for each role | 5 | yes |
+
+## The wallet's heap
+
+The first cascade of a cluster with 100 bidders missed 7.2%, and its second 0.098%, at 1.5 and 1.3 cores of steal time. I had
+blamed such first runs on compilation. `perf` showed the leader's loop in the kernel's `post_alloc_hook`, for 10 ms or more in
+each of its 14 longest stalls. ZGC commits a new 2 MB page in the thread that needs it, and a wallet touched only 512 MB at
+its start. A follower's page faults also held the CPU that it shared with the leader.
+
+A wallet now fills its heap after its warm-up. That had [failed a rolling restart](speed.md#untouched-memory) before, so the
+replica is not ready until it has finished. A cold import of 40,000 campaigns as CSV fell from 3.3-3.6 s to 2.3 s.
+
+No page fault appeared among the longest stalls again. The next two cascades still missed 0.83% and 1.1%, with 0.6% and 5.8%
+timeouts. In the first, most misses came while the callers' latency exceeded 100 ms and the gateways' did not, so I suspect
+the generator. A later run with 40 bidders and 2.1% timeouts missed 0.35%. There, the wallet's threads mostly lost their
+CPU while they woke another.
+
+All of the disk's interrupts arrive on the last CPU, which the bidders' compilers shared. Gateways have that CPU now. Answers
+over 8 ms with 24 bidders, as medians of six alternating windows:
+
+| Log writers run on | Over 8 ms, % |
+|---|---|
+| Four CPUs far from the interrupts | 0.24 |
+| The CPU of the interrupts | 1.2 |
+| That CPU and one more | 0.08 |
+| Their gateway's CPU, with each cell's bidders on one CPU | 0.19 |
+
+The published run followed all changes of this and the next section, on a quiet host. It does not show which of them mattered.
+
+## The grant beside the sync
+
+Outside a burst, an offer waited for its grant and then for its sync, and gave up early enough to store a runner-up. It can
+store the predicted receipt meanwhile, and wait until the cutoff. Misses in two simulated Zipf runs of 480,000 requests:
+
+| Predicted receipts | Short stalls | Stalling | Distant | Tunneled |
+|---|---|---|---|---|
+| Only in a burst | 8 | 14 | 110 | 2,254 |
+| Also for an offer older than a quarter of its timeout | 3 | 12 | 110 | 2,053 |
+| Always (kept) | 0 | 12 | 0 | 1,959 |
+
+Timeouts rose by 48 with short stalls and by 14 on the distant network. Without the early fallback after repeated late grants,
+the tunneled misses were the same. The price is a `budget` answer instead of a runner-up's bid in the first deadline of a
+wallet's stall.
+
+In a burst, an offer that was stored with under 2 ms left asked for no grant, and was answered `timeout`. Its grant is now
+requested a third of the timeout before the cutoff, stored or not. `--network shared_host` stalls all disks together. Sums
+over cascades of 160,000 requests on it:
+
+| The grant is requested at the latest | Seeds 1-5: misses | Timeouts | Seeds 6-10: misses | Timeouts |
+|---|---|---|---|---|
+| Never before the sync | 71 | 7,809 | 187 | 8,109 |
+| 2.5 ms before the cutoff | | | 242 | 7,177 |
+| 3.5 ms before it | 23 | 6,810 | 309 | 7,088 |
+| 5.5 ms before it | 288 | 6,825 | | |
+| At once | 1,082 | 6,294 | | |
+
+The first five seeds promised fewer misses, and the next five refuted that. I kept the rule because it has 12% fewer bad
+answers in all, and no longer calls an unfunded offer a timeout. Four variants that alternated twice a second in one real
+cascade differed by less than single stalls did.
+
+Under quorum durability with a 100 ms deadline, runners-up that wait 30 ms instead of 10 did not help. Two real cascades missed
+1.1% and 0.74%, against 1.0% and 0.45% beside them. **That mode still misses in a cascade.**

@@ -73,3 +73,15 @@ The simulator run of that size took 21 minutes and a 47 GB heap. It needed three
 ## Choice
 
 The ledger stays unsharded: its throughput is over three times the full-size load, in a cascade too. Four times the traffic with ten times the campaigns is beyond it. The untried steps, cheapest first: price and status in the account's row; a pass that prefetches a report's accounts; sharding by campaign, which divides both the entry rate and the tables.
+
+## Fences at four times the load
+
+A cascade of 1,000,000 bids/s got healthy cells fenced. I guessed that reports waited behind grants, and made the wallet
+refuse a batch that has waited a deadline in its queue. The fences remained, and the leader's loop was then 16% busy. **The
+generator had saturated**: each tick sent all bids since the previous one, so ticks grew to seconds, and its cells really were
+silent. It now sheds what falls due in a stall beyond 20 ms, as a gateway does, and counts those grants as unanswered. No cell
+was fenced up to 2,000,000 bids/s.
+
+The refusal stays, because a grant that late funds nothing. It lowers the share of answered grants in overload, which had
+included such grants. The limit of 64 deferred grants now applies to each cell; that was not timed apart. With 32 cells a
+report ends the deferral about every millisecond anyway, so a cascade still makes one log entry for each batch.
