@@ -108,7 +108,6 @@ public final class WarmUp {
         var binding = new HttpBinding(
                 WarmUpCluster.ANY_LOOPBACK_PORT, process.getHttpBinding().tlsContext());
         Path directory = process.getOptions().getDataDirectory().resolve("warm-up.tmp");
-        FileUtils.deleteDirectory(directory.toFile());
         // The previous stage's log may still be creating a segment, so each stage has its own store.
         Path storeDirectory = directory.resolve(UUID.randomUUID().toString());
         try (ReceiptNode receipts = ReceiptNode.open(storeDirectory, process.getTls(), new PrometheusRegistry());
