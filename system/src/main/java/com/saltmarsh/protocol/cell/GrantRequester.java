@@ -47,7 +47,8 @@ final class GrantRequester {
     private final long minLateWaitNanos;
 
     private final WalletBatcher<AwaitedGrant> batcher;
-    private final PriorityQueue<PendingRequest> deferredRequests = new PriorityQueue<>(PendingRequest.CUTOFF_ORDER);
+    private final PriorityQueue<PendingRequest> deferredRequests =
+            new PriorityQueue<>((first, second) -> Long.signum(getDueNanos(first) - getDueNanos(second)));
     private final PriorityQueue<AwaitedGrant> fallbackQueue =
             new PriorityQueue<>(Comparator.comparing(AwaitedGrant::request, PendingRequest.CUTOFF_ORDER));
 
@@ -112,7 +113,7 @@ final class GrantRequester {
         for (; !deferredRequests.isEmpty(); deferredRequests.remove()) {
             PendingRequest request = deferredRequests.element();
             if (request.awaitedStoreCount > 0 && request.needsFunding()) {
-                long delayNanos = request.cutoffNanos - request.getTimeoutNanos() / 3 - nowNanos;
+                long delayNanos = getDueNanos(request) - nowNanos;
                 if (delayNanos > 0) {
                     return delayNanos;
                 }
@@ -120,6 +121,10 @@ final class GrantRequester {
             }
         }
         return Long.MAX_VALUE;
+    }
+
+    private static long getDueNanos(PendingRequest request) {
+        return request.cutoffNanos - request.getTimeoutNanos() / 3;
     }
 
     /** Candidates that the cell can pay for are listed too, because other offers may use up their slices first. */

@@ -74,6 +74,18 @@ class GrantBurstTest extends PipelineFixture {
     }
 
     @Test
+    void requestsADueGrantBehindARequestWithAnEarlierCutoff() {
+        receiveOffer();
+        advanceMillis(5);
+        tmaxMillis = 3;
+        receiveOffer();
+
+        advanceMillis(1);
+
+        assertThat(leader.takeMessages(GrantBatch.class)).hasSize(1);
+    }
+
+    @Test
     void usesAnUnusedGrantThatArrivedDuringTheSync() {
         receiveOffer();
         unusedGrants.addGrant(stream.addOffer(createOffer()), WINNER, PRICE);
