@@ -283,8 +283,9 @@ over cascades of 160,000 requests on it:
 | 5.5 ms before it | 288 | 6,825 | | |
 | At once | 1,082 | 6,294 | | |
 
-The first five seeds promised fewer misses, and the next five refuted that. I kept the rule because it has 12% fewer bad
-answers in all, and no longer calls an unfunded offer a timeout. Four variants that alternated twice a second in one real
+The first five seeds promised fewer misses, and the next five refuted that. With the long stalls of `stalling`, misses rose from
+0.43% to 0.63%; with `short_stalls` they were equal, with a quarter fewer timeouts. I kept the rule because it has 12% fewer bad
+answers in this table, and no longer calls an unfunded offer a timeout. Four variants that alternated twice a second in one real
 cascade differed by less than single stalls did.
 
 Under quorum durability with a 100 ms deadline, runners-up that wait 30 ms instead of 10 did not help. Two real cascades missed

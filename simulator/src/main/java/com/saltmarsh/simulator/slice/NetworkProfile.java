@@ -15,7 +15,7 @@ enum NetworkProfile {
     CONSTANT,
     /** Every delay varies by 10%. */
     UNIFORM,
-    /** As {@link #UNIFORM}, but every eighth gateway is too far from the wallet for any grant to fit the deadline. */
+    /** As {@link #UNIFORM}, but every eighth gateway is so far from the wallet that grants barely fit the deadline. */
     DISTANT,
     /** As {@link #DISTANT}, with a long tail on every delay, and a limit on the wallet's packet rate. */
     TUNNELED,
