@@ -273,18 +273,6 @@ Real-time priority for the event loops was worse than none: 1.7% against 0.8% at
 | Backup batches every 100 ms instead of 40: the gateways' and bidders' background threads | 4.3 µs | 3.1 µs | no: within the noise |
 | One Jackson factory for the warm-up and real requests | not timed | | yes |
 
-## Open
-
-- A gateway's event loop saturates first. Several HTTP threads for one cell would share its syncs, but add two wake-ups
-  to each batch; by the prices above that gains nothing on 8 CPUs, and it was not built.
-- Bursts of the wallets' compilers, collectors, snapshots and spend reads take a share of some event loop's CPU for 20 to
-  100 ms.
-- Traffic that starts at its full rate fails for its first seconds, while code is recompiled and creatives are encoded.
-- With `c9e0915`, no window under 75,000 requests/s had less than 98.5% good answers, but half missed 99.9%. The
-  machine was no longer fresh. Wallets still grow into untouched memory.
-- One of three runs of commit `a6ca2a9` at 60,000 requests/s violated P4. Its first 12 s were overloaded, and its record
-  was not kept.
-
 ## JVM options side by side
 
 Six cells at 19,000 deal requests/s each, with one variant in each, in two windows of 30 s. CPU µs of the event loop:
@@ -292,10 +280,15 @@ Six cells at 19,000 deal requests/s each, with one variant in each, in two windo
 | option | gateway | bidder | kept |
 |---|---|---|---|
 | None, on two nodes | 36.3-38.4 | 22.0-23.0 | |
-| Default inlining | 35.2; 35.8 | 20.4; 21.2 | for gateways, which have cores of their own and warm up for 10 s |
+| Default inlining | 35.2; 35.8 | 20.4; 21.2 | no, see below |
 | Longer allocation prefetches | 36.8; 37.1 | 22.6; 23.3 | no |
 | Promotion after one collection | 37.0; 37.6 | | no |
 | 24 MB of young space | | 22.0; 22.4, and 1 µs less in the collector | no: longer pauses during an import |
+
+Gateways had the default inlining from `5bfe362` to `a51fe5b`. Killing a bidder then cost 307 and 454 answers, and an import 453
+and 1,144. With less inlining they cost 0 and 76. Presumably a deoptimization discards more code. Four more runs were too
+noisy to compare: one had steal time, and unpinned clusters did far worse on CPUs 16 to 31 than on 0 to 15. The evidence is thin,
+but 2 µs do not repay that risk.
 
 ## A CPU for background threads
 
@@ -318,3 +311,17 @@ to 46 µs per request, presumably as other tenants used the caches.
 four relays on 8 CPUs answered 99.995% of 130,000 requests/s in time. Eight on 16 CPUs answered 98.2% of 250,000, and may have
 been saturated. So this machine's disk and scheduler do not rule out twice the peer's rate. The CPU time of the real work does:
 110,000 to 140,000 requests/s at three quarters of 8 CPUs allow 43 to 55 µs each.
+
+## Open
+
+- A gateway's event loop saturates first. Several HTTP threads for one cell would share its syncs, but add two wake-ups
+  to each batch; by the prices above that gains nothing on 8 CPUs, and it was not built.
+- Bursts of the wallets' compilers, collectors, snapshots and spend reads take a share of some event loop's CPU for 20 to
+  100 ms.
+- In one window of the comparison, a cell with one bidder answered 138 requests `unavailable`. The cause was not traced.
+- With 20,000 idle connections, the worst second's p99 is 6 to 95 ms. A collection that moves their objects is the first suspect.
+- Traffic that starts at its full rate fails for its first seconds, while code is recompiled and creatives are encoded.
+- With `c9e0915`, no window under 75,000 requests/s had less than 98.5% good answers, but half missed 99.9%. The
+  machine was no longer fresh.
+- One of three runs of commit `a6ca2a9` at 60,000 requests/s violated P4. Its first 12 s were overloaded, and its record
+  was not kept.
