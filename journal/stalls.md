@@ -290,3 +290,7 @@ cascade differed by less than single stalls did.
 
 Under quorum durability with a 100 ms deadline, runners-up that wait 30 ms instead of 10 did not help. Two real cascades missed
 1.1% and 0.74%, against 1.0% and 0.45% beside them. **That mode still misses in a cascade.**
+
+The independent check found no P5 violation in its first recording of these changes. Its second, beside a full build, had two
+cascade campaigns that missed 78 and 88%. Most misses came 5 to 7 s after a blocked disk of the leader was released. A
+throttle's backoff could last that long, but this was not traced.
