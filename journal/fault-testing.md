@@ -316,3 +316,12 @@ and the probe's money was spent 13.7 s after every node listened. The guarantees
 
 The fault suite passed 55 of 56 scenarios on `1e9dde8`. `c9e0915` fixed [the failure](speed.md#untouched-memory), and changes
 only how heaps are touched. That scenario and four others with restarts passed on it.
+
+## Two failures on a busy host
+
+All 56 scenarios passed with commit `5bfe362`. With `8adfb87`, whose gateways inline less and order deferred grants
+differently, two failed. Neither is fixed, and the suite was not run again.
+
+- `quorum-rolling-restart` had 90 timeouts, while the host withheld 1 to 5 cores. 26 fell in the second of a leadership
+  transfer to a replica that had started 15 s earlier. Every promise held.
+- `kill-follower` had 14 failed requests.
