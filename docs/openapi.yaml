@@ -542,6 +542,7 @@ components:
     Price: {type: integer, format: int64, minimum: 1, maximum: 1000000000000, description: Micros per impression}
     Time: {type: string, format: date-time}
     Values: {type: array, maxItems: 10000, items: {type: string, minLength: 1, maxLength: 256}}
+    Codes: {type: array, maxItems: 64, items: {type: integer, minimum: 1}}
     Campaign:
       type: object
       additionalProperties: false
@@ -552,7 +553,10 @@ components:
         status: {enum: [active, paused], default: active}
         budget_micros: {type: integer, format: int64, minimum: 1}
         bid_price_micros: {$ref: "#/components/schemas/Price"}
-        max_bid_price_micros: {$ref: "#/components/schemas/Price", description: Defaults to bid_price_micros}
+        max_bid_price_micros:
+          $ref: "#/components/schemas/Price"
+          description: Defaults to bid_price_micros. Responses omit it while the two are equal, so it follows the price.
+        seat: {$ref: "#/components/schemas/Id", description: The buyer seat}
         start_time: {$ref: "#/components/schemas/Time"}
         end_time: {$ref: "#/components/schemas/Time"}
         targeting:
@@ -581,6 +585,12 @@ components:
         markup: {type: string, minLength: 1}
         advertiser_domain: {type: string}
         categories: {type: array, maxItems: 64, items: {type: string}}
+        category_taxonomy: {type: integer, minimum: 1, default: 1, description: "AdCOM Category Taxonomies; 1 is IAB 1.0"}
+        attributes: {$ref: "#/components/schemas/Codes", description: AdCOM Creative Attributes}
+        language: {type: string, description: An ISO 639-1 code or a BCP 47 tag}
+        app_bundle: {type: string, description: The store id of the advertised app}
+        mime_types: {type: array, maxItems: 64, items: {type: string}, description: The types of content that the markup loads}
+        api_frameworks: {$ref: "#/components/schemas/Codes", description: The AdCOM API Frameworks that the markup requires}
     SpendReport:
       type: object
       description: spent + leased + in_doubt + available = budget, and presumed is a part of spent

@@ -12,6 +12,7 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.io.IOException;
+import java.net.IDN;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,8 +58,9 @@ class ArchitectureTest {
                                 "com.fasterxml.jackson..",
                                 "com.github.luben.zstd",
                                 "it.unimi.dsi.fastutil..",
+                                "org.jsoup..",
                                 "org.jspecify.."))
-                        .or(belongToAnyOf(IOException.class)))
+                        .or(belongToAnyOf(IDN.class, IOException.class)))
                 .check(CLASSES);
     }
 

@@ -5,12 +5,17 @@ import com.saltmarsh.wire.WireReader;
 import com.saltmarsh.wire.WireWriter;
 import java.time.DateTimeException;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The binary form of a campaign. Equal campaigns have equal bytes. */
+/**
+ * The binary form of a campaign. Equal campaigns have equal bytes. Version 1 lacks the seat, and each creative's
+ * metadata and markup facts.
+ */
 public final class CampaignCodec {
-    private static final int VERSION = 1;
+    private static final int FIRST_VERSION = 1;
+    private static final int VERSION = 2;
 
     private CampaignCodec() {}
 
@@ -27,6 +32,7 @@ public final class CampaignCodec {
         writeTime(campaign.endTime(), writer);
         writeTargeting(campaign.targeting(), writer);
         writer.writeList(campaign.creatives(), CampaignCodec::writeCreative);
+        writer.writeString(campaign.seat());
         return writer.toByteArray();
     }
 
@@ -34,8 +40,9 @@ public final class CampaignCodec {
     public static Campaign decode(byte[] bytes) {
         var reader = new WireReader(bytes);
         int version = reader.readInt();
-        if (version != VERSION) {
-            throw new WireFormatException("campaign format version=%d must be %d".formatted(version, VERSION));
+        if (version < FIRST_VERSION || version > VERSION) {
+            throw new WireFormatException(
+                    "campaign format version=%d must be between %d and %d".formatted(version, FIRST_VERSION, VERSION));
         }
         var campaign = new Campaign(
                 reader.readString(),
@@ -47,12 +54,25 @@ public final class CampaignCodec {
                 readTime(reader),
                 readTime(reader),
                 readTargeting(reader),
-                reader.readList(CampaignCodec::readCreative));
+                reader.readList(input -> readCreative(input, version)),
+                version == FIRST_VERSION ? "" : reader.readString());
         if (reader.hasRemaining()) {
             throw new WireFormatException(
                     "campaign ends at position=%d, before length=%d".formatted(reader.position(), bytes.length));
         }
         return campaign;
+    }
+
+    /** Returns whether {@code bytes} are the campaign {@code id} in a version that {@link #encode} no longer writes. */
+    public static boolean isOutdated(byte[] bytes, String id) {
+        if (bytes.length == 0 || bytes[0] != FIRST_VERSION) {
+            return false;
+        }
+        var writer = new WireWriter();
+        writer.writeInt(FIRST_VERSION);
+        writer.writeString(id);
+        byte[] prefix = writer.toByteArray();
+        return Arrays.mismatch(prefix, bytes) == prefix.length;
     }
 
     private static void writeTime(@Nullable Instant time, WireWriter writer) {
@@ -79,7 +99,7 @@ public final class CampaignCodec {
         writeStrings(targeting.dealIds(), writer);
         writeStrings(targeting.countries(), writer);
         writeStrings(targeting.domains(), writer);
-        writer.writeList(targeting.deviceTypes(), (deviceType, output) -> output.writeInt(deviceType));
+        writeInts(targeting.deviceTypes(), writer);
         writeStrings(targeting.segments(), writer);
     }
 
@@ -102,9 +122,11 @@ public final class CampaignCodec {
         writer.writeString(creative.markup());
         writer.writeString(creative.advertiserDomain());
         writeStrings(creative.categories(), writer);
+        writeMetadata(creative.metadata(), writer);
+        writeFacts(creative.facts(), writer);
     }
 
-    private static Creative readCreative(WireReader reader) {
+    private static Creative readCreative(WireReader reader, int version) {
         return new Creative(
                 reader.readString(),
                 reader.readEnum(Creative.Format.values()),
@@ -114,7 +136,65 @@ public final class CampaignCodec {
                 reader.readString(),
                 reader.readString(),
                 reader.readString(),
-                readStrings(reader));
+                readStrings(reader),
+                version == FIRST_VERSION ? CreativeMetadata.NONE : readMetadata(reader),
+                version == FIRST_VERSION ? MarkupFacts.NONE : readFacts(reader));
+    }
+
+    private static void writeMetadata(CreativeMetadata metadata, WireWriter writer) {
+        writeInts(metadata.attributes(), writer);
+        writer.writeString(metadata.language());
+        writer.writeString(metadata.appBundle());
+        writeStrings(metadata.mimeTypes(), writer);
+        writeInts(metadata.apiFrameworks(), writer);
+        writer.writeInt(metadata.categoryTaxonomy());
+    }
+
+    private static CreativeMetadata readMetadata(WireReader reader) {
+        return new CreativeMetadata(
+                reader.readList(WireReader::readInt),
+                reader.readString(),
+                reader.readString(),
+                readStrings(reader),
+                reader.readList(WireReader::readInt),
+                reader.readInt());
+    }
+
+    private static void writeFacts(MarkupFacts facts, WireWriter writer) {
+        writer.writeBoolean(facts.hasInsecureResource());
+        writer.writeBoolean(facts.hasScript());
+        writer.writeBoolean(facts.hasIframe());
+        writer.writeBoolean(facts.hasImage());
+        writer.writeBoolean(facts.usesMraid());
+        writer.writeInt(facts.vastProtocol());
+        writer.writeBoolean(facts.hasLinear());
+        writer.writeBoolean(facts.hasNonLinear());
+        writer.writeBoolean(facts.isSkippable());
+        writer.writeList(facts.mediaFiles(), (file, output) -> {
+            output.writeString(file.mimeType());
+            output.writeInt(file.minBitrateKbps());
+            output.writeInt(file.maxBitrateKbps());
+            output.writeString(file.apiFramework());
+        });
+    }
+
+    private static MarkupFacts readFacts(WireReader reader) {
+        return new MarkupFacts(
+                reader.readBoolean(),
+                reader.readBoolean(),
+                reader.readBoolean(),
+                reader.readBoolean(),
+                reader.readBoolean(),
+                reader.readInt(),
+                reader.readBoolean(),
+                reader.readBoolean(),
+                reader.readBoolean(),
+                reader.readList(input -> new MarkupFacts.MediaFile(
+                        input.readString(), input.readInt(), input.readInt(), input.readString())));
+    }
+
+    private static void writeInts(List<Integer> values, WireWriter writer) {
+        writer.writeList(values, (value, output) -> output.writeInt(value));
     }
 
     private static void writeStrings(List<String> values, WireWriter writer) {

@@ -74,8 +74,12 @@ public final class CampaignJson {
                 .put("advertiser_id", campaign.advertiserId())
                 .put("status", campaign.status().name().toLowerCase(Locale.ROOT))
                 .put("budget_micros", campaign.budgetMicros())
-                .put("bid_price_micros", campaign.bidPriceMicros())
-                .put("max_bid_price_micros", campaign.maxBidPriceMicros());
+                .put("bid_price_micros", campaign.bidPriceMicros());
+        // A default that was written out would stay behind when the reader edits the price and sends the campaign back.
+        if (campaign.maxBidPriceMicros() != campaign.bidPriceMicros()) {
+            tree.put("max_bid_price_micros", campaign.maxBidPriceMicros());
+        }
+        putOptionalString(tree, "seat", campaign.seat());
         if (campaign.startTime() != null) {
             tree.put("start_time", campaign.startTime().toString());
         }
@@ -101,7 +105,8 @@ public final class CampaignJson {
                 fields.readTime("start_time"),
                 fields.readTime("end_time"),
                 fields.readObject("targeting", CampaignJson::readTargeting, Targeting.ANY),
-                fields.readObjects("creatives", CampaignJson::readCreative));
+                fields.readObjects("creatives", CampaignJson::readCreative),
+                fields.readString("seat"));
     }
 
     private static Targeting readTargeting(JsonFields fields) {
@@ -118,13 +123,24 @@ public final class CampaignJson {
         return new Creative(
                 fields.readString("id"),
                 fields.readEnum("format", Creative.Format.BANNER),
-                fields.readInt("width"),
-                fields.readInt("height"),
-                fields.readInt("duration_seconds"),
+                fields.readInt("width", 0),
+                fields.readInt("height", 0),
+                fields.readInt("duration_seconds", 0),
                 fields.readString("mime_type"),
                 fields.readString("markup"),
                 fields.readString("advertiser_domain"),
-                fields.readStrings("categories"));
+                fields.readStrings("categories"),
+                readMetadata(fields));
+    }
+
+    private static CreativeMetadata readMetadata(JsonFields fields) {
+        return new CreativeMetadata(
+                fields.readInts("attributes"),
+                fields.readString("language"),
+                fields.readString("app_bundle"),
+                fields.readStrings("mime_types"),
+                fields.readInts("api_frameworks"),
+                fields.readInt("category_taxonomy", CreativeMetadata.DEFAULT_TAXONOMY));
     }
 
     private static void writeTargeting(Targeting targeting, ObjectNode tree) {
@@ -143,13 +159,31 @@ public final class CampaignJson {
         if (creative.durationSeconds() != 0) {
             tree.put("duration_seconds", creative.durationSeconds());
         }
-        if (!creative.mimeType().isEmpty()) {
-            tree.put("mime_type", creative.mimeType());
-        }
+        putOptionalString(tree, "mime_type", creative.mimeType());
         tree.put("markup", creative.markup());
-        if (!creative.advertiserDomain().isEmpty()) {
-            tree.put("advertiser_domain", creative.advertiserDomain());
-        }
+        putOptionalString(tree, "advertiser_domain", creative.advertiserDomain());
         creative.categories().forEach(tree.putArray("categories")::add);
+        writeMetadata(creative.metadata(), tree);
+    }
+
+    /** Writes only what is declared. */
+    private static void writeMetadata(CreativeMetadata metadata, ObjectNode tree) {
+        if (metadata.categoryTaxonomy() != CreativeMetadata.DEFAULT_TAXONOMY) {
+            tree.put("category_taxonomy", metadata.categoryTaxonomy());
+        }
+        metadata.attributes()
+                .forEach(code -> tree.withArrayProperty("attributes").add(code));
+        putOptionalString(tree, "language", metadata.language());
+        putOptionalString(tree, "app_bundle", metadata.appBundle());
+        metadata.mimeTypes()
+                .forEach(type -> tree.withArrayProperty("mime_types").add(type));
+        metadata.apiFrameworks()
+                .forEach(code -> tree.withArrayProperty("api_frameworks").add(code));
+    }
+
+    private static void putOptionalString(ObjectNode tree, String name, String value) {
+        if (!value.isEmpty()) {
+            tree.put(name, value);
+        }
     }
 }

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The rules and size limits that every stored campaign satisfies, whatever format it arrived in. */
@@ -17,6 +18,7 @@ public final class CampaignValidator {
     public static final int MAX_TARGETING_VALUES = 10_000;
     public static final int MAX_CREATIVES = 64;
     public static final int MAX_CATEGORIES = 64;
+    public static final int MAX_METADATA_VALUES = 64;
     public static final int MAX_DIMENSION_PIXELS = 32_767;
     public static final int MAX_DURATION_SECONDS = 86_400;
 
@@ -26,6 +28,9 @@ public final class CampaignValidator {
     public static final int MAX_MARKUP_BYTES = 256 * 1024;
 
     private static final Instant MAX_TIME = Instant.parse("9999-12-31T23:59:59.999999999Z");
+    private static final Pattern LANGUAGE_TAG = Pattern.compile("\\p{Alpha}{2,3}(-\\p{Alnum}{1,8}){0,8}");
+    private static final Pattern MIME_TYPE = Pattern.compile("[\\w.+-]{1,127}/[\\w.+-]{1,127}");
+    private static final Pattern HOST_OR_BUNDLE = Pattern.compile("\\w[\\w.-]{0,255}");
 
     private final List<FieldError> errors = new ArrayList<>();
 
@@ -53,6 +58,9 @@ public final class CampaignValidator {
             addError("id", campaign.id(), "must not be a dot segment of a URL path");
         }
         checkName("advertiser_id", campaign.advertiserId(), MAX_ID_LENGTH);
+        if (!campaign.seat().isEmpty()) {
+            checkName("seat", campaign.seat(), MAX_ID_LENGTH);
+        }
         checkRange("budget_micros", campaign.budgetMicros(), 1, Long.MAX_VALUE);
         checkRange("bid_price_micros", campaign.bidPriceMicros(), 1, MAX_PRICE_MICROS);
         if (campaign.maxBidPriceMicros() < campaign.bidPriceMicros()) {
@@ -85,11 +93,7 @@ public final class CampaignValidator {
             }
         });
         checkList("targeting.domains", targeting.domains(), MAX_TARGETING_VALUES, this::checkValue);
-        checkList(
-                "targeting.device_types",
-                targeting.deviceTypes(),
-                MAX_TARGETING_VALUES,
-                (path, type) -> checkRange(path, type, 1, Integer.MAX_VALUE));
+        checkList("targeting.device_types", targeting.deviceTypes(), MAX_TARGETING_VALUES, this::checkCode);
         checkList("targeting.segments", targeting.segments(), MAX_TARGETING_VALUES, this::checkValue);
     }
 
@@ -124,6 +128,43 @@ public final class CampaignValidator {
             checkValue(path + ".advertiser_domain", creative.advertiserDomain());
         }
         checkList(path + ".categories", creative.categories(), MAX_CATEGORIES, this::checkValue);
+        checkMetadata(path, creative.metadata());
+    }
+
+    private void checkMetadata(String path, CreativeMetadata metadata) {
+        checkCode(path + ".category_taxonomy", metadata.categoryTaxonomy());
+        checkList(path + ".attributes", metadata.attributes(), MAX_METADATA_VALUES, this::checkCode);
+        if (!metadata.language().isEmpty()) {
+            checkSyntax(
+                    path + ".language",
+                    metadata.language(),
+                    LANGUAGE_TAG,
+                    "an ISO 639-1 code or a BCP 47 tag, such as en or pt-BR");
+        }
+        if (!metadata.appBundle().isEmpty()) {
+            checkSyntax(
+                    path + ".app_bundle",
+                    metadata.appBundle(),
+                    HOST_OR_BUNDLE,
+                    "an app's store id, such as com.example.game");
+        }
+        checkList(
+                path + ".mime_types",
+                metadata.mimeTypes(),
+                MAX_METADATA_VALUES,
+                (typePath, type) -> checkSyntax(typePath, type, MIME_TYPE, "a MIME type, such as image/png"));
+        checkList(path + ".api_frameworks", metadata.apiFrameworks(), MAX_METADATA_VALUES, this::checkCode);
+    }
+
+    /** Exchanges define their own codes from 500, so every positive number is valid. */
+    private void checkCode(String path, int code) {
+        checkRange(path, code, 1, Integer.MAX_VALUE);
+    }
+
+    private void checkSyntax(String path, String value, Pattern syntax, String description) {
+        if (!syntax.matcher(value).matches()) {
+            addError(path, value, "must be " + description);
+        }
     }
 
     private <T> void checkList(String path, List<T> elements, int maxSize, BiConsumer<String, T> elementCheck) {

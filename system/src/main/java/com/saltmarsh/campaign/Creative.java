@@ -15,11 +15,90 @@ public record Creative(
         String mimeType,
         String markup,
         String advertiserDomain,
-        List<String> categories) {
+        List<String> categories,
+        CreativeMetadata metadata,
+        MarkupFacts facts) {
 
     /** The kind of impression that a creative fits. */
     public enum Format {
         BANNER,
         VIDEO
+    }
+
+    /** Creates a creative with the facts of {@code markup}, which it parses. */
+    public Creative(
+            String id,
+            Format format,
+            int width,
+            int height,
+            int durationSeconds,
+            String mimeType,
+            String markup,
+            String advertiserDomain,
+            List<String> categories,
+            CreativeMetadata metadata) {
+        this(
+                id,
+                format,
+                width,
+                height,
+                durationSeconds,
+                mimeType,
+                markup,
+                advertiserDomain,
+                categories,
+                metadata,
+                MarkupAnalyzer.analyzeMarkup(format, markup));
+    }
+
+    /** Creates a creative that declares no metadata. */
+    public Creative(
+            String id,
+            Format format,
+            int width,
+            int height,
+            int durationSeconds,
+            String mimeType,
+            String markup,
+            String advertiserDomain,
+            List<String> categories) {
+        this(
+                id,
+                format,
+                width,
+                height,
+                durationSeconds,
+                mimeType,
+                markup,
+                advertiserDomain,
+                categories,
+                CreativeMetadata.NONE);
+    }
+
+    /** Returns the host of {@code advertiserDomain}, which may be a URL. */
+    public String getAdvertiserHost() {
+        return Domains.getHost(advertiserDomain);
+    }
+
+    /** Returns the creative with facts that are derived from its markup again. */
+    public Creative deriveFacts() {
+        return new Creative(
+                id, format, width, height, durationSeconds, mimeType, markup, advertiserDomain, categories, metadata);
+    }
+
+    /** Removes or restores markup that is stored separately. The facts stay. */
+    public Creative withStoredMarkup(String storedMarkup) {
+        return new Creative(
+                id,
+                format,
+                width,
+                height,
+                durationSeconds,
+                mimeType,
+                storedMarkup,
+                advertiserDomain,
+                categories,
+                metadata,
+                facts);
     }
 }

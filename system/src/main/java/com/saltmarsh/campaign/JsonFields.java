@@ -57,8 +57,8 @@ final class JsonFields {
         return hasField(name) ? convertString(name, object.path(name)) : "";
     }
 
-    int readInt(String name) {
-        return hasField(name) ? convertInt(name, object.path(name)) : 0;
+    int readInt(String name, int defaultValue) {
+        return hasField(name) ? convertInt(name, object.path(name)) : defaultValue;
     }
 
     long readLong(String name, long defaultValue) {

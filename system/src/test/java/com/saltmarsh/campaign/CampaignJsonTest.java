@@ -12,12 +12,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class CampaignJsonTest {
     private static final String JSON = """
-            {"id": "spring-sale", "advertiser_id": "acme", "status": "paused",
+            {"id": "spring-sale", "advertiser_id": "acme", "status": "paused", "seat": "agency",
              "budget_micros": 9223372036854775807, "bid_price_micros": 2500, "max_bid_price_micros": 4000,
              "start_time": "2027-01-01T01:00:00.5+01:00", "end_time": "2027-12-31T00:00:00Z",
              "targeting": {"deal_ids": ["d"], "countries": ["USA"], "domains": [], "device_types": [4], "segments": null},
              "creatives": [{"id": "c1", "format": "banner", "width": 300, "height": 250, "markup": "<a>é</a>",
-                            "advertiser_domain": "acme.example", "categories": ["IAB1"]},
+                            "advertiser_domain": "acme.example", "categories": ["IAB1"], "category_taxonomy": 7,
+                            "attributes": [1, 6], "language": "pt-BR", "app_bundle": "com.acme.game",
+                            "mime_types": ["image/png"], "api_frameworks": [5]},
                            {"id": "c2", "format": "video", "duration_seconds": 15, "mime_type": "video/mp4",
                             "markup": "<VAST/>"}]}""";
 
@@ -64,6 +66,9 @@ class CampaignJsonTest {
             paused      | stopped         | status: value="stopped" must be one of [active, paused]
             2027-12-31  | 2026-12-31      | end_time: value=2026-12-31T00:00:00Z must be after start_time
             T00:00:00Z  | ''              | end_time: value="2027-12-31" must be an RFC 3339 time
+            pt-BR       | Portuguese      | creatives[0].language: value=Portuguese must be an ISO 639-1 code
+            image/png   | png             | creatives[0].mime_types[0]: value=png must be a MIME type
+            [1, 6]      | [0]             | creatives[0].attributes[0]: value=0 must be between 1 and
             "c2"        | "c1"            | creatives[1].id: value=c1 must be unique
             300         | 0               | creatives[0].width: value=0 must be between 1 and
             <VAST/>     | \\ud800         | creatives[1].markup: must not contain an unpaired

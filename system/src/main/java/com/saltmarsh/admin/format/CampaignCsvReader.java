@@ -86,7 +86,6 @@ public final class CampaignCsvReader {
 
     private void readCampaign(List<Row> rows, @Nullable Campaign existingCampaign) {
         ObjectNode campaign = existingCampaign == null ? JSON.objectNode() : CampaignJson.toTree(existingCampaign);
-        CampaignPatch.removeDefaultMaxPrice(campaign);
         List<CsvColumn> creativeColumns = new ArrayList<>();
         for (CsvColumn column : table.getColumns()) {
             switch (column.parent) {

@@ -15,10 +15,9 @@ import org.jspecify.annotations.Nullable;
 public final class CampaignPatch {
     private CampaignPatch() {}
 
-    /** Applies a JSON merge patch (RFC 7396). A maximum price that equals the bid price keeps following it. */
+    /** Applies a JSON merge patch (RFC 7396). */
     public static ObjectNode applyPatch(ObjectNode campaign, ObjectNode patch) {
         ObjectNode result = campaign.deepCopy();
-        removeDefaultMaxPrice(result);
         mergeFields(result, patch);
         return result;
     }
@@ -29,12 +28,6 @@ public final class CampaignPatch {
         JsonNode oldTree = oldCampaign == null ? MissingNode.getInstance() : CampaignJson.toTree(oldCampaign);
         addChanges("", oldTree, CampaignJson.toTree(newCampaign), changes);
         return changes;
-    }
-
-    static void removeDefaultMaxPrice(ObjectNode campaign) {
-        if (campaign.path("max_bid_price_micros").equals(campaign.path("bid_price_micros"))) {
-            campaign.remove("max_bid_price_micros");
-        }
     }
 
     private static void mergeFields(ObjectNode target, JsonNode patch) {

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 enum CsvColumn {
     ID(Parent.CAMPAIGN, "id", Type.TEXT),
     ADVERTISER_ID(Parent.CAMPAIGN, "advertiser_id", Type.TEXT),
+    SEAT(Parent.CAMPAIGN, "seat", Type.TEXT),
     STATUS(Parent.CAMPAIGN, "status", Type.TEXT),
     BUDGET_USD(Parent.CAMPAIGN, "budget_micros", Type.DOLLARS),
     BID_CPM_USD(Parent.CAMPAIGN, "bid_price_micros", Type.CPM),
@@ -26,6 +27,12 @@ enum CsvColumn {
     MIME_TYPE(Parent.CREATIVE, "mime_type", Type.TEXT),
     ADVERTISER_DOMAIN(Parent.CREATIVE, "advertiser_domain", Type.TEXT),
     CATEGORIES(Parent.CREATIVE, "categories", Type.TEXT_LIST),
+    CATEGORY_TAXONOMY(Parent.CREATIVE, "category_taxonomy", Type.INTEGER),
+    ATTRIBUTES(Parent.CREATIVE, "attributes", Type.INTEGER_LIST),
+    LANGUAGE(Parent.CREATIVE, "language", Type.TEXT),
+    APP_BUNDLE(Parent.CREATIVE, "app_bundle", Type.TEXT),
+    MIME_TYPES(Parent.CREATIVE, "mime_types", Type.TEXT_LIST),
+    API_FRAMEWORKS(Parent.CREATIVE, "api_frameworks", Type.INTEGER_LIST),
     MARKUP(Parent.CREATIVE, "markup", Type.TEXT);
 
     /** The JSON object that has the field. */

@@ -37,7 +37,8 @@ public record CampaignEdit(long offsetMillis, int campaignIndex, Kind kind, long
                         campaign.startTime(),
                         runStartTime.plusMillis(offsetMillis),
                         campaign.targeting(),
-                        campaign.creatives());
+                        campaign.creatives(),
+                        campaign.seat());
         };
     }
 }

@@ -9,7 +9,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /**
  * A campaign without its budget, in the form that nodes store and forward.
@@ -25,6 +25,18 @@ public record CampaignDefinition(
         long activeUntilMillis,
         byte[] matchingBytes,
         byte[] markupBytes) {
+
+    /**
+     * Upgrades a definition that an earlier release stored, from whichever log, snapshot or backup it is read. Two
+     * definitions are equal afterwards exactly if they were before, so an old log replays to the same versions.
+     */
+    public CampaignDefinition {
+        if (CampaignCodec.isOutdated(matchingBytes, id)) {
+            matchingBytes = encodeMatchingBytes(
+                    mapCreatives(decodeCampaign(matchingBytes, markupBytes), Creative::deriveFacts));
+        }
+    }
+
     public static CampaignDefinition of(Campaign campaign) {
         var markup = new WireWriter();
         campaign.creatives().forEach(creative -> markup.writeString(creative.markup()));
@@ -35,14 +47,13 @@ public record CampaignDefinition(
                 campaign.bidPriceMicros(),
                 campaign.maxBidPriceMicros(),
                 campaign.status() == Campaign.Status.PAUSED ? 0 : endMillis,
-                CampaignCodec.encode(replaceBudgetAndMarkup(campaign, 0, () -> "")),
+                encodeMatchingBytes(campaign),
                 markup.toByteArray());
     }
 
     /** Decodes the whole campaign, markup included. */
     public Campaign toCampaign(long budgetMicros) {
-        return replaceBudgetAndMarkup(
-                CampaignCodec.decode(matchingBytes), budgetMicros, new WireReader(markupBytes)::readString);
+        return decodeCampaign(matchingBytes, markupBytes).withBudgetMicros(budgetMicros);
     }
 
     public CampaignDefinition withoutMarkup() {
@@ -58,30 +69,20 @@ public record CampaignDefinition(
         return Arrays.equals(matchingBytes, other.matchingBytes) && Arrays.equals(markupBytes, other.markupBytes);
     }
 
-    private static Campaign replaceBudgetAndMarkup(Campaign campaign, long budgetMicros, Supplier<String> markups) {
-        List<Creative> creatives = new ArrayList<>();
-        for (Creative creative : campaign.creatives()) {
-            creatives.add(new Creative(
-                    creative.id(),
-                    creative.format(),
-                    creative.width(),
-                    creative.height(),
-                    creative.durationSeconds(),
-                    creative.mimeType(),
-                    markups.get(),
-                    creative.advertiserDomain(),
-                    creative.categories()));
-        }
-        return new Campaign(
-                campaign.id(),
-                campaign.advertiserId(),
-                campaign.status(),
-                budgetMicros,
-                campaign.bidPriceMicros(),
-                campaign.maxBidPriceMicros(),
-                campaign.startTime(),
-                campaign.endTime(),
-                campaign.targeting(),
-                List.copyOf(creatives));
+    private static byte[] encodeMatchingBytes(Campaign campaign) {
+        return CampaignCodec.encode(
+                mapCreatives(campaign.withBudgetMicros(0), creative -> creative.withStoredMarkup("")));
+    }
+
+    private static Campaign decodeCampaign(byte[] matchingBytes, byte[] markupBytes) {
+        var markup = new WireReader(markupBytes);
+        return mapCreatives(
+                CampaignCodec.decode(matchingBytes), creative -> creative.withStoredMarkup(markup.readString()));
+    }
+
+    private static Campaign mapCreatives(Campaign campaign, UnaryOperator<Creative> mapper) {
+        List<Creative> creatives = new ArrayList<>(campaign.creatives());
+        creatives.replaceAll(mapper);
+        return campaign.withCreatives(List.copyOf(creatives));
     }
 }

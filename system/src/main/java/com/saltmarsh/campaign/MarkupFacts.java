@@ -1,0 +1,38 @@
+package com.saltmarsh.campaign;
+
+import java.util.List;
+
+/**
+ * What a creative's markup shows. It is stored with the campaign, because bidders do not have the markup.
+ *
+ * @param hasInsecureResource whether rendering the markup or tracking its events requests an {@code http://} URL
+ * @param usesMraid whether the markup loads {@code mraid.js}, which every MRAID ad must do
+ * @param vastProtocol the AdCOM code of the VAST version and of inline or wrapper, or {@link #UNKNOWN_PROTOCOL}
+ * @param isSkippable whether a linear ad has a {@code skipoffset}
+ * @param mediaFiles the distinct encodings of a linear ad
+ */
+public record MarkupFacts(
+        boolean hasInsecureResource,
+        boolean hasScript,
+        boolean hasIframe,
+        boolean hasImage,
+        boolean usesMraid,
+        int vastProtocol,
+        boolean hasLinear,
+        boolean hasNonLinear,
+        boolean isSkippable,
+        List<MediaFile> mediaFiles) {
+
+    public static final int UNKNOWN_PROTOCOL = 0;
+
+    static final MarkupFacts NONE =
+            new MarkupFacts(false, false, false, false, false, UNKNOWN_PROTOCOL, false, false, false, List.of());
+
+    /**
+     * One {@code MediaFile} element. The bitrates are equal unless the stream is adaptive, and 0 if it states none.
+     *
+     * @param mimeType in lower case
+     * @param apiFramework in upper case, such as {@code VPAID}; empty if the file needs none
+     */
+    public record MediaFile(String mimeType, int minBitrateKbps, int maxBitrateKbps, String apiFramework) {}
+}
