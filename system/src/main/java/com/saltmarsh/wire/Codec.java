@@ -13,6 +13,19 @@ public record Codec<T>(BiConsumer<T, WireWriter> writer, Function<WireReader, T>
         return reader.apply(input);
     }
 
+    /** Returns a codec that writes {@code currentVersion} first, and reads every version from 1 up to it. */
+    public Codec<T> withVersion(int currentVersion) {
+        return new Codec<>(
+                (value, output) -> {
+                    output.writeInt(currentVersion);
+                    write(value, output);
+                },
+                input -> {
+                    input.readFormatVersion(currentVersion);
+                    return read(input);
+                });
+    }
+
     public byte[] encode(T value) {
         var output = new WireWriter();
         write(value, output);

@@ -11,7 +11,8 @@ import java.util.Map;
 
 /**
  * Derives codecs from record declarations: a record is its components in order. Changing a component therefore changes
- * the format. Types on the bid path implement {@link Writable}, which avoids the cost of reflection for each component.
+ * the format, unless it is added with {@link Since}. Types on the bid path implement {@link Writable}, which avoids the
+ * cost of reflection for each component.
  */
 public final class Codecs {
     private static final Map<Type, Codec<?>> SCALAR_CODECS = Map.of(
@@ -21,6 +22,9 @@ public final class Codecs {
             String.class, new Codec<String>((value, output) -> output.writeString(value), WireReader::readString),
             byte[].class, new Codec<byte[]>((value, output) -> output.writeBytes(value), WireReader::readBytes));
     private static final Map<Type, Type> PRIMITIVE_TYPES = Map.of(Long.class, long.class, Integer.class, int.class);
+
+    /** Every type decodes these bytes as its zero value. */
+    private static final byte[] ZERO_BYTES = new byte[256];
 
     private Codecs() {}
 
@@ -86,9 +90,8 @@ public final class Codecs {
         RecordComponent[] components = type.getRecordComponents();
         List<Method> accessors =
                 Arrays.stream(components).map(RecordComponent::getAccessor).toList();
-        List<Codec<Object>> codecs = Arrays.stream(components)
-                .map(component -> deriveUntypedCodec(component.getGenericType()))
-                .toList();
+        List<Codec<Object>> codecs =
+                Arrays.stream(components).map(Codecs::deriveComponentCodec).toList();
         Constructor<?> constructor = callReflectively(() -> type.getConstructor(
                 Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new)));
         return new Codec<>(
@@ -103,6 +106,18 @@ public final class Codecs {
                     Arrays.setAll(arguments, index -> codecs.get(index).read(input));
                     return callReflectively(() -> constructor.newInstance(arguments));
                 });
+    }
+
+    private static Codec<Object> deriveComponentCodec(RecordComponent component) {
+        Codec<Object> codec = deriveUntypedCodec(component.getGenericType());
+        Since since = component.getAnnotation(Since.class);
+        if (since == null) {
+            return codec;
+        }
+        int firstVersion = since.value();
+        return new Codec<>(
+                codec.writer(),
+                input -> codec.read(input.getFormatVersion() >= firstVersion ? input : new WireReader(ZERO_BYTES)));
     }
 
     private interface ReflectiveCall<T> {

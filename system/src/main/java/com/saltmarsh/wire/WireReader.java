@@ -21,6 +21,7 @@ public final class WireReader {
     private byte[] buffer;
     private int limit;
     private int position;
+    private int formatVersion = Integer.MAX_VALUE;
 
     public WireReader(byte[] buffer) {
         this(buffer, 0, buffer.length);
@@ -37,6 +38,20 @@ public final class WireReader {
     public WireReader(Source source) {
         this.source = source;
         this.buffer = new byte[WireWriter.STREAM_BUFFER_BYTES];
+    }
+
+    /** Reads the format version of the remaining input, which must be from 1 to {@code currentVersion}. */
+    public void readFormatVersion(int currentVersion) {
+        formatVersion = readInt();
+        if (formatVersion < 1 || formatVersion > currentVersion) {
+            throw new WireFormatException("formatVersion=%d is unknown: this build reads versions 1 to %d"
+                    .formatted(formatVersion, currentVersion));
+        }
+    }
+
+    /** Returns the version that {@link #readFormatVersion} read. Input without one is newer than every version. */
+    public int getFormatVersion() {
+        return formatVersion;
     }
 
     public long readLong() {

@@ -159,7 +159,7 @@ final class ReplicatedWallet implements WalletAccess {
 
         @Override
         public void applyEntry(long index, long term, LogEntry entry) {
-            CommandResult result = replica.applyCommand(index, term, entry.command());
+            CommandResult result = replica.applyCommand(index, term, entry.formatVersion(), entry.command());
             CompletableFuture<CommandResult> proposal = pendingProposals.get(entry.proposalId());
             if (proposal != null) {
                 proposal.complete(result);

@@ -53,8 +53,16 @@ public final class Ledger {
         snapshot.nodes().forEach(node -> nodes.put(node.name(), node));
     }
 
-    /** Applies the committed log entry with the given index and term. */
+    /** Applies a committed log entry of the current format version. */
     public CommandResult applyCommand(long index, long term, Command command) {
+        return applyCommand(index, term, LedgerSnapshot.FORMAT_VERSION, command);
+    }
+
+    /**
+     * Applies a committed log entry. An entry of an earlier {@code formatVersion} must have the effect that it had in the
+     * release that wrote it, so a rule that changes takes the version as a parameter.
+     */
+    public CommandResult applyCommand(long index, long term, int formatVersion, Command command) {
         appliedIndex = index;
         return switch (command) {
             case LeaderCommand.ApplyReport(var report, var refills) ->

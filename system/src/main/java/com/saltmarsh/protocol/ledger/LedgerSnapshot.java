@@ -24,7 +24,7 @@ public record LedgerSnapshot(
         PrunedReceipts prunedReceipts,
         PendingRestore pendingRestore) {
     /** The version of the stored forms of the ledger: its snapshots, commands and backups. */
-    public static final int FORMAT_VERSION = 1;
+    public static final int FORMAT_VERSION = 2;
 
     public static final Codec<LedgerSnapshot> CODEC = Codecs.deriveCodec(LedgerSnapshot.class);
 

@@ -62,7 +62,11 @@ public final class WalletReplica implements ProtocolNode {
     }
 
     public CommandResult applyCommand(long index, long term, Command command) {
-        CommandResult result = ledger.applyCommand(index, term, command);
+        return applyCommand(index, term, LedgerSnapshot.FORMAT_VERSION, command);
+    }
+
+    public CommandResult applyCommand(long index, long term, int formatVersion, Command command) {
+        CommandResult result = ledger.applyCommand(index, term, formatVersion, command);
         if (leader != null) {
             leader.onApplied(term, command, result);
         }

@@ -37,14 +37,11 @@ public record WalletBackup(long timeMillis, LedgerSnapshot snapshot) {
             if (!content.readString().equals(FORMAT_NAME)) {
                 throw new WireFormatException("it does not start with " + FORMAT_NAME);
             }
-            int version = content.readInt();
-            if (version != LedgerSnapshot.FORMAT_VERSION) {
-                throw new IOException("the backup has version=%d, but this build reads version=%d"
-                        .formatted(version, LedgerSnapshot.FORMAT_VERSION));
-            }
+            content.readFormatVersion(LedgerSnapshot.FORMAT_VERSION);
             return new WalletBackup(content.readLong(), LedgerSnapshot.CODEC.read(content));
         } catch (ZipException | EOFException | WireFormatException exception) {
-            throw new IOException("the file is damaged, truncated or not a wallet backup", exception);
+            throw new IOException(
+                    "the file is damaged, truncated or not a wallet backup: " + exception.getMessage(), exception);
         }
     }
 
