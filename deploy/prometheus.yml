@@ -8,6 +8,9 @@ rule_files: [alerts.yml]
 scrape_configs:
   - job_name: saltmarsh
     scheme: https
+    authorization:
+      # saltmarsh token add prometheus --scope read-only >/etc/prometheus/saltmarsh-token
+      credentials_file: /etc/prometheus/saltmarsh-token
     tls_config:
       ca_file: /etc/prometheus/saltmarsh-https.pem
     static_configs:

@@ -471,9 +471,9 @@ paths:
       operationId: getMetrics
       tags: [health]
       summary: Get Prometheus metrics
-      security: []
       responses:
         "200": {description: The text exposition format, content: {text/plain: {}}}
+        "401": {description: No read-only or admin token}
 components:
   securitySchemes:
     adminToken: {type: http, scheme: bearer}

@@ -1,5 +1,6 @@
 package com.saltmarsh.http;
 
+import com.saltmarsh.security.Scope;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.ByteArrayOutputStream;
@@ -9,9 +10,12 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 
-/** The endpoints that every node serves without a token. {@code /healthz} depends on no other node. */
+/** The endpoints that every node serves. {@code /healthz} depends on no other node. */
 public final class HealthEndpoints {
-    public static final List<String> PATHS = List.of("/healthz", "/readyz", "/metrics");
+    /** Metrics show money, so this path alone needs a read-only or admin token. */
+    public static final String METRICS_PATH = "/metrics";
+
+    public static final List<String> PATHS = List.of("/healthz", "/readyz", METRICS_PATH);
 
     /** A complete HTTP response. */
     public record Response(int status, String contentType, byte[] body) {}
@@ -27,10 +31,15 @@ public final class HealthEndpoints {
 
     public void addRoutes(Router router) {
         for (String path : PATHS) {
-            router.addPublicRoute(path, exchange -> {
+            HttpHandler handler = exchange -> {
                 Response response = createResponse(path);
                 exchange.sendResponse(response.status(), response.contentType(), response.body());
-            });
+            };
+            if (path.equals(METRICS_PATH)) {
+                router.addRoute("GET", path, Scope.READ_ONLY, handler);
+            } else {
+                router.addPublicRoute(path, handler);
+            }
         }
     }
 
@@ -40,7 +49,7 @@ public final class HealthEndpoints {
             case "/healthz" -> createTextResponse(200, "ok\n");
             case "/readyz" ->
                 readiness.getAsBoolean() ? createTextResponse(200, "ready\n") : createTextResponse(503, "not ready\n");
-            case "/metrics" -> new Response(200, PrometheusTextFormatWriter.CONTENT_TYPE, scrapeMetrics());
+            case METRICS_PATH -> new Response(200, PrometheusTextFormatWriter.CONTENT_TYPE, scrapeMetrics());
             default -> throw new IllegalArgumentException("path=%s must be one of %s".formatted(path, PATHS));
         };
     }

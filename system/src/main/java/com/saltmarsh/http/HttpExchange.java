@@ -3,6 +3,8 @@ package com.saltmarsh.http;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.DefaultHttpResponse;
@@ -37,6 +39,7 @@ public final class HttpExchange {
     private byte[] body = new byte[0];
     private @Nullable OutputStream responseStream;
     private boolean isResponseStarted;
+    private boolean isCloseDelimited;
 
     HttpExchange(Channel channel, HttpRequest request) {
         this.channel = channel;
@@ -88,15 +91,18 @@ public final class HttpExchange {
     }
 
     /**
-     * Starts a chunked response. Writes block while the caller reads slowly. The response ends when the handler
-     * returns, not when the stream is closed. If the handler throws, the connection is closed without the last chunk,
-     * so that the caller cannot take a part of the response for the whole.
+     * Starts a response of unknown length. Writes block while the caller reads slowly. The response ends when the
+     * handler returns, not when the stream is closed. If the handler throws or the process dies, the caller cannot take
+     * a part of the response for the whole: the last chunk is missing or, since HTTP/1.0 ends a response by closing the
+     * connection, the connection is reset.
      */
     public OutputStream openResponseStream(int status, String contentType) {
-        if (request.protocolVersion().equals(HttpVersion.HTTP_1_0)) {
-            throw new HttpProblem(505, "this response is chunked, which needs HTTP/1.1");
+        isCloseDelimited = request.protocolVersion().equals(HttpVersion.HTTP_1_0);
+        if (isCloseDelimited) {
+            setResetOnClose(true);
+        } else {
+            responseHeaders.set(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
         }
-        responseHeaders.set(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
         startResponse(status, contentType);
         responseStream = new BufferedOutputStream(new ChunkOutputStream(), CHUNK_BYTES);
         return responseStream;
@@ -125,15 +131,31 @@ public final class HttpExchange {
         if (responseStream != null) {
             responseStream.flush();
         }
+        if (isCloseDelimited) {
+            awaitWrite(channel.writeAndFlush(new DefaultHttpContent(Unpooled.EMPTY_BUFFER)));
+            setResetOnClose(false);
+        }
         return channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT);
     }
 
     ChannelFuture sendProblem(HttpProblem problem) {
         if (isResponseStarted) {
-            return channel.close();
+            // Closing from the first handler skips the TLS close_notify, which would mark the response as complete.
+            ChannelHandlerContext firstContext = channel.pipeline().firstContext();
+            return firstContext == null ? channel.closeFuture() : firstContext.close();
         }
         sendResponse(problem.getStatus(), HttpProblem.CONTENT_TYPE, problem.toJson());
         return channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT);
+    }
+
+    private void setResetOnClose(boolean isReset) {
+        channel.config().setOption(ChannelOption.SO_LINGER, isReset ? 0 : -1);
+    }
+
+    private static void awaitWrite(ChannelFuture write) throws IOException {
+        if (!write.awaitUninterruptibly(WRITE_TIMEOUT_SECONDS, TimeUnit.SECONDS) || !write.isSuccess()) {
+            throw new IOException("the caller stopped reading the response", write.cause());
+        }
     }
 
     private void startResponse(int status, String contentType) {
@@ -157,10 +179,7 @@ public final class HttpExchange {
 
         @Override
         public void write(byte[] bytes, int offset, int length) throws IOException {
-            if (!previousWrite.awaitUninterruptibly(WRITE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-                    || !previousWrite.isSuccess()) {
-                throw new IOException("the caller stopped reading the response", previousWrite.cause());
-            }
+            awaitWrite(previousWrite);
             previousWrite = channel.writeAndFlush(new DefaultHttpContent(Unpooled.copiedBuffer(bytes, offset, length)));
         }
     }

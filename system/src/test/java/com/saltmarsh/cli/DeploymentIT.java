@@ -126,7 +126,11 @@ class DeploymentIT {
     void servesTheMetricsOfEveryAlertInTheRunbook() throws Exception {
         var samples = new StringBuilder();
         for (String role : portsByRole.keySet()) {
-            samples.append(client.send(createRequest(role, "/metrics").build(), BodyHandlers.ofString())
+            samples.append(client.send(
+                            createRequest(role, "/metrics")
+                                    .header("Authorization", "Bearer " + environment.get("SALTMARSH_ADMIN_TOKEN"))
+                                    .build(),
+                            BodyHandlers.ofString())
                     .body());
         }
 

@@ -13,6 +13,7 @@ import com.saltmarsh.transport.EventLoops;
 import io.netty.channel.EventLoopGroup;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.EOFException;
+import java.net.SocketException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -78,7 +79,8 @@ class HttpServerTest {
                 + formatRequest("PUT /items/a:echo", Scope.ADMIN, "")
                 + formatRequest("POST /items/:echo", Scope.ADMIN, "")
                 + formatRequest("POST /items/%zz:echo", Scope.ADMIN, "")
-                + "GET /readyz HTTP/1.1\r\n\r\nGET /healthz HTTP/1.1\r\n\r\nGET /metrics HTTP/1.1\r\n\r\n");
+                + "GET /readyz HTTP/1.1\r\n\r\nGET /healthz HTTP/1.1\r\n\r\nGET /metrics HTTP/1.1\r\n\r\n"
+                + formatRequest("GET /metrics", Scope.BID, "") + formatRequest("GET /metrics", Scope.READ_ONLY, ""));
         assertThat(client.readResponse().body()).isEqualTo("a/b+c,admin,hello");
         for (int status : new int[] {401, 403, 413, 405, 404, 400}) {
             var response = client.readResponse();
@@ -86,7 +88,7 @@ class HttpServerTest {
             assertThat(response.headers().get("Content-Type")).isEqualTo("application/problem+json");
             assertThat(response.body()).contains("\"status\":" + status);
         }
-        for (int status : new int[] {503, 200, 200}) {
+        for (int status : new int[] {503, 200, 401, 401, 200}) {
             assertThat(client.readResponse().status()).isEqualTo(status);
         }
     }
@@ -115,6 +117,23 @@ class HttpServerTest {
                 .hasSize(10_000_000);
         assertThatThrownBy(() -> client.sendRequest(formatRequest("GET /stream?fail", Scope.ADMIN, "")))
                 .isInstanceOf(EOFException.class);
+    }
+
+    @Test
+    void endsHttp10StreamByClosingConnection() throws Exception {
+        client.write(formatRequest("GET /stream", Scope.ADMIN, "")
+                .replace("HTTP/1.1", "HTTP/1.0\r\nConnection: keep-alive"));
+
+        String[] headAndBody = client.readUntilClosed().split("\r\n\r\n", 2);
+        assertThat(headAndBody[0]).startsWith("HTTP/1.0 200").doesNotContain("chunked");
+        assertThat(headAndBody[1].length()).isEqualTo(10_000_000);
+    }
+
+    @Test
+    void resetsConnectionWhenHttp10StreamFails() throws Exception {
+        client.write(formatRequest("GET /stream?fail", Scope.ADMIN, "").replace("HTTP/1.1", "HTTP/1.0"));
+
+        assertThatThrownBy(client::readUntilClosed).isInstanceOf(SocketException.class);
     }
 
     private String formatRequest(String methodAndPath, Scope scope, String body) throws Exception {

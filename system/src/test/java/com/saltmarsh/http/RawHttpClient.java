@@ -39,6 +39,10 @@ public final class RawHttpClient implements AutoCloseable {
         return readResponse();
     }
 
+    public String readUntilClosed() throws IOException {
+        return new String(socket.getInputStream().readAllBytes(), ISO_8859_1);
+    }
+
     public Response readResponse() throws IOException {
         byte[] bytes = new byte[64 << 10];
         while (decoder.inboundMessages().isEmpty()) {

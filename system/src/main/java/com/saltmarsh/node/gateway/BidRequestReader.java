@@ -129,11 +129,15 @@ final class BidRequestReader extends ChannelInboundHandlerAdapter {
         if (!request.method().equals(HttpMethod.POST)) {
             throw new RequestRefusal(405, "method=" + request.method() + " must be POST");
         }
-        Token token = server.tokens.authenticate(request.headers().get(HttpHeaderNames.AUTHORIZATION));
-        if (token == null || token.scope() != Scope.BID) {
-            throw new RequestRefusal(401, "header Authorization must be 'Bearer TOKEN' with a bid token");
-        }
+        requireToken(request, Scope.BID, "a bid token");
         body.readHeaders(request);
+    }
+
+    private void requireToken(HttpRequest request, Scope scope, String description) throws RequestRefusal {
+        Token token = server.tokens.authenticate(request.headers().get(HttpHeaderNames.AUTHORIZATION));
+        if (token == null || !token.scope().includes(scope)) {
+            throw new RequestRefusal(401, "header Authorization must be 'Bearer TOKEN' with " + description);
+        }
     }
 
     private BidExchange addExchange(HttpRequest request) {
@@ -164,6 +168,9 @@ final class BidRequestReader extends ChannelInboundHandlerAdapter {
         if (!HealthEndpoints.PATHS.contains(path)
                 || !(isHead || request.method().equals(HttpMethod.GET))) {
             throw new RequestRefusal(404, "no such endpoint; bid requests go to POST " + BidServer.BID_PATH);
+        }
+        if (path.equals(HealthEndpoints.METRICS_PATH)) {
+            requireToken(request, Scope.READ_ONLY, "an admin or read-only token");
         }
         BidExchange exchange = addExchange(request);
         Thread.startVirtualThread(() -> {

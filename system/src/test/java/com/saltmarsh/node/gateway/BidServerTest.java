@@ -95,6 +95,14 @@ class BidServerTest {
     }
 
     @Test
+    void servesMetricsOnlyWithReadOnlyOrAdminToken() throws IOException {
+        String request = "GET /metrics HTTP/1.1\r\nAuthorization: Bearer admin-secret\r\n\r\n";
+        assertRefused("GET /metrics HTTP/1.1\r\n\r\n", 401, "read-only");
+        assertRefused(request.replace("admin-", "bid-"), 401, "read-only");
+        assertThat(client.sendRequest(request).status()).isEqualTo(200);
+    }
+
+    @Test
     void answersPipelinedRequestsInOrder() throws IOException {
         client.write(formatRequest("", "delay") + "GET /readyz HTTP/1.1\r\n\r\n"
                 + formatRequest("", "{}").repeat(600));
