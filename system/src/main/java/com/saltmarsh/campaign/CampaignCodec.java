@@ -175,7 +175,9 @@ public final class CampaignCodec {
             output.writeInt(file.minBitrateKbps());
             output.writeInt(file.maxBitrateKbps());
             output.writeString(file.apiFramework());
+            output.writeEnum(file.delivery());
         });
+        writer.writeList(facts.mediaUrlHashes(), (hash, output) -> output.writeFixedLong(hash));
     }
 
     private static MarkupFacts readFacts(WireReader reader) {
@@ -190,7 +192,12 @@ public final class CampaignCodec {
                 reader.readBoolean(),
                 reader.readBoolean(),
                 reader.readList(input -> new MarkupFacts.MediaFile(
-                        input.readString(), input.readInt(), input.readInt(), input.readString())));
+                        input.readString(),
+                        input.readInt(),
+                        input.readInt(),
+                        input.readString(),
+                        input.readEnum(MarkupFacts.Delivery.values()))),
+                reader.readList(WireReader::readFixedLong));
     }
 
     private static void writeInts(List<Integer> values, WireWriter writer) {

@@ -1,12 +1,15 @@
 package com.saltmarsh.campaign;
 
+import com.saltmarsh.campaign.MarkupFacts.Delivery;
 import com.saltmarsh.campaign.MarkupFacts.MediaFile;
+import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jsoup.Jsoup;
@@ -39,6 +42,7 @@ final class MarkupAnalyzer {
 
     private final HtmlScanner html = new HtmlScanner();
     private final Set<MediaFile> mediaFiles = new LinkedHashSet<>();
+    private final Set<Long> mediaUrlHashes = new LinkedHashSet<>();
     private String vastVersion = "";
     private boolean hasInsecureUrl;
     private boolean isWrapper;
@@ -75,12 +79,23 @@ final class MarkupAnalyzer {
             // A wrapper has NonLinearAds with trackers only.
             case "nonlinearads" -> hasNonLinear |= element.childrenSize() > 0;
             case "nonlinear" -> hasNonLinear = true;
-            case "mediafile" -> mediaFiles.add(parseMediaFile(element));
+            case "mediafile" -> {
+                mediaFiles.add(parseMediaFile(element));
+                addMediaUrl(element.ownText());
+            }
+            case "vastadtaguri", "vastadtagurl" -> addMediaUrl(element.ownText());
             case "htmlresource" -> html.scanHtml(element.wholeOwnText());
             default -> {}
         }
         hasInsecureUrl |= HtmlScanner.isInsecureUrl(element.wholeOwnText())
                 && !UNFETCHED_ELEMENT.matcher(name).matches();
+    }
+
+    private void addMediaUrl(String url) {
+        if (!url.isEmpty()) {
+            mediaUrlHashes.add(
+                    UUID.nameUUIDFromBytes(url.getBytes(StandardCharsets.UTF_8)).getLeastSignificantBits());
+        }
     }
 
     private MarkupFacts createFacts() {
@@ -94,7 +109,8 @@ final class MarkupAnalyzer {
                 hasLinear,
                 hasNonLinear,
                 isSkippable,
-                List.copyOf(mediaFiles));
+                List.copyOf(mediaFiles),
+                List.copyOf(mediaUrlHashes));
     }
 
     private int findVastProtocol() {
@@ -119,7 +135,12 @@ final class MarkupAnalyzer {
                 element.attr("type").strip().toLowerCase(Locale.ROOT),
                 minBitrateKbps == 0 ? maxBitrateKbps : minBitrateKbps,
                 maxBitrateKbps,
-                element.attr("apiFramework").strip().toUpperCase(Locale.ROOT));
+                element.attr("apiFramework").strip().toUpperCase(Locale.ROOT),
+                switch (element.attr("delivery").strip().toLowerCase(Locale.ROOT)) {
+                    case "streaming" -> Delivery.STREAMING;
+                    case "progressive" -> Delivery.PROGRESSIVE;
+                    default -> Delivery.UNKNOWN;
+                });
     }
 
     private static int parseBitrate(Element element, String attributeName, int defaultKbps) {

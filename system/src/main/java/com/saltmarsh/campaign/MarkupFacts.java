@@ -10,6 +10,7 @@ import java.util.List;
  * @param vastProtocol the AdCOM code of the VAST version and of inline or wrapper, or {@link #UNKNOWN_PROTOCOL}
  * @param isSkippable whether a linear ad has a {@code skipoffset}
  * @param mediaFiles the distinct encodings of a linear ad
+ * @param mediaUrlHashes the hashes of the distinct URLs of the media files, or of the ad that a wrapper refers to
  */
 public record MarkupFacts(
         boolean hasInsecureResource,
@@ -21,12 +22,13 @@ public record MarkupFacts(
         boolean hasLinear,
         boolean hasNonLinear,
         boolean isSkippable,
-        List<MediaFile> mediaFiles) {
+        List<MediaFile> mediaFiles,
+        List<Long> mediaUrlHashes) {
 
     public static final int UNKNOWN_PROTOCOL = 0;
 
-    static final MarkupFacts NONE =
-            new MarkupFacts(false, false, false, false, false, UNKNOWN_PROTOCOL, false, false, false, List.of());
+    static final MarkupFacts NONE = new MarkupFacts(
+            false, false, false, false, false, UNKNOWN_PROTOCOL, false, false, false, List.of(), List.of());
 
     /**
      * One {@code MediaFile} element. The bitrates are equal unless the stream is adaptive, and 0 if it states none.
@@ -34,5 +36,13 @@ public record MarkupFacts(
      * @param mimeType in lower case
      * @param apiFramework in upper case, such as {@code VPAID}; empty if the file needs none
      */
-    public record MediaFile(String mimeType, int minBitrateKbps, int maxBitrateKbps, String apiFramework) {}
+    public record MediaFile(
+            String mimeType, int minBitrateKbps, int maxBitrateKbps, String apiFramework, Delivery delivery) {}
+
+    /** How a player gets a media file. */
+    public enum Delivery {
+        UNKNOWN,
+        STREAMING,
+        PROGRESSIVE
+    }
 }
