@@ -31,17 +31,30 @@ public final class AdminApi {
     }
 
     public void addRoutes(Router router) {
-        router.addRoute("GET", "/v1/campaigns", READ_ONLY, campaigns::listCampaigns)
+        router.addRoute(
+                        "GET",
+                        "/v1/campaigns{?advertiser_id,status,page_size,page_token}",
+                        READ_ONLY,
+                        campaigns::listCampaigns)
                 .addRoute("GET", "/v1/campaigns/{id}", READ_ONLY, campaigns::getCampaign)
                 .addRoute("PUT", "/v1/campaigns/{id}", ADMIN, MAX_CAMPAIGN_BYTES, campaigns::putCampaign)
                 .addRoute("POST", "/v1/campaigns/{id}:pause", ADMIN, campaigns::pauseCampaign)
                 .addRoute("POST", "/v1/campaigns/{id}:resume", ADMIN, campaigns::resumeCampaign)
-                .addRoute("POST", "/v1/campaigns:import", ADMIN, CampaignBatch.MAX_FILE_BYTES, imports::importCampaigns)
-                .addRoute("GET", "/v1/campaigns:export", READ_ONLY, imports::exportCampaigns)
-                .addRoute("GET", "/v1/audit", READ_ONLY, audit::listEntries)
-                .addRoute("GET", "/v1/campaigns/{id}/spend", READ_ONLY, spend::getReport)
+                .addRoute(
+                        "POST",
+                        "/v1/campaigns:import{?dry_run}",
+                        ADMIN,
+                        CampaignBatch.MAX_FILE_BYTES,
+                        imports::importCampaigns)
+                .addRoute(
+                        "GET",
+                        "/v1/campaigns:export{?format,advertiser_id,status}",
+                        READ_ONLY,
+                        imports::exportCampaigns)
+                .addRoute("GET", "/v1/audit{?campaign_id,page_size,page_token}", READ_ONLY, audit::listEntries)
+                .addRoute("GET", "/v1/campaigns/{id}/spend{?allow_stale}", READ_ONLY, spend::getReport)
                 .addRoute("GET", "/v1/campaigns/{id}/explain", READ_ONLY, explain::explainCampaign)
-                .addRoute("GET", "/v1/spend", READ_ONLY, spend::listReports)
+                .addRoute("GET", "/v1/spend{?allow_stale}", READ_ONLY, spend::listReports)
                 .addRoute("GET", "/v1/cluster", READ_ONLY, cluster::getCluster)
                 .addRoute("POST", "/v1/leases/{id}:write-off", ADMIN, cluster::writeOffLease)
                 .addRoute("POST", "/v1/leases/{id}:confirm-log", ADMIN, cluster::confirmLog)

@@ -22,7 +22,6 @@ final class AuditEndpoints {
     }
 
     void listEntries(HttpExchange exchange) {
-        Exchanges.requireKnownParameters(exchange, "campaign_id", "page_size", "page_token");
         int pageSize = Exchanges.getPageSize(exchange);
         String campaignId = exchange.getQueryParameter("campaign_id");
         int campaignIndex = campaignId == null ? -1 : ledgerClient.requireCampaignIndex(campaignId);

@@ -32,13 +32,11 @@ final class BackupEndpoints {
     }
 
     void getBackup(HttpExchange exchange) throws IOException {
-        Exchanges.requireKnownParameters(exchange);
         var backup = new WalletBackup(clock.getEpochMillis(), ledgerClient.readLedger(Ledger::captureSnapshot));
         exchange.sendResponse(200, "application/octet-stream", backup.encode());
     }
 
     void finishRestore(HttpExchange exchange) throws IOException {
-        Exchanges.requireKnownParameters(exchange, "dry_run", "allow_incomplete", "progress");
         boolean isDryRun = Exchanges.getBoolean(exchange, "dry_run");
         boolean allowIncomplete = Exchanges.getBoolean(exchange, "allow_incomplete");
         Ledger ledger = ledgerClient.copyLedger();

@@ -44,7 +44,6 @@ final class CampaignEndpoints {
     }
 
     void listCampaigns(HttpExchange exchange) {
-        Exchanges.requireKnownParameters(exchange, "advertiser_id", "status", "page_size", "page_token");
         Predicate<Campaign> filter = parseFilter(exchange);
         int pageSize = Exchanges.getPageSize(exchange);
         CampaignTable campaigns = ledgerClient.copyLedger().getCampaigns();
@@ -69,7 +68,6 @@ final class CampaignEndpoints {
     }
 
     void putCampaign(HttpExchange exchange) throws InterruptedException {
-        Exchanges.requireKnownParameters(exchange);
         Campaign campaign = parseCampaign(exchange);
         long expectedVersion = CampaignChange.ANY_VERSION;
         if (exchange.getHeader("If-Match") != null || exchange.getHeader("If-None-Match") != null) {
@@ -90,7 +88,6 @@ final class CampaignEndpoints {
 
     /** Uses compare-and-set, so that a concurrent change of another field is not overwritten. */
     private void setStatus(HttpExchange exchange, Campaign.Status status) throws InterruptedException {
-        Exchanges.requireKnownParameters(exchange);
         int index = ledgerClient.requireCampaignIndex(exchange.getPathParameter("id"));
         for (int attempt = 1; ; attempt++) {
             StoredCampaign stored = readCampaign(index);

@@ -79,7 +79,6 @@ final class ClusterEndpoints {
     }
 
     private void applyCommand(HttpExchange exchange, AdminCommand command) {
-        Exchanges.requireKnownParameters(exchange);
         ledgerClient.proposeCommand(command);
         LOG.warn("Applied operator command={} token_name={}", command, exchange.getTokenName());
         getCluster(exchange);

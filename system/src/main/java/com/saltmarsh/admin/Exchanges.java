@@ -20,15 +20,6 @@ final class Exchanges {
         exchange.sendResponse(status, "application/json", (body + "\n").getBytes(StandardCharsets.UTF_8));
     }
 
-    /** Refuses other parameters, because a misspelled {@code dry_run} would otherwise apply a change. */
-    static void requireKnownParameters(HttpExchange exchange, String... knownNames) {
-        for (String name : exchange.getQueryParameters().keySet()) {
-            if (!List.of(knownNames).contains(name)) {
-                throw new HttpProblem(400, "query parameter %s must be one of %s".formatted(name, List.of(knownNames)));
-            }
-        }
-    }
-
     /** Returns a parameter in lower case, or {@code defaultValue} if it is absent. */
     static String getChoice(HttpExchange exchange, String name, String defaultValue, String... choices) {
         String value = exchange.getQueryParameter(name);

@@ -49,7 +49,6 @@ final class ImportEndpoints {
     }
 
     void importCampaigns(HttpExchange exchange) throws InterruptedException {
-        Exchanges.requireKnownParameters(exchange, "dry_run");
         boolean isDryRun = Exchanges.getBoolean(exchange, "dry_run");
         CampaignTable campaigns = ledgerClient.copyLedger().getCampaigns();
         List<CampaignChange> requestedChanges = readChanges(exchange, campaigns);
@@ -74,7 +73,6 @@ final class ImportEndpoints {
     }
 
     void exportCampaigns(HttpExchange exchange) throws IOException {
-        Exchanges.requireKnownParameters(exchange, "format", "advertiser_id", "status");
         boolean isCsv = Exchanges.getChoice(exchange, "format", "ndjson", "ndjson", "csv")
                 .equals("csv");
         Predicate<Campaign> filter = CampaignEndpoints.parseFilter(exchange);

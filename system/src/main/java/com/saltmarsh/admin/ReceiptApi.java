@@ -21,11 +21,23 @@ public final class ReceiptApi {
     }
 
     public void addRoutes(Router router) {
-        router.addRoute("GET", "/v1/receipts", READ_ONLY, receipts::exportReceipts)
+        router.addRoute(
+                        "GET",
+                        "/v1/receipts{?from,to,campaign_id,format,allow_incomplete}",
+                        READ_ONLY,
+                        receipts::exportReceipts)
                 .addRoute("GET", "/v1/receipts:status", READ_ONLY, receipts::getReplicationStatus)
-                .addRoute("GET", "/v1/receipts:reconcile", READ_ONLY, receipts::reconcileReceipts)
-                .addRoute("POST", "/v1/receipts:prune", ADMIN, receipts::pruneReceipts)
+                .addRoute("GET", "/v1/receipts:reconcile{?progress}", READ_ONLY, receipts::reconcileReceipts)
+                .addRoute(
+                        "POST",
+                        "/v1/receipts:prune{?before,dry_run,allow_incomplete,progress}",
+                        ADMIN,
+                        receipts::pruneReceipts)
                 .addRoute("GET", "/v1/wallet:backup", ADMIN, backups::getBackup)
-                .addRoute("POST", "/v1/wallet:finish-restore", ADMIN, backups::finishRestore);
+                .addRoute(
+                        "POST",
+                        "/v1/wallet:finish-restore{?dry_run,allow_incomplete,progress}",
+                        ADMIN,
+                        backups::finishRestore);
     }
 }

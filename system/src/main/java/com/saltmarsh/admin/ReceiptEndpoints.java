@@ -39,7 +39,6 @@ final class ReceiptEndpoints {
     }
 
     void exportReceipts(HttpExchange exchange) throws IOException {
-        Exchanges.requireKnownParameters(exchange, "from", "to", "campaign_id", "format", "allow_incomplete");
         var timeRange = new TimeRange(
                 getTimeMillis(exchange, "from", Long.MIN_VALUE), getTimeMillis(exchange, "to", Long.MAX_VALUE));
         if (timeRange.fromMillis() >= timeRange.toMillis()) {
@@ -81,7 +80,6 @@ final class ReceiptEndpoints {
     }
 
     void getReplicationStatus(HttpExchange exchange) throws IOException {
-        Exchanges.requireKnownParameters(exchange);
         Ledger ledger = ledgerClient.copyLedger();
         scans.sendResult(
                 exchange,
@@ -89,14 +87,12 @@ final class ReceiptEndpoints {
     }
 
     void reconcileReceipts(HttpExchange exchange) throws IOException {
-        Exchanges.requireKnownParameters(exchange, "progress");
         Ledger ledger = copyCompleteLedger();
         scans.sendResult(
                 exchange, context -> ApiJson.MAPPER.valueToTree(Reconciliation.reconcileReceipts(ledger, context)));
     }
 
     void pruneReceipts(HttpExchange exchange) throws IOException {
-        Exchanges.requireKnownParameters(exchange, "before", "dry_run", "allow_incomplete", "progress");
         long beforeMillis = getTimeMillis(exchange, "before", Long.MAX_VALUE);
         if (beforeMillis > clock.getEpochMillis()) {
             throw new HttpProblem(

@@ -28,9 +28,14 @@ public final class ReplicaApi {
 
     public void addRoutes(Router router) {
         router.addRoute("GET", "/v1/replicas", READ_ONLY, this::sendReplicas)
-                .addRoute("POST", "/v1/replicas:change", ADMIN, createHandler(this::changeReplicas))
-                .addRoute("POST", "/v1/replicas:transfer-leadership", ADMIN, createHandler(this::transferLeadership))
-                .addRoute("POST", "/v1/replicas:override-vote-filter", ADMIN, createHandler(this::overrideVoteFilter));
+                .addRoute("POST", "/v1/replicas:change{?add,remove}", ADMIN, createHandler(this::changeReplicas))
+                .addRoute(
+                        "POST", "/v1/replicas:transfer-leadership{?to}", ADMIN, createHandler(this::transferLeadership))
+                .addRoute(
+                        "POST",
+                        "/v1/replicas:override-vote-filter{?replica}",
+                        ADMIN,
+                        createHandler(this::overrideVoteFilter));
     }
 
     private void sendReplicas(HttpExchange exchange) {
@@ -42,19 +47,16 @@ public final class ReplicaApi {
     }
 
     private void changeReplicas(HttpExchange exchange) throws InterruptedException {
-        Exchanges.requireKnownParameters(exchange, "add", "remove");
         administrator.changeReplicas(Exchanges.parseInput(
                 () -> new MemberChange(parseAddresses(exchange, "add"), parseAddresses(exchange, "remove"))));
     }
 
     private void transferLeadership(HttpExchange exchange) throws InterruptedException {
-        Exchanges.requireKnownParameters(exchange, "to");
         String target = exchange.getQueryParameter("to");
         administrator.transferLeadership(target == null ? null : parseAddress(target));
     }
 
     private void overrideVoteFilter(HttpExchange exchange) {
-        Exchanges.requireKnownParameters(exchange, "replica");
         administrator.overrideVoteFilter(parseAddress(Exchanges.requireParameter(exchange, "replica")));
     }
 

@@ -47,12 +47,11 @@ public final class TokenApi {
 
     public void addRoutes(Router router) {
         router.addRoute("GET", "/v1/tokens", ADMIN, this::listTokens)
-                .addRoute("POST", "/v1/tokens", ADMIN, this::addToken)
+                .addRoute("POST", "/v1/tokens{?name,scope}", ADMIN, this::addToken)
                 .addRoute("DELETE", "/v1/tokens/{name}", ADMIN, this::revokeToken);
     }
 
     private void listTokens(HttpExchange exchange) {
-        Exchanges.requireKnownParameters(exchange);
         Map<String, Reply> replies = sendToNodes(listNodes(), new TokenService.ListTokens());
         ObjectNode body = JsonNodeFactory.instance.objectNode();
         ArrayNode tokens = body.putArray("tokens");
@@ -71,7 +70,6 @@ public final class TokenApi {
     }
 
     private void addToken(HttpExchange exchange) {
-        Exchanges.requireKnownParameters(exchange, "name", "scope");
         Token token = Exchanges.parseInput(() -> TokenFile.generateToken(
                 Exchanges.requireParameter(exchange, "name"),
                 Scope.parse(Exchanges.requireParameter(exchange, "scope"))));
@@ -104,7 +102,6 @@ public final class TokenApi {
     }
 
     private void revokeToken(HttpExchange exchange) {
-        Exchanges.requireKnownParameters(exchange);
         String name = exchange.getPathParameter("name");
         if (name.equals(exchange.getTokenName())) {
             throw new HttpProblem(409, "token name=%s cannot revoke itself; use another admin token".formatted(name));

@@ -21,22 +21,30 @@ public final class Router {
      * @param scope what the bearer token must allow, or null for an endpoint without authentication
      */
     public record Route(
-            String method, String pathTemplate, @Nullable Scope scope, int maxBodyBytes, HttpHandler handler) {}
+            String method,
+            String pathTemplate,
+            List<String> queryParameterNames,
+            @Nullable Scope scope,
+            int maxBodyBytes,
+            HttpHandler handler) {}
 
     private final List<Route> routes = new ArrayList<>();
 
-    public Router addRoute(String method, String pathTemplate, Scope scope, HttpHandler handler) {
-        return addRoute(method, pathTemplate, scope, DEFAULT_MAX_BODY_BYTES, handler);
+    /** {@code uriTemplate} is a path template, followed by any query parameters as in RFC 6570: {@code /a{?b,c}}. */
+    public Router addRoute(String method, String uriTemplate, Scope scope, HttpHandler handler) {
+        return addRoute(method, uriTemplate, scope, DEFAULT_MAX_BODY_BYTES, handler);
     }
 
-    public Router addRoute(String method, String pathTemplate, Scope scope, int maxBodyBytes, HttpHandler handler) {
-        routes.add(new Route(method, pathTemplate, scope, maxBodyBytes, handler));
+    public Router addRoute(String method, String uriTemplate, Scope scope, int maxBodyBytes, HttpHandler handler) {
+        String[] parts = uriTemplate.split("\\{\\?", 2);
+        List<String> queryParameterNames = parts.length == 1 ? List.of() : List.of(parts[1].split("[,}]"));
+        routes.add(new Route(method, parts[0], queryParameterNames, scope, maxBodyBytes, handler));
         return this;
     }
 
     /** Adds a GET endpoint that needs no token. */
     public Router addPublicRoute(String pathTemplate, HttpHandler handler) {
-        routes.add(new Route("GET", pathTemplate, null, 0, handler));
+        routes.add(new Route("GET", pathTemplate, List.of(), null, 0, handler));
         return this;
     }
 
@@ -57,6 +65,7 @@ public final class Router {
                 exchange.setPathParameters(pathParameters);
                 if (route.scope() != null) {
                     authorizeRequest(exchange, route.scope(), tokens);
+                    requireKnownParameters(exchange, route.queryParameterNames());
                 }
                 return route;
             }
@@ -82,6 +91,18 @@ public final class Router {
                             .formatted(token.name(), token.scope().getLabel(), scope.getLabel()));
         }
         exchange.setTokenName(token.name());
+    }
+
+    /** A misspelled {@code dry_run} would otherwise apply a change, and a misspelled filter return everything. */
+    private static void requireKnownParameters(HttpExchange exchange, List<String> knownNames) {
+        for (String name : exchange.getQueryParameters().keySet()) {
+            if (!knownNames.contains(name)) {
+                throw new HttpProblem(
+                        400,
+                        "query parameter %s is unknown; this endpoint has %s"
+                                .formatted(name, knownNames.isEmpty() ? "none" : knownNames));
+            }
+        }
     }
 
     private static @Nullable Map<String, String> matchPath(String pathTemplate, String rawPath) {

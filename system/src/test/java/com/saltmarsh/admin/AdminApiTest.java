@@ -79,6 +79,18 @@ class AdminApiTest {
     }
 
     @Test
+    void refusesUnknownQueryParameterOnEveryRoute() {
+        for (Router.Route route : router.getRoutes()) {
+            String target = route.pathTemplate().replaceAll("\\{\\w+}", "sale") + "?advertiser=acme";
+            assertThat(admin.sendRequest(route.method(), target, "")
+                            .expectStatus(400)
+                            .path("detail")
+                            .asText())
+                    .startsWith("query parameter advertiser is unknown");
+        }
+    }
+
+    @Test
     void preventsLostUpdatesWithEntityTags() {
         String entityTag = reader.sendGet("/v1/campaigns/sale").getHeader("ETag");
         assertThat(putBudget(1_000_000).getHeader("ETag")).isEqualTo(entityTag);

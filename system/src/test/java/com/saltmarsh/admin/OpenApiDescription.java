@@ -21,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Checks responses against docs/openapi.yaml. A property that it does not describe is an error. */
@@ -53,15 +54,33 @@ public final class OpenApiDescription {
         return operations;
     }
 
-    /** Asserts that the operations whose tag matches {@code tagPattern} are the routes of {@code router}, with their scopes. */
+    /** Asserts that the operations whose tag matches {@code tagPattern} are the routes of {@code router}, with their query parameters and scopes. */
     void checkRoutes(Router router, String tagPattern) {
         List<String> describedRoutes = operations.entrySet().stream()
                 .filter(operation -> operation.getValue().at("/tags/0").asText().matches(tagPattern))
-                .map(operation -> operation.getKey() + (operation.getValue().has("security") ? " ADMIN" : " READ_ONLY"))
+                .map(operation -> operation.getKey()
+                        + listQueryParameters(operation.getValue())
+                        + (operation.getValue().has("security") ? " ADMIN" : " READ_ONLY"))
                 .toList();
         assertThat(router.getRoutes())
-                .map(route -> route.method() + " " + route.pathTemplate() + " " + route.scope())
+                .map(route -> route.method() + " " + route.pathTemplate() + new TreeSet<>(route.queryParameterNames())
+                        + " " + route.scope())
                 .containsExactlyInAnyOrderElementsOf(describedRoutes);
+    }
+
+    private List<String> listQueryParameters(JsonNode operation) {
+        return operation
+                .path("parameters")
+                .valueStream()
+                .map(this::resolveReference)
+                .filter(parameter -> parameter.path("in").asText().equals("query"))
+                .map(parameter -> parameter.path("name").asText())
+                .sorted()
+                .toList();
+    }
+
+    private JsonNode resolveReference(JsonNode node) {
+        return node.has("$ref") ? document.requiredAt(node.path("$ref").asText().substring(1)) : node;
     }
 
     public void checkResponse(HttpResponse<String> response) throws IOException {
@@ -77,9 +96,7 @@ public final class OpenApiDescription {
         assertThat(described.isObject())
                 .as("%s describes status %s", request, status)
                 .isTrue();
-        if (described.has("$ref")) {
-            described = document.requiredAt(described.path("$ref").asText().substring(1));
-        }
+        described = resolveReference(described);
         described
                 .path("headers")
                 .forEachEntry((name, header) -> checkValue(

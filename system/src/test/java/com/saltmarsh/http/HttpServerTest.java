@@ -47,7 +47,7 @@ class HttpServerTest {
                                                 exchange.getTokenName(),
                                                 new String(exchange.getBody(), UTF_8))
                                         .getBytes(UTF_8)))
-                .addRoute("GET", "/stream", Scope.READ_ONLY, exchange -> {
+                .addRoute("GET", "/stream{?fail}", Scope.READ_ONLY, exchange -> {
                     try (var output = exchange.openResponseStream(200, "text/plain")) {
                         for (int index = 0; index < 10_000; index++) {
                             output.write(new byte[1000]);
