@@ -1,6 +1,6 @@
 package com.saltmarsh.load;
 
-import com.saltmarsh.load.record.Outcome;
+import com.saltmarsh.load.record.RequestOutcome;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -37,7 +37,7 @@ final class GatewayBalancer {
         totalWeight++;
     }
 
-    void recordAnswer(int gatewayIndex, Outcome outcome, long latencyNanos) {
+    void recordAnswer(int gatewayIndex, RequestOutcome outcome, long latencyNanos) {
         Entry entry = entries.get(gatewayIndex);
         entry.answerCount++;
         entry.totalCostNanos += switch (outcome) {

@@ -2,9 +2,9 @@ package com.saltmarsh.load;
 
 import com.saltmarsh.load.record.Answer;
 import com.saltmarsh.load.record.LatencyScale;
-import com.saltmarsh.load.record.Outcome;
 import com.saltmarsh.load.record.Percentiles;
 import com.saltmarsh.load.record.RecordWriter;
+import com.saltmarsh.load.record.RequestOutcome;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -15,7 +15,7 @@ final class BatchRecorder implements TrafficDriver.BatchConsumer {
     private final RecordWriter writer;
     private final int warmupSeconds;
     private final Histogram latenciesMicros = new Histogram(3);
-    private final long[] outcomeCounts = new long[Outcome.values().length];
+    private final long[] outcomeCounts = new long[RequestOutcome.values().length];
     private int secondCount;
     private long inTimeCount;
     private long goodCount;
@@ -48,7 +48,7 @@ final class BatchRecorder implements TrafficDriver.BatchConsumer {
     LoadSummary createSummary(CpuMeter targetCpu, CpuMeter generatorCpu, Percentiles sendLag) {
         long requestCount = latenciesMicros.getTotalCount();
         Map<String, Long> countsByLabel = new LinkedHashMap<>();
-        for (Outcome outcome : Outcome.values()) {
+        for (RequestOutcome outcome : RequestOutcome.values()) {
             countsByLabel.put(outcome.getLabel(), outcomeCounts[outcome.ordinal()]);
         }
         Map<String, Double> cpuByRole = targetCpu.computeMicrosPerRequest(requestCount);
@@ -58,7 +58,7 @@ final class BatchRecorder implements TrafficDriver.BatchConsumer {
                 (double) goodCount / secondCount,
                 Percentiles.fromHistogram(latenciesMicros),
                 (double) inTimeCount / requestCount,
-                (double) outcomeCounts[Outcome.BID.ordinal()] / requestCount,
+                (double) outcomeCounts[RequestOutcome.BID.ordinal()] / requestCount,
                 countsByLabel,
                 cpuByRole.isEmpty() ? null : sumValues(cpuByRole),
                 cpuByRole,
@@ -67,11 +67,11 @@ final class BatchRecorder implements TrafficDriver.BatchConsumer {
     }
 
     private void countAnswer(Answer answer) {
-        Outcome outcome = answer.outcome();
+        RequestOutcome outcome = answer.outcome();
         outcomeCounts[outcome.ordinal()]++;
         if (outcome.isAnswered() && answer.latencyMicros() <= LatencyScale.GOODPUT_LIMIT_MICROS) {
             inTimeCount++;
-            goodCount += outcome == Outcome.BID || outcome == Outcome.NO_MATCH ? 1 : 0;
+            goodCount += outcome == RequestOutcome.BID || outcome == RequestOutcome.NO_MATCH ? 1 : 0;
         }
     }
 

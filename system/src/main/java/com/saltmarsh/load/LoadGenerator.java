@@ -94,7 +94,7 @@ public final class LoadGenerator {
             throws IOException, InterruptedException {
         long leaseTtlMillis = usesWallet ? wallet.fetchLeaseTtlMillis() : 0;
         Instant biddingTime = usesWallet ? importCampaigns(wallet) : Instant.now();
-        WarmUp.warmUpSenders(requestsPerSecond, loops, tlsContext, listener, options.startTime());
+        GeneratorWarmUp.warmUpSenders(requestsPerSecond, loops, tlsContext, listener, options.startTime());
         RunClock clock = new RunClock(chooseStartTime(biddingTime));
         RecordWriter writer = new RecordWriter(
                 output,

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param goodputPerSecond bids and {@code no-match} answers within 10 ms. The verifier also subtracts wrong answers and
  *     misses.
- * @param outcomeCounts by {@link com.saltmarsh.load.record.Outcome#getLabel}
+ * @param outcomeCounts by {@link com.saltmarsh.load.record.RequestOutcome#getLabel}
  * @param cpuMicrosPerRequest over all roles, without the generator; null if the target's processes are unknown
  * @param sendLag how late the generator itself was, which is part of {@code latency}
  */

@@ -25,7 +25,7 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.List;
 
-/** A loopback server that gives {@link WarmUp} arbitrary answers of every shape. */
+/** A loopback server that gives {@link GeneratorWarmUp} arbitrary answers of every shape. */
 final class WarmUpServer extends SimpleChannelInboundHandler<FullHttpRequest> {
     private static final List<String> NO_BID_REASONS =
             List.of("no-match", "budget", "timeout", "overload", "unavailable");

@@ -1,8 +1,8 @@
 package com.saltmarsh.verify;
 
 import com.saltmarsh.campaign.Targeting;
+import com.saltmarsh.load.workload.AdPlacement;
 import com.saltmarsh.load.workload.GeneratedRequest;
-import com.saltmarsh.load.workload.Placement;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -39,7 +39,7 @@ final class CandidateIndex {
     Candidate findBest(GeneratedRequest request, long timeMicros, long priceToBeatMicros, Predicate<Candidate> filter) {
         Search search = new Search(request, timeMicros, priceToBeatMicros, filter);
         search.scanDeal(Eligibility.OPEN_AUCTION);
-        for (Placement.Deal deal : request.placement().deals()) {
+        for (AdPlacement.Deal deal : request.placement().deals()) {
             search.scanDeal(deal.id());
         }
         return search.best;

@@ -3,7 +3,7 @@ package com.saltmarsh.verify;
 import static com.saltmarsh.verify.Violations.formatSeconds;
 
 import com.saltmarsh.load.record.Exchange;
-import com.saltmarsh.load.record.Outcome;
+import com.saltmarsh.load.record.RequestOutcome;
 import com.saltmarsh.verify.Incident.Fault;
 import java.util.List;
 
@@ -31,7 +31,7 @@ final class CutOffChecker {
                     && exchange.answer().outcome().isAnswered()
                     && exchange.gatewayUrl().equals(cutOff.event().gatewayUrl())) {
                 answerCount++;
-                if (exchange.answer().outcome() == Outcome.BID) {
+                if (exchange.answer().outcome() == RequestOutcome.BID) {
                     violations.addViolation("%s bid on a request sent %s after it was cut off"
                             .formatted(
                                     exchange.gatewayUrl(),

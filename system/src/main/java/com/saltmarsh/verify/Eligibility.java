@@ -3,8 +3,8 @@ package com.saltmarsh.verify;
 import com.saltmarsh.campaign.Campaign;
 import com.saltmarsh.campaign.Creative;
 import com.saltmarsh.campaign.Targeting;
+import com.saltmarsh.load.workload.AdPlacement;
 import com.saltmarsh.load.workload.GeneratedRequest;
-import com.saltmarsh.load.workload.Placement;
 import java.util.Collections;
 import java.util.List;
 
@@ -20,7 +20,7 @@ final class Eligibility {
 
     /** Returns the campaign's price on the deal {@code dealId} or in the {@link #OPEN_AUCTION}, or INELIGIBLE. */
     static long computePriceMicros(Campaign campaign, GeneratedRequest request, String dealId) {
-        Placement placement = request.placement();
+        AdPlacement placement = request.placement();
         Targeting targeting = campaign.targeting();
         long floorMicros = findFloorMicros(placement, dealId);
         boolean isTargeted = floorMicros != INELIGIBLE
@@ -42,8 +42,8 @@ final class Eligibility {
         return INELIGIBLE;
     }
 
-    static long findFloorMicros(Placement placement, String dealId) {
-        for (Placement.Deal deal : placement.deals()) {
+    static long findFloorMicros(AdPlacement placement, String dealId) {
+        for (AdPlacement.Deal deal : placement.deals()) {
             if (deal.id().equals(dealId)) {
                 return deal.floorMicros();
             }
@@ -51,10 +51,10 @@ final class Eligibility {
         return dealId.equals(OPEN_AUCTION) && !placement.privateAuction() ? placement.floorMicros() : INELIGIBLE;
     }
 
-    static boolean acceptsCreative(Placement placement, Creative creative) {
-        Placement.Video video = placement.video();
+    static boolean acceptsCreative(AdPlacement placement, Creative creative) {
+        AdPlacement.Video video = placement.video();
         boolean fits = switch (creative.format()) {
-            case BANNER -> placement.bannerSizes().contains(new Placement.Size(creative.width(), creative.height()));
+            case BANNER -> placement.bannerSizes().contains(new AdPlacement.Size(creative.width(), creative.height()));
             case VIDEO ->
                 video != null
                         && creative.durationSeconds() >= video.minDurationSeconds()
@@ -66,7 +66,7 @@ final class Eligibility {
                 && !blocksCategory(placement, creative);
     }
 
-    private static boolean blocksCategory(Placement placement, Creative creative) {
+    private static boolean blocksCategory(AdPlacement placement, Creative creative) {
         for (String blocked : placement.blockedCategories()) {
             for (String category : creative.categories()) {
                 if (category.equals(blocked) || category.startsWith(blocked + "-")) {

@@ -1,7 +1,7 @@
 package com.saltmarsh.verify;
 
 import com.saltmarsh.load.record.Exchange;
-import com.saltmarsh.load.record.Outcome;
+import com.saltmarsh.load.record.RequestOutcome;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,9 +27,11 @@ record Judgement(
     }
 
     boolean isCorrect() {
-        Outcome outcome = exchange.answer().outcome();
+        RequestOutcome outcome = exchange.answer().outcome();
         return error == null
                 && !isMiss()
-                && (outcome == Outcome.BID || outcome == Outcome.NO_MATCH || outcome == Outcome.BUDGET);
+                && (outcome == RequestOutcome.BID
+                        || outcome == RequestOutcome.NO_MATCH
+                        || outcome == RequestOutcome.BUDGET);
     }
 }

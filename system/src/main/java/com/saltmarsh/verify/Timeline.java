@@ -2,8 +2,8 @@ package com.saltmarsh.verify;
 
 import com.saltmarsh.load.record.Answer;
 import com.saltmarsh.load.record.History;
-import com.saltmarsh.load.record.Outcome;
 import com.saltmarsh.load.record.Percentiles;
+import com.saltmarsh.load.record.RequestOutcome;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,7 +22,7 @@ public final class Timeline {
 
     /** The totals of an interval. */
     static final class Counts {
-        final long[] byOutcome = new long[Outcome.values().length];
+        final long[] byOutcome = new long[RequestOutcome.values().length];
         long requestCount;
         long goodCount;
         long missCount;
@@ -63,7 +63,8 @@ public final class Timeline {
                         "p50_ms",
                         "p99_ms",
                         "p999_ms"),
-                Stream.of(Outcome.values()).map(outcome -> outcome.getLabel().replace('-', '_'))));
+                Stream.of(RequestOutcome.values())
+                        .map(outcome -> outcome.getLabel().replace('-', '_'))));
         for (int second = 0; second < history.getWorkload().getSpec().durationSeconds(); second++) {
             Counts counts = sumCounts(second * SECOND_MICROS, (second + 1) * SECOND_MICROS);
             Percentiles latency = Percentiles.fromHistogram(history.decodeLatencies(second));

@@ -4,8 +4,8 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import com.saltmarsh.load.record.Exchange;
 import com.saltmarsh.load.record.History;
-import com.saltmarsh.load.record.Outcome;
 import com.saltmarsh.load.record.Percentiles;
+import com.saltmarsh.load.record.RequestOutcome;
 import com.saltmarsh.load.record.SpendPoll;
 import com.saltmarsh.verify.VerificationReport.FaultImpact;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -29,7 +29,7 @@ public final class Verifier {
     private final VerifyOptions options;
     private final FaultSchedule schedule;
     private final List<CampaignHistory> campaigns;
-    private final AnswerJudge judge;
+    private final AnswerChecker answerChecker;
     private final Timeline timeline;
     private final MissCounter missesAtFivePercent;
     private final MissCounter missesAtOnePercent;
@@ -48,7 +48,7 @@ public final class Verifier {
         long clockSkewMicros = MICROSECONDS.convert(options.clockSkew());
         schedule = new FaultSchedule(options.events(), history.getStartTime());
         campaigns = CampaignHistory.buildHistories(history, clockSkewMicros);
-        judge = new AnswerJudge(history.getWorkload(), campaigns, clockSkewMicros);
+        answerChecker = new AnswerChecker(history.getWorkload(), campaigns, clockSkewMicros);
         timeline = new Timeline(history, MICROSECONDS.convert(options.latencyLimit()));
         missesAtFivePercent = new MissCounter(campaigns);
         missesAtOnePercent = new MissCounter(campaigns);
@@ -76,7 +76,7 @@ public final class Verifier {
     }
 
     private void judgeSecond(List<Exchange> exchanges, int second) {
-        judge.judgeSecond(exchanges, second).forEach(this::addJudgement);
+        answerChecker.judgeSecond(exchanges, second).forEach(this::addJudgement);
         for (long hash : history.decodeBidIdHashes(second)) {
             if (!bidIdHashes.add(hash)) {
                 wrongAnswers.addViolation("a bid id in second=%d was used before".formatted(second));
@@ -95,8 +95,8 @@ public final class Verifier {
         if (judgement.error() != null) {
             wrongAnswers.addViolation(judgement.error() + ": " + exchange);
         }
-        if (exchange.answer().outcome() == Outcome.LOST) {
-            Set<CandidateIndex.Candidate> candidates = judge.findCandidates(exchange);
+        if (exchange.answer().outcome() == RequestOutcome.LOST) {
+            Set<CandidateIndex.Candidate> candidates = answerChecker.findCandidates(exchange);
             accounting.addLostAnswer(candidates);
             receipts.addLostAnswer(exchange, candidates);
         }
@@ -121,7 +121,7 @@ public final class Verifier {
                 measured.requestCount,
                 (double) measured.goodCount / (endSecond - firstSecond),
                 measured.computeGoodShare(),
-                (double) measured.byOutcome[Outcome.BID.ordinal()] / measured.requestCount,
+                (double) measured.byOutcome[RequestOutcome.BID.ordinal()] / measured.requestCount,
                 Percentiles.fromHistogram(latenciesMicros),
                 missesAtFivePercent.summarizeMisses(),
                 missesAtOnePercent.summarizeMisses(),
@@ -134,7 +134,7 @@ public final class Verifier {
 
     private List<Check> runChecks(BudgetChecker budgets) {
         Timeline.Counts total = timeline.sumCounts(0, Incident.NEVER);
-        long bidCount = total.byOutcome[Outcome.BID.ordinal()];
+        long bidCount = total.byOutcome[RequestOutcome.BID.ordinal()];
         return List.of(
                 budgets.checkNoOverspend(),
                 cutOffs.toCheck(),
@@ -171,7 +171,7 @@ public final class Verifier {
                 incident.describeFaults(),
                 incident.getStartMicros() / 1_000,
                 counts.failedCount,
-                counts.byOutcome[Outcome.LOST.ordinal()],
+                counts.byOutcome[RequestOutcome.LOST.ordinal()],
                 presumedMicros,
                 maxInDoubtMicros,
                 (budgets.findLastStrandedMicros(incident) - incident.getStartMicros()) / 1_000,

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.saltmarsh.load.record.Exchange;
 import com.saltmarsh.load.record.History;
-import com.saltmarsh.load.record.Outcome;
+import com.saltmarsh.load.record.RequestOutcome;
 import com.saltmarsh.load.workload.Workload;
 import com.saltmarsh.load.workload.WorkloadSpec;
 import com.saltmarsh.openrtb.BidResponseWriter;
@@ -91,7 +91,7 @@ class LoadGeneratorTest {
         assertThat(seconds.get(7).stream().map(Exchange::gatewayUrl).distinct()).hasSameElementsAs(urls);
         assertThat(seconds.stream()
                         .flatMap(List::stream)
-                        .filter(exchange -> exchange.answer().outcome() == Outcome.LOST)
+                        .filter(exchange -> exchange.answer().outcome() == RequestOutcome.LOST)
                         .map(Exchange::gatewayUrl))
                 .isSubsetOf(urls.get(Behavior.SILENT.ordinal()), urls.get(Behavior.RESETTING.ordinal()));
         assertThat(summary.requestCount()).isEqualTo(2_400);
@@ -145,7 +145,7 @@ class LoadGeneratorTest {
             } else if (!"Bearer token".equals(exchange.getRequestHeaders().getFirst("Authorization"))) {
                 exchange.sendResponseHeaders(401, -1);
             } else if (behavior == Behavior.REFUSING) {
-                sendNoBid(exchange, Outcome.UNAVAILABLE);
+                sendNoBid(exchange, RequestOutcome.UNAVAILABLE);
             } else {
                 answerRequest(exchange, body);
             }
@@ -157,7 +157,7 @@ class LoadGeneratorTest {
     private synchronized void answerRequest(HttpExchange exchange, byte[] body)
             throws IOException, InvalidRequestException {
         var result = auction.runAuction(body, 0, _ -> 0);
-        if (result.outcome() != Outcome.BID) {
+        if (result.outcome() != RequestOutcome.BID) {
             sendNoBid(exchange, result.outcome());
             return;
         }
@@ -174,7 +174,7 @@ class LoadGeneratorTest {
         exchange.getResponseBody().write(writer.array(), 0, writer.size());
     }
 
-    private static void sendNoBid(HttpExchange exchange, Outcome outcome) throws IOException {
+    private static void sendNoBid(HttpExchange exchange, RequestOutcome outcome) throws IOException {
         exchange.getResponseHeaders().set("X-No-Bid-Reason", outcome.getLabel());
         exchange.sendResponseHeaders(204, -1);
     }

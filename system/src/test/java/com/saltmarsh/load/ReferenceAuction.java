@@ -3,7 +3,7 @@ package com.saltmarsh.load;
 import com.saltmarsh.auction.CampaignIndex;
 import com.saltmarsh.auction.MatchCursor;
 import com.saltmarsh.campaign.Campaign;
-import com.saltmarsh.load.record.Outcome;
+import com.saltmarsh.load.record.RequestOutcome;
 import com.saltmarsh.openrtb.BidRequest;
 import com.saltmarsh.openrtb.BidRequestParser;
 import com.saltmarsh.openrtb.InvalidRequestException;
@@ -12,7 +12,12 @@ import java.util.function.IntToLongFunction;
 /** The production parser and matcher with one exact counter for each campaign. */
 public final class ReferenceAuction {
     public record Result(
-            String requestId, Outcome outcome, Campaign campaign, int creativeIndex, long priceMicros, String dealId) {}
+            String requestId,
+            RequestOutcome outcome,
+            Campaign campaign,
+            int creativeIndex,
+            long priceMicros,
+            String dealId) {}
 
     public final Campaign[] campaigns;
     public final long[] spentMicros;
@@ -33,16 +38,16 @@ public final class ReferenceAuction {
             throws InvalidRequestException {
         BidRequest request = parser.parse(json, 0, json.length);
         MatchCursor cursor = index.match(request, 0, epochMillis);
-        Outcome outcome = Outcome.NO_MATCH;
+        RequestOutcome outcome = RequestOutcome.NO_MATCH;
         while (cursor.next()) {
             int candidate = cursor.campaignIndex();
-            outcome = Outcome.BUDGET;
+            outcome = RequestOutcome.BUDGET;
             if (spentMicros[candidate] + cursor.priceMicros() + withheldMicros.applyAsLong(candidate)
                     <= campaigns[candidate].budgetMicros()) {
                 spentMicros[candidate] += cursor.priceMicros();
                 return new Result(
                         request.id(),
-                        Outcome.BID,
+                        RequestOutcome.BID,
                         campaigns[candidate],
                         cursor.creativeIndex(),
                         cursor.priceMicros(),

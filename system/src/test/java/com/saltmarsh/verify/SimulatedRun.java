@@ -6,8 +6,8 @@ import com.saltmarsh.load.ReferenceAuction;
 import com.saltmarsh.load.record.Answer;
 import com.saltmarsh.load.record.Bid;
 import com.saltmarsh.load.record.EditResult;
-import com.saltmarsh.load.record.Outcome;
 import com.saltmarsh.load.record.RecordWriter;
+import com.saltmarsh.load.record.RequestOutcome;
 import com.saltmarsh.load.record.RunHeader;
 import com.saltmarsh.load.record.SpendPoll;
 import com.saltmarsh.load.record.SpendPoll.Report;
@@ -135,14 +135,14 @@ final class SimulatedRun {
         int gatewayIndex = random.nextInt(GATEWAY_URLS.size());
         int latencyMicros = random.nextInt(1_000, 1_500);
         if (!isGatewayAvailable.apply(second, gatewayIndex)) {
-            return new Answer(Outcome.UNAVAILABLE, null, latencyMicros, gatewayIndex);
+            return new Answer(RequestOutcome.UNAVAILABLE, null, latencyMicros, gatewayIndex);
         }
         var result = auction.runAuction(
                 json,
                 START_TIME.plusSeconds(second).toEpochMilli(),
                 index -> withheldMicros.applyAsLong(second, auction.campaigns[index]));
         Bid bid = null;
-        if (result.outcome() == Outcome.BID) {
+        if (result.outcome() == RequestOutcome.BID) {
             receiptLines.add("{\"bid_id\":\"1-" + receiptLines.size() + "\",\"campaign_id\":\""
                     + result.campaign().id() + "\",\"request_id\":\"" + result.requestId()
                     + "\",\"status\":\"confirmed\",\"price_micros\":" + result.priceMicros() + "}");

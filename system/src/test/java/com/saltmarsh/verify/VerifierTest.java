@@ -9,7 +9,7 @@ import com.saltmarsh.campaign.Campaign;
 import com.saltmarsh.load.record.Answer;
 import com.saltmarsh.load.record.Bid;
 import com.saltmarsh.load.record.EditResult;
-import com.saltmarsh.load.record.Outcome;
+import com.saltmarsh.load.record.RequestOutcome;
 import com.saltmarsh.load.record.SpendPoll.Report;
 import com.saltmarsh.load.workload.CampaignEdit;
 import com.saltmarsh.load.workload.Phase;
@@ -225,7 +225,7 @@ class VerifierTest {
     @Test
     void detectsWrongPrice() throws Exception {
         replaceOneBid(
-                Outcome.BID,
+                RequestOutcome.BID,
                 bid -> new Bid(
                         bid.campaignId(), bid.creativeId(), bid.dealId(), bid.priceMicros() - 1, bid.contentHash()));
         assertViolated(Name.ANSWERS, "the price must be");
@@ -234,20 +234,22 @@ class VerifierTest {
     @Test
     void detectsIneligibleWinner() throws Exception {
         replaceOneBid(
-                Outcome.BID, bid -> new Bid("w-phase1-c1", bid.creativeId(), bid.dealId(), 2_500, bid.contentHash()));
+                RequestOutcome.BID,
+                bid -> new Bid("w-phase1-c1", bid.creativeId(), bid.dealId(), 2_500, bid.contentHash()));
         assertViolated(Name.ANSWERS, "not eligible");
     }
 
     @Test
     void detectsWrongMarkup() throws Exception {
         replaceOneBid(
-                Outcome.BID, bid -> new Bid(bid.campaignId(), bid.creativeId(), bid.dealId(), bid.priceMicros(), 0));
+                RequestOutcome.BID,
+                bid -> new Bid(bid.campaignId(), bid.creativeId(), bid.dealId(), bid.priceMicros(), 0));
         assertViolated(Name.ANSWERS, "adm or adomain differs");
     }
 
     @Test
     void detectsFalseNoMatch() throws Exception {
-        replaceOneBid(Outcome.NO_MATCH, _ -> null);
+        replaceOneBid(RequestOutcome.NO_MATCH, _ -> null);
         assertViolated(Name.ANSWERS, "the reason is no-match");
     }
 
@@ -259,7 +261,7 @@ class VerifierTest {
 
     @Test
     void detectsChargedNoBid() throws Exception {
-        replaceOneBid(Outcome.TIMEOUT, _ -> null);
+        replaceOneBid(RequestOutcome.TIMEOUT, _ -> null);
         assertViolated(Name.ACCOUNTING, "lost at most 0");
         assertThat(report.getCheck(Name.RECEIPTS).examples())
                 .singleElement()
@@ -306,7 +308,7 @@ class VerifierTest {
 
     @Test
     void allowsChargeForALostAnswer() throws Exception {
-        replaceOneBid(Outcome.LOST, _ -> null);
+        replaceOneBid(RequestOutcome.LOST, _ -> null);
         assertValid();
     }
 
@@ -366,7 +368,7 @@ class VerifierTest {
         };
     }
 
-    private void replaceOneBid(Outcome outcome, UnaryOperator<Bid> replacement) {
+    private void replaceOneBid(RequestOutcome outcome, UnaryOperator<Bid> replacement) {
         var isReplaced = new AtomicBoolean();
         run.answerFilter = (second, answer) -> second == 30 && answer.bid() != null && !isReplaced.getAndSet(true)
                 ? new Answer(outcome, replacement.apply(answer.bid()), answer.latencyMicros(), answer.gatewayIndex())

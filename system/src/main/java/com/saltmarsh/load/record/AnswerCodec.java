@@ -17,7 +17,7 @@ import java.util.function.IntFunction;
  * is recorded as faithfully as a right one. An instance either encodes or decodes, second by second.
  */
 final class AnswerCodec {
-    private static final Outcome[] OUTCOMES = Outcome.values();
+    private static final RequestOutcome[] OUTCOMES = RequestOutcome.values();
     /** Keeps every symbol within one byte. */
     private static final int MAX_RECENT_BIDS = 128 - OUTCOMES.length;
 
@@ -49,7 +49,7 @@ final class AnswerCodec {
             IntArrayList recentBids = getRecentBids(request);
             int rank = recentBids.indexOf(bidIndex);
             if (rank < 0) {
-                symbols.writeEnum(Outcome.BID);
+                symbols.writeEnum(RequestOutcome.BID);
                 references.writeInt(bidIndex);
             } else {
                 symbols.writeInt(OUTCOMES.length + rank);
@@ -74,9 +74,9 @@ final class AnswerCodec {
         for (int index = 0; index < answers.length; index++) {
             int symbol = symbols.readInt();
             int rank = symbol - OUTCOMES.length;
-            Outcome outcome = rank < 0 ? OUTCOMES[symbol] : Outcome.BID;
+            RequestOutcome outcome = rank < 0 ? OUTCOMES[symbol] : RequestOutcome.BID;
             Bid bid = null;
-            if (outcome == Outcome.BID) {
+            if (outcome == RequestOutcome.BID) {
                 IntArrayList recentBids = getRecentBids(requests[index]);
                 int bidIndex = rank < 0 ? references.readInt() : recentBids.getInt(rank);
                 if (bidIndex == bids.size()) {

@@ -1,7 +1,7 @@
 package com.saltmarsh.load.workload;
 
 import com.saltmarsh.campaign.Creative;
-import com.saltmarsh.load.workload.Placement.Size;
+import com.saltmarsh.load.workload.AdPlacement.Size;
 import java.util.List;
 
 /** Builds creatives whose markup differs for every campaign and format, so that a mix-up is detectable. */

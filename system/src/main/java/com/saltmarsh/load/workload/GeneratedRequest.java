@@ -8,7 +8,7 @@ import java.util.List;
  *
  * @param id random bits, which also give the user's id and select the gateway
  */
-public record GeneratedRequest(long id, Placement placement, String country, int deviceType, List<String> segments) {
+public record GeneratedRequest(long id, AdPlacement placement, String country, int deviceType, List<String> segments) {
     public static final String IMPRESSION_ID = "1";
 
     /** Returns the OpenRTB request id. */

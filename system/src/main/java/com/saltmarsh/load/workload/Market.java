@@ -4,9 +4,9 @@ import static com.saltmarsh.load.workload.Sampling.drawBoolean;
 import static com.saltmarsh.load.workload.Sampling.drawDistinct;
 import static com.saltmarsh.load.workload.Sampling.drawElement;
 
-import com.saltmarsh.load.workload.Placement.Deal;
-import com.saltmarsh.load.workload.Placement.Size;
-import com.saltmarsh.load.workload.Placement.Video;
+import com.saltmarsh.load.workload.AdPlacement.Deal;
+import com.saltmarsh.load.workload.AdPlacement.Size;
+import com.saltmarsh.load.workload.AdPlacement.Video;
 import com.saltmarsh.load.workload.WorkloadSpec.Traffic;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,7 +35,7 @@ final class Market {
     private static final ZipfDistribution COUNTRY_POPULARITY = new ZipfDistribution(COUNTRIES.size(), 1.5);
     private static final ZipfDistribution DEVICE_POPULARITY = new ZipfDistribution(DEVICE_TYPES.size(), 1.3);
 
-    final List<Placement> placements;
+    final List<AdPlacement> placements;
     final List<String> segments;
     /** Deals that each span many publishers. A placement's other deal is its publisher's own. */
     final List<String> packageDealIds;
@@ -57,11 +57,11 @@ final class Market {
                 .toList();
     }
 
-    Placement drawPlacement(SplittableRandom random) {
+    AdPlacement drawPlacement(SplittableRandom random) {
         return placements.get(popularity.drawRank(random));
     }
 
-    GeneratedRequest drawRequest(SplittableRandom random, Placement placement) {
+    GeneratedRequest drawRequest(SplittableRandom random, AdPlacement placement) {
         List<String> userSegments = new ArrayList<>(5);
         userSegments.add(universalSegment);
         for (int remaining = random.nextInt(5); remaining > 0; remaining--) {
@@ -104,7 +104,7 @@ final class Market {
                 .toList();
     }
 
-    private Placement createPlacement(int index) {
+    private AdPlacement createPlacement(int index) {
         SplittableRandom random = Sampling.createRandom(spec.seed(), Sampling.Purpose.PLACEMENT, 0, index);
         boolean isMixed = spec.traffic() == Traffic.MIXED;
         boolean isPrivate = spec.traffic() == Traffic.DEALS || (isMixed && index % 3 == 1);
@@ -116,7 +116,7 @@ final class Market {
         List<Size> sizes = index % 50 == 49
                 ? List.of(UNSOLD_SIZE)
                 : drawDistinct(random.nextInt(1, 5), () -> drawBannerSize(random));
-        return new Placement(
+        return new AdPlacement(
                 index,
                 spec.idPrefix() + "-pub" + index + ".example",
                 drawBoolean(random, 0.3),

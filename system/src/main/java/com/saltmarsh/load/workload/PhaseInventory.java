@@ -2,8 +2,8 @@ package com.saltmarsh.load.workload;
 
 import com.saltmarsh.campaign.Campaign;
 import com.saltmarsh.campaign.Targeting;
-import com.saltmarsh.load.workload.Placement.Deal;
-import com.saltmarsh.load.workload.Placement.Size;
+import com.saltmarsh.load.workload.AdPlacement.Deal;
+import com.saltmarsh.load.workload.AdPlacement.Size;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -17,7 +17,7 @@ final class PhaseInventory {
 
     final Phase phase;
     final List<Campaign> campaigns = new ArrayList<>();
-    final List<Placement> placements = new ArrayList<>();
+    final List<AdPlacement> placements = new ArrayList<>();
     final List<CampaignEdit> edits = new ArrayList<>();
 
     private final String idPrefix;
@@ -77,7 +77,7 @@ final class PhaseInventory {
         List<Deal> deals = List.of(
                 new Deal(idPrefix + "-deal" + placements.size(), BACKFILL_PRICE_MICROS),
                 new Deal(formatBackfillId(), BACKFILL_PRICE_MICROS));
-        placements.add(new Placement(
+        placements.add(new AdPlacement(
                 firstPlacementIndex + placements.size(),
                 idPrefix + ".example",
                 false,

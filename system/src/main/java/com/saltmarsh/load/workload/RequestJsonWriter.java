@@ -24,7 +24,7 @@ final class RequestJsonWriter {
     /** By placement index: a JSON object without its closing brace. */
     private final byte[][] placementPrefixes;
 
-    RequestJsonWriter(List<Placement> placements) {
+    RequestJsonWriter(List<AdPlacement> placements) {
         placementPrefixes = placements.stream()
                 .map(placement -> buildPlacementJson(placement).toString())
                 .map(json -> json.substring(0, json.length() - 1).getBytes(ISO_8859_1))
@@ -52,7 +52,7 @@ final class RequestJsonWriter {
         output.writeRaw(bytes, 0, bytes.length);
     }
 
-    private static ObjectNode buildPlacementJson(Placement placement) {
+    private static ObjectNode buildPlacementJson(AdPlacement placement) {
         ObjectNode request = JsonNodeFactory.instance.objectNode().put("at", 1);
         request.putArray("cur").add("USD");
         fillImpression(request.putArray("imp").addObject(), placement);
@@ -72,13 +72,13 @@ final class RequestJsonWriter {
         return request;
     }
 
-    private static void fillImpression(ObjectNode impression, Placement placement) {
+    private static void fillImpression(ObjectNode impression, AdPlacement placement) {
         impression
                 .put("id", GeneratedRequest.IMPRESSION_ID)
                 .put("tagid", "slot-" + placement.index())
                 .put("secure", 1);
         putFloor(impression, placement.floorMicros());
-        Placement.Video video = placement.video();
+        AdPlacement.Video video = placement.video();
         if (video == null) {
             ArrayNode formats = impression.putObject("banner").put("pos", 1).putArray("format");
             placement

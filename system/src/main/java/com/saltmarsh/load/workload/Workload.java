@@ -31,7 +31,7 @@ public final class Workload {
         this.spec = spec;
         market = new Market(spec);
         List<Campaign> allCampaigns = new ArrayList<>(new ZipfCampaigns(spec, market).createCampaigns());
-        List<Placement> placements = new ArrayList<>(market.placements);
+        List<AdPlacement> placements = new ArrayList<>(market.placements);
         phases = new PhaseInventory[spec.phases().size()];
         for (int index = 0; index < phases.length; index++) {
             phases[index] = new PhaseInventory(spec, index, allCampaigns.size(), placements.size());

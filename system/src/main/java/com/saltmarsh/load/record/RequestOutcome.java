@@ -3,7 +3,7 @@ package com.saltmarsh.load.record;
 import java.util.Locale;
 
 /** How a request ended, as the caller saw it. Records store the ordinal. */
-public enum Outcome {
+public enum RequestOutcome {
     BID,
     NO_MATCH,
     BUDGET,

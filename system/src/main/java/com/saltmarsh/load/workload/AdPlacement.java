@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param domain {@code app.bundle} if {@code inApp}, otherwise {@code site.domain}
  * @param bannerSizes empty for a video placement
  */
-public record Placement(
+public record AdPlacement(
         int index,
         String domain,
         boolean inApp,

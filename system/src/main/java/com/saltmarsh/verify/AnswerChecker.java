@@ -3,7 +3,7 @@ package com.saltmarsh.verify;
 import com.saltmarsh.campaign.Creative;
 import com.saltmarsh.load.record.Bid;
 import com.saltmarsh.load.record.Exchange;
-import com.saltmarsh.load.record.Outcome;
+import com.saltmarsh.load.record.RequestOutcome;
 import com.saltmarsh.load.workload.Workload;
 import com.saltmarsh.verify.CandidateIndex.Candidate;
 import com.saltmarsh.verify.Judgement.Entitlement;
@@ -16,14 +16,14 @@ import org.jspecify.annotations.Nullable;
  * Compares answers with the auction rule. A campaign's remainder is read at the time of the response: when the request
  * was sent, the bids of a flash crowd that exhaust it may already have been in flight.
  */
-final class AnswerJudge {
+final class AnswerChecker {
     private final Workload workload;
     private final List<CampaignHistory> campaigns;
     private final long clockSkewMicros;
     private final CandidateIndex allCampaigns;
     private final CandidateIndex undepletedCampaigns;
 
-    AnswerJudge(Workload workload, List<CampaignHistory> campaigns, long clockSkewMicros) {
+    AnswerChecker(Workload workload, List<CampaignHistory> campaigns, long clockSkewMicros) {
         this.workload = workload;
         this.campaigns = campaigns;
         this.clockSkewMicros = clockSkewMicros;
@@ -47,7 +47,7 @@ final class AnswerJudge {
         Bid bid = exchange.answer().bid();
         int winnerIndex = workload.findCampaignIndex(exchange.answer().getWinnerId());
         String error = bid == null ? findNoBidError(exchange) : findBidError(exchange, bid, winnerIndex);
-        if (error != null || (bid == null && exchange.answer().outcome() != Outcome.BUDGET)) {
+        if (error != null || (bid == null && exchange.answer().outcome() != RequestOutcome.BUDGET)) {
             return new Judgement(exchange, error, null, null, null);
         }
         long priceMicros = bid == null ? 0 : bid.priceMicros();

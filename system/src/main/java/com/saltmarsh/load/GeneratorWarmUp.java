@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * Sends to a {@link WarmUpServer} in rounds of one second until the JIT compiler is idle, so that the system under test
  * can be measured from a cold start.
  */
-final class WarmUp {
+final class GeneratorWarmUp {
     private static final int MAX_RATE = 25_000;
     /** A light load is not delayed by compilation, so it gets few rounds. */
     private static final int RATE_PER_ROUND = 1_250;
@@ -32,7 +32,7 @@ final class WarmUp {
     /** Compiled code outlives a run, so later runs in the same JVM skip the warm-up. */
     private static final AtomicInteger HIGHEST_RATE = new AtomicInteger();
 
-    private WarmUp() {}
+    private GeneratorWarmUp() {}
 
     static void warmUpSenders(
             int requestsPerSecond,
