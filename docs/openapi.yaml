@@ -79,6 +79,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/IfMatch"
         - {name: If-None-Match, in: header, schema: {type: string}, description: "* refuses an existing campaign"}
+        - $ref: "#/components/parameters/ConfirmHighPrice"
       requestBody:
         required: true
         content:
@@ -129,6 +130,8 @@ paths:
       security: [{adminToken: []}]
       parameters:
         - {name: dry_run, in: query, schema: {type: boolean, default: false}}
+        - {name: overwrite, in: query, schema: {type: boolean, default: false}, description: Ignores the file's versions}
+        - $ref: "#/components/parameters/ConfirmHighPrice"
       requestBody:
         required: true
         description: At most 128 MiB
@@ -144,12 +147,16 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [dry_run, created, updated, unchanged]
+                required: [dry_run, created, updated, unchanged, skipped_campaign_ids]
                 properties:
                   dry_run: {type: boolean}
                   created: {type: integer}
                   updated: {type: integer}
                   unchanged: {type: integer}
+                  skipped_campaign_ids:
+                    type: array
+                    items: {type: string}
+                    description: The campaigns that changed after the export, and that the file does not edit
                   differences: {type: array, items: {$ref: "#/components/schemas/Difference"}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/campaigns:export:
@@ -480,6 +487,8 @@ components:
     readOnlyToken: {type: http, scheme: bearer}
     bidToken: {type: http, scheme: bearer}
   parameters:
+    ConfirmHighPrice:
+      {name: confirm_high_price, in: query, schema: {type: boolean, default: false}, description: "Allows a CPM above 1,000 USD"}
     CampaignId: {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
     LeaseId: {name: id, in: path, required: true, schema: {type: integer}}
     AdvertiserId: {name: advertiser_id, in: query, schema: {type: string}}
@@ -557,6 +566,7 @@ components:
           $ref: "#/components/schemas/Price"
           description: Defaults to bid_price_micros. Responses omit it while the two are equal, so it follows the price.
         seat: {$ref: "#/components/schemas/Id", description: The buyer seat}
+        version: {type: string, description: "Only in exports. Sent back, it protects the changes made since the export."}
         start_time: {$ref: "#/components/schemas/Time"}
         end_time: {$ref: "#/components/schemas/Time"}
         targeting:
@@ -567,7 +577,11 @@ components:
             deal_ids: {$ref: "#/components/schemas/Values"}
             countries: {$ref: "#/components/schemas/Values"}
             domains: {$ref: "#/components/schemas/Values"}
-            device_types: {type: array, maxItems: 10000, items: {type: integer, minimum: 1}}
+            device_types:
+              type: array
+              maxItems: 10000
+              items: {type: [integer, string], minimum: 1}
+              description: OpenRTB device types. A request may also use names, such as phone.
             segments: {$ref: "#/components/schemas/Values"}
         creatives: {type: array, minItems: 1, maxItems: 64, items: {$ref: "#/components/schemas/Creative"}}
     Creative:

@@ -37,12 +37,17 @@ public final class AdminApi {
                         READ_ONLY,
                         campaigns::listCampaigns)
                 .addRoute("GET", "/v1/campaigns/{id}", READ_ONLY, campaigns::getCampaign)
-                .addRoute("PUT", "/v1/campaigns/{id}", ADMIN, MAX_CAMPAIGN_BYTES, campaigns::putCampaign)
+                .addRoute(
+                        "PUT",
+                        "/v1/campaigns/{id}{?confirm_high_price}",
+                        ADMIN,
+                        MAX_CAMPAIGN_BYTES,
+                        campaigns::putCampaign)
                 .addRoute("POST", "/v1/campaigns/{id}:pause", ADMIN, campaigns::pauseCampaign)
                 .addRoute("POST", "/v1/campaigns/{id}:resume", ADMIN, campaigns::resumeCampaign)
                 .addRoute(
                         "POST",
-                        "/v1/campaigns:import{?dry_run}",
+                        "/v1/campaigns:import{?dry_run,overwrite,confirm_high_price}",
                         ADMIN,
                         CampaignBatch.MAX_FILE_BYTES,
                         imports::importCampaigns)

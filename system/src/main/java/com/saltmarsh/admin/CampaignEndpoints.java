@@ -3,6 +3,8 @@ package com.saltmarsh.admin;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.saltmarsh.admin.format.SubmissionParser;
+import com.saltmarsh.admin.format.SubmittedCampaign;
 import com.saltmarsh.campaign.Campaign;
 import com.saltmarsh.campaign.CampaignJson;
 import com.saltmarsh.campaign.InvalidCampaignException;
@@ -68,12 +70,19 @@ final class CampaignEndpoints {
     }
 
     void putCampaign(HttpExchange exchange) throws InterruptedException {
-        Campaign campaign = parseCampaign(exchange);
+        SubmittedCampaign submitted = parseCampaign(exchange);
+        Campaign campaign = submitted.definition().toCampaign(submitted.budgetMicros());
         long expectedVersion = CampaignChange.ANY_VERSION;
-        if (exchange.getHeader("If-Match") != null || exchange.getHeader("If-None-Match") != null) {
+        if (submitted.exportVersion() != null
+                || exchange.getHeader("If-Match") != null
+                || exchange.getHeader("If-None-Match") != null) {
             int index = ledgerClient.readLedger(ledger -> ledger.getCampaigns().findIndex(campaign.id()));
             expectedVersion = index < 0 ? 0 : readCampaign(index).version();
             checkPreconditions(exchange, expectedVersion);
+            if (ledgerClient.readLocalLedger(ledger -> submitted.checkFreshness(ledger.getCampaigns()))
+                    != SubmittedCampaign.Freshness.CURRENT) {
+                throw new HttpProblem(409, submitted.describeConflict());
+            }
         }
         writeCampaign(exchange, campaign, expectedVersion);
     }
@@ -144,13 +153,16 @@ final class CampaignEndpoints {
                         || List.of(entityTags.split("\\s*,\\s*")).contains(formatEntityTag(version)));
     }
 
-    private static Campaign parseCampaign(HttpExchange exchange) {
+    private SubmittedCampaign parseCampaign(HttpExchange exchange) {
+        var submissions = new SubmissionParser(
+                id -> ImportEndpoints.findCampaign(ledgerClient.copyLedger().getCampaigns(), id),
+                Exchanges.getBoolean(exchange, "confirm_high_price"));
         try {
-            Campaign campaign = CampaignJson.parse(exchange.getBody());
+            SubmittedCampaign campaign = submissions.parseCampaign(exchange.getBody());
+            String bodyId = campaign.definition().id();
             String pathId = exchange.getPathParameter("id");
-            if (!campaign.id().equals(pathId)) {
-                throw new HttpProblem(
-                        400, "id=%s in the body must equal id=%s in the path".formatted(campaign.id(), pathId));
+            if (!bodyId.equals(pathId)) {
+                throw new HttpProblem(400, "id=%s in the body must equal id=%s in the path".formatted(bodyId, pathId));
             }
             return campaign;
         } catch (InvalidCampaignException exception) {

@@ -8,11 +8,13 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.saltmarsh.admin.format.CampaignBatch;
 import com.saltmarsh.admin.format.CampaignBatch.LineError;
 import com.saltmarsh.admin.format.CampaignCsvReader;
-import com.saltmarsh.admin.format.CampaignCsvWriter;
+import com.saltmarsh.admin.format.CampaignExporter;
 import com.saltmarsh.admin.format.CampaignNdjsonReader;
 import com.saltmarsh.admin.format.CampaignPatch;
+import com.saltmarsh.admin.format.SubmissionParser;
+import com.saltmarsh.admin.format.SubmittedCampaign;
+import com.saltmarsh.admin.format.SubmittedCampaign.Freshness;
 import com.saltmarsh.campaign.Campaign;
-import com.saltmarsh.campaign.CampaignJson;
 import com.saltmarsh.http.HttpExchange;
 import com.saltmarsh.http.HttpProblem;
 import com.saltmarsh.protocol.ledger.Accounts.Field;
@@ -40,6 +42,9 @@ final class ImportEndpoints {
     private static final List<String> NDJSON_TYPES =
             List.of(Exchanges.NDJSON, "application/ndjson", "application/jsonl", "application/json");
 
+    /** {@code skippedIds} are those of unedited rows whose campaigns have changed since the export. */
+    private record ImportFile(List<CampaignChange> changes, List<String> skippedIds) {}
+
     private final LedgerClient ledgerClient;
     private final CampaignWriter writer;
 
@@ -51,7 +56,8 @@ final class ImportEndpoints {
     void importCampaigns(HttpExchange exchange) throws InterruptedException {
         boolean isDryRun = Exchanges.getBoolean(exchange, "dry_run");
         CampaignTable campaigns = ledgerClient.copyLedger().getCampaigns();
-        List<CampaignChange> requestedChanges = readChanges(exchange, campaigns);
+        ImportFile file = readFile(exchange, campaigns);
+        List<CampaignChange> requestedChanges = file.changes();
         List<CampaignChange> modifications = requestedChanges.stream()
                 .filter(change -> isModification(change, campaigns))
                 .toList();
@@ -62,6 +68,7 @@ final class ImportEndpoints {
         body.put("created", createdCount)
                 .put("updated", modifications.size() - createdCount)
                 .put("unchanged", requestedChanges.size() - modifications.size());
+        file.skippedIds().forEach(body.putArray("skipped_campaign_ids")::add);
         if (isDryRun) {
             ArrayNode differences = body.putArray("differences");
             modifications.forEach(change -> describeChange(change, campaigns, differences.addObject()));
@@ -80,40 +87,41 @@ final class ImportEndpoints {
         String contentType = isCsv ? "text/csv; charset=utf-8" : Exchanges.NDJSON;
         try (var output =
                 new BufferedWriter(new OutputStreamWriter(exchange.openResponseStream(200, contentType), UTF_8))) {
-            CampaignCsvWriter csvWriter = isCsv ? new CampaignCsvWriter(output) : null;
-            for (int index = 0; index < campaigns.size(); index++) {
-                Campaign campaign = campaigns.getCampaign(index);
-                if (!filter.test(campaign)) {
-                    continue;
-                }
-                if (csvWriter != null) {
-                    csvWriter.writeCampaign(campaign);
-                } else {
-                    output.append(CampaignJson.format(campaign)).append('\n');
-                }
-            }
+            CampaignExporter.writeCampaigns(campaigns, filter, isCsv, output);
         }
     }
 
     /** Synchronized, because parsing takes several times the memory of the body. */
-    private synchronized List<CampaignChange> readChanges(HttpExchange exchange, CampaignTable campaigns) {
+    private synchronized ImportFile readFile(HttpExchange exchange, CampaignTable campaigns) {
         String contentType = Objects.requireNonNullElse(exchange.getHeader("Content-Type"), Exchanges.NDJSON);
         String mediaType = contentType.split(";", 2)[0].strip().toLowerCase(Locale.ROOT);
         boolean isCsv = mediaType.equals("text/csv");
         if (!isCsv && !NDJSON_TYPES.contains(mediaType)) {
             throw new HttpProblem(415, "Content-Type=%s must be %s or text/csv".formatted(mediaType, Exchanges.NDJSON));
         }
+        boolean shouldOverwrite = Exchanges.getBoolean(exchange, "overwrite");
+        var submissions = new SubmissionParser(
+                id -> findCampaign(campaigns, id), Exchanges.getBoolean(exchange, "confirm_high_price"));
         CampaignBatch batch = isCsv
-                ? CampaignCsvReader.readCampaigns(
-                        decodeText(exchange.getBody(), contentType), id -> findCampaign(campaigns, id))
-                : CampaignNdjsonReader.readCampaigns(exchange.getBody());
+                ? CampaignCsvReader.readCampaigns(decodeText(exchange.getBody(), contentType), submissions)
+                : CampaignNdjsonReader.readCampaigns(exchange.getBody(), submissions);
         refuseErrors(400, batch.getErrors());
         List<CampaignChange> changes = new ArrayList<>();
         List<LineError> conflicts = new ArrayList<>();
-        for (CampaignBatch.Entry entry : batch.getEntries()) {
-            // A CSV row inherits the fields that it lacks, so it is valid only for the version that it was read with.
-            long expectedVersion =
-                    isCsv ? getVersion(campaigns, entry.definition().id()) : CampaignChange.ANY_VERSION;
+        List<String> skippedIds = new ArrayList<>();
+        for (SubmittedCampaign entry : batch.getEntries()) {
+            Freshness freshness = shouldOverwrite ? Freshness.CURRENT : entry.checkFreshness(campaigns);
+            if (freshness == Freshness.STALE) {
+                skippedIds.add(entry.definition().id());
+                continue;
+            } else if (freshness == Freshness.CONFLICTING) {
+                conflicts.add(new LineError(entry.line(), "version", entry.describeConflict()));
+                continue;
+            }
+            // Freshness, and the fields that a CSV row inherits, hold only for the version that they were read with.
+            long expectedVersion = isCsv || entry.exportVersion() != null
+                    ? getVersion(campaigns, entry.definition().id())
+                    : CampaignChange.ANY_VERSION;
             var change = new CampaignChange(entry.definition(), entry.budgetMicros(), expectedVersion);
             changes.add(change);
             Refused refusal = campaigns.checkChange(change);
@@ -122,7 +130,7 @@ final class ImportEndpoints {
             }
         }
         refuseErrors(409, conflicts);
-        return changes;
+        return new ImportFile(changes, skippedIds);
     }
 
     private static String decodeText(byte[] body, String contentType) {
@@ -166,7 +174,7 @@ final class ImportEndpoints {
                 CampaignPatch.listChanges(oldCampaign, change.definition().toCampaign(change.budgetMicros())));
     }
 
-    private static @Nullable Campaign findCampaign(CampaignTable campaigns, String id) {
+    static @Nullable Campaign findCampaign(CampaignTable campaigns, String id) {
         int index = campaigns.findIndex(id);
         return index < 0 ? null : campaigns.getCampaign(index);
     }

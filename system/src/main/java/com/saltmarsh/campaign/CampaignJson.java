@@ -10,10 +10,9 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
+import java.util.function.Function;
 
 /**
  * The public JSON form of a campaign. Reading validates, and throws {@link InvalidCampaignException}. An unknown or
@@ -32,12 +31,12 @@ public final class CampaignJson {
     }
 
     public static Campaign parse(byte[] json) {
-        return parse(json, 0, json.length);
+        return fromTree(readTree(json, 0, json.length), _ -> List.of());
     }
 
-    public static Campaign parse(byte[] json, int offset, int length) {
+    public static JsonNode readTree(byte[] json, int offset, int length) {
         try {
-            return fromTree(MAPPER.readTree(json, offset, length));
+            return MAPPER.readTree(json, offset, length);
         } catch (IOException e) {
             String cause = e instanceof JsonProcessingException syntaxError
                     ? JsonErrors.describeError(syntaxError)
@@ -46,21 +45,13 @@ public final class CampaignJson {
         }
     }
 
-    public static Campaign fromTree(JsonNode tree) {
-        return CampaignValidator.requireValid(JsonFields.readRoot(tree, CampaignJson::readCampaign));
-    }
-
-    /** Returns the first error of every invalid field. Unlike {@link #fromTree}, it validates despite type errors. */
-    public static List<FieldError> listErrors(JsonNode tree) {
-        List<FieldError> errors = new ArrayList<>();
-        try {
-            JsonFields.readRoot(tree, fields -> errors.addAll(CampaignValidator.validate(readCampaign(fields))));
-        } catch (InvalidCampaignException e) {
-            errors.addAll(0, e.errors());
-        }
-        Set<String> paths = new HashSet<>();
-        errors.removeIf(error -> !paths.add(error.path()));
-        return errors;
+    /** Also applies {@code extraRules}. The exception has the first error of every invalid field. */
+    public static Campaign fromTree(JsonNode tree, Function<Campaign, List<FieldError>> extraRules) {
+        return JsonFields.readRoot(tree, CampaignJson::readCampaign, campaign -> {
+            List<FieldError> errors = new ArrayList<>(CampaignValidator.validate(campaign));
+            errors.addAll(extraRules.apply(campaign));
+            return errors;
+        });
     }
 
     /** Returns the campaign as one line of JSON. */
@@ -114,7 +105,7 @@ public final class CampaignJson {
                 fields.readStrings("deal_ids"),
                 fields.readStrings("countries"),
                 fields.readStrings("domains"),
-                fields.readInts("device_types"),
+                fields.readDeviceTypes("device_types"),
                 fields.readStrings("segments"));
     }
 

@@ -30,7 +30,7 @@ public final class CampaignValidator {
     private static final Instant MAX_TIME = Instant.parse("9999-12-31T23:59:59.999999999Z");
     private static final Pattern LANGUAGE_TAG = Pattern.compile("\\p{Alpha}{2,3}(-\\p{Alnum}{1,8}){0,8}");
     private static final Pattern MIME_TYPE = Pattern.compile("[\\w.+-]{1,127}/[\\w.+-]{1,127}");
-    private static final Pattern HOST_OR_BUNDLE = Pattern.compile("\\w[\\w.-]{0,255}");
+    private static final Pattern APP_BUNDLE = Pattern.compile("\\w[\\w.-]{0,255}");
 
     private final List<FieldError> errors = new ArrayList<>();
 
@@ -41,15 +41,6 @@ public final class CampaignValidator {
         var validator = new CampaignValidator();
         validator.checkCampaign(campaign);
         return List.copyOf(validator.errors);
-    }
-
-    /** Returns {@code campaign}, or throws {@link InvalidCampaignException} with all of its errors. */
-    public static Campaign requireValid(Campaign campaign) {
-        List<FieldError> errors = validate(campaign);
-        if (!errors.isEmpty()) {
-            throw new InvalidCampaignException(errors);
-        }
-        return campaign;
     }
 
     private void checkCampaign(Campaign campaign) {
@@ -145,7 +136,7 @@ public final class CampaignValidator {
             checkSyntax(
                     path + ".app_bundle",
                     metadata.appBundle(),
-                    HOST_OR_BUNDLE,
+                    APP_BUNDLE,
                     "an app's store id, such as com.example.game");
         }
         checkList(

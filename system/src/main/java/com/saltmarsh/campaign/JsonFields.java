@@ -6,6 +6,7 @@ import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -32,14 +33,17 @@ final class JsonFields {
         this.errors = errors;
     }
 
-    /** Applies {@code reader} to the root object, and throws {@link InvalidCampaignException} if it adds errors. */
-    static <T> T readRoot(JsonNode root, Function<JsonFields, T> reader) {
+    /** Reads and validates the root object, or throws {@link InvalidCampaignException} with each field's first error. */
+    static <T> T readRoot(JsonNode root, Function<JsonFields, T> reader, Function<T, List<FieldError>> validator) {
         if (!root.isObject()) {
             throw new InvalidCampaignException(List.of(FieldError.of("campaign", root, "must be a JSON object")));
         }
         List<FieldError> errors = new ArrayList<>();
         T result = new JsonFields(root, "", errors).readAllFields(reader);
+        errors.addAll(validator.apply(result));
         if (!errors.isEmpty()) {
+            Set<String> paths = new HashSet<>();
+            errors.removeIf(error -> !paths.add(error.path()));
             throw new InvalidCampaignException(errors);
         }
         return result;
@@ -114,6 +118,13 @@ final class JsonFields {
         return readList(name, this::convertInt);
     }
 
+    /** Reads a list of codes and of the names in {@link DeviceTypes}. */
+    List<Integer> readDeviceTypes(String name) {
+        return readList(name, this::convertDeviceType).stream()
+                .flatMap(List::stream)
+                .toList();
+    }
+
     <T> List<T> readObjects(String name, Function<JsonFields, T> reader) {
         return readList(name, (elementName, value) -> convertObject(elementName, value, reader));
     }
@@ -164,6 +175,17 @@ final class JsonFields {
             return 0;
         }
         return value.intValue();
+    }
+
+    private List<Integer> convertDeviceType(String name, JsonNode value) {
+        if (!value.isTextual()) {
+            return List.of(convertInt(name, value));
+        }
+        List<Integer> codes = DeviceTypes.findCodes(value.asText());
+        if (codes.isEmpty()) {
+            addError(name, value, "must be an OpenRTB device type number, or one of " + DeviceTypes.NAMES);
+        }
+        return codes;
     }
 
     private boolean hasField(String name) {

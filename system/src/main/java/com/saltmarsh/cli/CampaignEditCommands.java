@@ -32,6 +32,9 @@ final class CampaignEditCommands {
         @Mixin
         private CampaignFieldOptions fields;
 
+        @Mixin
+        private HighPriceOption highPrice;
+
         @Override
         void runCommand(AdminClient client) throws IOException {
             ObjectNode campaign =
@@ -42,7 +45,8 @@ final class CampaignEditCommands {
                         "a new campaign needs --advertiser, --budget, --bid-cpm, --size and --markup, or their fields in --file");
             }
             Map<String, String> headers = Map.of("Content-Type", "application/json", "If-None-Match", "*");
-            printCampaign(requestCampaign(client, "PUT", "", headers, campaign.toString()));
+            printCampaign(
+                    requestCampaign(client, "PUT", "?" + highPrice.formatParameter(), headers, campaign.toString()));
         }
     }
 
@@ -62,6 +66,9 @@ final class CampaignEditCommands {
         @Mixin
         private CampaignFieldOptions fields;
 
+        @Mixin
+        private HighPriceOption highPrice;
+
         @Option(
                 names = "--if-match",
                 paramLabel = "VERSION",
@@ -74,7 +81,8 @@ final class CampaignEditCommands {
             ObjectNode campaign = fields.applyOptions((ObjectNode) current.fields());
             String entityTag = '"' + Objects.toString(expectedVersion, current.version()) + '"';
             Map<String, String> headers = Map.of("Content-Type", "application/json", "If-Match", entityTag);
-            printCampaign(requestCampaign(client, "PUT", "", headers, campaign.toString()));
+            printCampaign(
+                    requestCampaign(client, "PUT", "?" + highPrice.formatParameter(), headers, campaign.toString()));
         }
     }
 

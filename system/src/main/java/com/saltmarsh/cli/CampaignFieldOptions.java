@@ -34,6 +34,9 @@ final class CampaignFieldOptions {
     @Option(names = "--advertiser", paramLabel = "ID", description = "The advertiser's id.")
     private @Nullable String advertiserId;
 
+    @Option(names = "--seat", paramLabel = "ID", description = "The buyer seat.")
+    private @Nullable String seat;
+
     @Option(names = "--status", paramLabel = "STATUS", description = "active or paused.")
     private @Nullable String status;
 
@@ -52,7 +55,7 @@ final class CampaignFieldOptions {
             description = "Such as 2027-01-31 (00:00 UTC) or 2027-01-31T18:00:00Z.")
     private @Nullable String startTime;
 
-    @Option(names = "--end-time", paramLabel = "TIME", description = "In the same form as --start-time.")
+    @Option(names = "--end-time", paramLabel = "TIME", description = "As --start-time. A date alone includes that day.")
     private @Nullable String endTime;
 
     @Option(names = "--deal-ids", paramLabel = "LIST", description = "Comma-separated deals to bid on.")
@@ -64,7 +67,10 @@ final class CampaignFieldOptions {
     @Option(names = "--domains", paramLabel = "LIST", description = "Comma-separated site domains and app bundles.")
     private @Nullable String domains;
 
-    @Option(names = "--device-types", paramLabel = "LIST", description = "Comma-separated OpenRTB device types.")
+    @Option(
+            names = "--device-types",
+            paramLabel = "LIST",
+            description = "Comma-separated names or numbers, such as phone,tablet.")
     private @Nullable String deviceTypes;
 
     @Option(names = "--segments", paramLabel = "LIST", description = "Comma-separated user segment ids.")
@@ -88,22 +94,56 @@ final class CampaignFieldOptions {
     @Option(names = "--categories", paramLabel = "LIST", description = "The creative's comma-separated IAB categories.")
     private @Nullable String categories;
 
+    @Option(
+            names = "--category-taxonomy",
+            paramLabel = "N",
+            description = "The AdCOM taxonomy of --categories. Default: 1, IAB 1.0.")
+    private @Nullable String categoryTaxonomy;
+
+    @Option(
+            names = "--attributes",
+            paramLabel = "LIST",
+            description = "The creative's comma-separated AdCOM attribute numbers.")
+    private @Nullable String attributes;
+
+    @Option(names = "--language", paramLabel = "CODE", description = "The creative's language, such as en or pt-BR.")
+    private @Nullable String language;
+
+    @Option(
+            names = "--app-bundle",
+            paramLabel = "ID",
+            description = "The store id of the app that the creative advertises.")
+    private @Nullable String appBundle;
+
+    @Option(
+            names = "--mime-types",
+            paramLabel = "LIST",
+            description = "The comma-separated types of content that the creative loads.")
+    private @Nullable String mimeTypes;
+
+    @Option(
+            names = "--api-frameworks",
+            paramLabel = "LIST",
+            description = "The comma-separated AdCOM API numbers that the creative requires.")
+    private @Nullable String apiFrameworks;
+
     /** Returns a copy of {@code campaign} with the options applied. */
     ObjectNode applyOptions(ObjectNode campaign) throws IOException {
         ObjectNode patch = readFile();
         setField(patch, "advertiser_id", "--advertiser", advertiserId, text -> text);
+        setField(patch, "seat", "--seat", seat, text -> text);
         setField(patch, "status", "--status", status, text -> text);
         setField(patch, "budget_micros", "--budget", budget, Dollars.TOTAL::parseMicros);
         setField(patch, "bid_price_micros", "--bid-cpm", bidCpm, Dollars.CPM::parseMicros);
         setField(patch, "max_bid_price_micros", "--max-bid-cpm", maxBidCpm, Dollars.CPM::parseMicros);
-        setField(patch, "start_time", "--start-time", startTime, CampaignFieldOptions::parseTime);
-        setField(patch, "end_time", "--end-time", endTime, CampaignFieldOptions::parseTime);
+        setField(patch, "start_time", "--start-time", startTime, CampaignFieldOptions::parseStartTime);
+        setField(patch, "end_time", "--end-time", endTime, CampaignFieldOptions::parseEndTime);
         ObjectNode result = CampaignPatch.applyPatch(campaign, patch);
         ObjectNode targeting = result.withObjectProperty("targeting");
         setField(targeting, "deal_ids", "--deal-ids", dealIds, CampaignFieldOptions::splitList);
         setField(targeting, "countries", "--countries", countries, CampaignFieldOptions::splitList);
         setField(targeting, "domains", "--domains", domains, CampaignFieldOptions::splitList);
-        setField(targeting, "device_types", "--device-types", deviceTypes, CampaignFieldOptions::parseIntegers);
+        setField(targeting, "device_types", "--device-types", deviceTypes, CampaignFieldOptions::parseCodes);
         setField(targeting, "segments", "--segments", segments, CampaignFieldOptions::splitList);
         ObjectNode creativePatch = createCreativePatch();
         if (creativeId != null || !creativePatch.isEmpty()) {
@@ -134,6 +174,12 @@ final class CampaignFieldOptions {
         setField(patch, "markup", "--markup", markup, text -> text);
         setField(patch, "advertiser_domain", "--advertiser-domain", advertiserDomain, text -> text);
         setField(patch, "categories", "--categories", categories, CampaignFieldOptions::splitList);
+        setField(patch, "category_taxonomy", "--category-taxonomy", categoryTaxonomy, CampaignFieldOptions::parseCode);
+        setField(patch, "attributes", "--attributes", attributes, CampaignFieldOptions::parseCodes);
+        setField(patch, "language", "--language", language, text -> text);
+        setField(patch, "app_bundle", "--app-bundle", appBundle, text -> text);
+        setField(patch, "mime_types", "--mime-types", mimeTypes, CampaignFieldOptions::splitList);
+        setField(patch, "api_frameworks", "--api-frameworks", apiFrameworks, CampaignFieldOptions::parseCodes);
         return patch;
     }
 
@@ -164,7 +210,11 @@ final class CampaignFieldOptions {
         }
     }
 
-    private static String parseTime(String text) {
+    private static String parseEndTime(String text) {
+        return TimeParser.parseSingleInterval(text).end().toString();
+    }
+
+    private static String parseStartTime(String text) {
         return TimeParser.parseSingleTime(text).toString();
     }
 
@@ -172,10 +222,12 @@ final class CampaignFieldOptions {
         return Arrays.stream(text.split(",")).map(String::strip).toList();
     }
 
-    private static List<Integer> parseIntegers(String text) {
-        if (!splitList(text).stream().allMatch(element -> element.matches("\\d{1,9}"))) {
-            throw new IllegalArgumentException("must be comma-separated whole numbers");
-        }
-        return splitList(text).stream().map(Integer::valueOf).toList();
+    private static List<Object> parseCodes(String text) {
+        return splitList(text).stream().map(CampaignFieldOptions::parseCode).toList();
+    }
+
+    /** Returns a number, or else the text, which the API resolves as a name or refuses. */
+    private static Object parseCode(String text) {
+        return text.matches("\\d{1,9}") ? Integer.valueOf(text) : text;
     }
 }

@@ -72,6 +72,14 @@ final class CampaignFileCommands {
         private boolean isDryRun;
 
         @Option(
+                names = "--overwrite",
+                description = "Ignore the file's versions, and so undo changes made since its export.")
+        private boolean shouldOverwrite;
+
+        @Mixin
+        private HighPriceOption highPrice;
+
+        @Option(
                 names = "--encoding",
                 paramLabel = "NAME",
                 description = "The CSV file's encoding, such as windows-1252 or UTF-16. Default: UTF-8.")
@@ -99,6 +107,12 @@ final class CampaignFileCommands {
                     result.path("created"),
                     result.path("updated"),
                     result.path("unchanged"));
+            JsonNode skippedIds = result.path("skipped_campaign_ids");
+            if (!skippedIds.isEmpty()) {
+                output.printf(
+                        "%d skipped, to keep changes made since the export (--overwrite undoes them): %s%n",
+                        skippedIds.size(), CampaignText.formatValue("id", skippedIds));
+            }
         }
 
         private JsonNode sendFile(AdminClient client) throws IOException {
@@ -114,7 +128,8 @@ final class CampaignFileCommands {
             try (var _ = new ElapsedTimePrinter("Importing %,d bytes".formatted(content.length))) {
                 return AdminClient.readJson(client.sendRequest(
                         "POST",
-                        "/v1/campaigns:import?dry_run=" + isDryRun,
+                        "/v1/campaigns:import?dry_run=%s&overwrite=%s&%s"
+                                .formatted(isDryRun, shouldOverwrite, highPrice.formatParameter()),
                         Map.of("Content-Type", contentType),
                         BodyPublishers.ofByteArray(content)));
             } catch (AdminApiException exception) {

@@ -49,7 +49,7 @@ final class CampaignText {
         return field.replace("_micros", "");
     }
 
-    private static String formatValue(String field, JsonNode value) {
+    static String formatValue(String field, JsonNode value) {
         if (value.isNull() || (value.isArray() && value.isEmpty())) {
             return "-";
         }

@@ -1,7 +1,5 @@
 package com.saltmarsh.admin.format;
 
-import com.saltmarsh.campaign.Campaign;
-import com.saltmarsh.protocol.model.CampaignDefinition;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -28,18 +26,12 @@ public final class CampaignBatch {
      */
     public record LineError(int line, String field, String message) {}
 
-    /**
-     * A campaign and the line on which it starts. It is encoded at once, because the garbage collector would copy the
-     * dozens of objects of each decoded campaign several times during an import.
-     */
-    public record Entry(int line, CampaignDefinition definition, long budgetMicros) {}
-
-    private final List<Entry> entries = new ArrayList<>();
+    private final List<SubmittedCampaign> entries = new ArrayList<>();
     private final List<LineError> errors = new ArrayList<>();
 
     CampaignBatch() {}
 
-    public List<Entry> getEntries() {
+    public List<SubmittedCampaign> getEntries() {
         return entries;
     }
 
@@ -63,8 +55,8 @@ public final class CampaignBatch {
                 });
     }
 
-    void addCampaign(int line, Campaign campaign) {
-        entries.add(new Entry(line, CampaignDefinition.of(campaign), campaign.budgetMicros()));
+    void addCampaign(SubmittedCampaign campaign) {
+        entries.add(campaign);
     }
 
     void addError(int line, String field, String message) {

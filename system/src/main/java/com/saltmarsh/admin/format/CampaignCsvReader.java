@@ -35,13 +35,15 @@ public final class CampaignCsvReader {
     private record CellAddress(int rowNumber, CsvColumn column) {}
 
     private final CampaignBatch batch;
+    private final SubmissionParser submissions;
     private final CsvTable table;
     private final AmountParser amounts;
     private final TimeParser times;
     /** The cells that have an error. The concurrent readers of one file share this set. */
     private final Set<CellAddress> invalidCells;
 
-    private CampaignCsvReader(String text) {
+    private CampaignCsvReader(String text, SubmissionParser submissions) {
+        this.submissions = submissions;
         batch = new CampaignBatch();
         table = new CsvTable(text, batch);
         amounts = new AmountParser(
@@ -54,18 +56,18 @@ public final class CampaignCsvReader {
     /** Creates a reader of the file of {@code parent} that adds its results to {@code part}. */
     private CampaignCsvReader(CampaignCsvReader parent, CampaignBatch part) {
         batch = part;
+        submissions = parent.submissions;
         table = parent.table;
         amounts = parent.amounts;
         times = parent.times;
         invalidCells = parent.invalidCells;
     }
 
-    /** Calls {@code findExistingCampaign} from several threads. */
-    public static CampaignBatch readCampaigns(String text, Function<String, @Nullable Campaign> findExistingCampaign) {
-        var reader = new CampaignCsvReader(text.startsWith("\uFEFF") ? text.substring(1) : text);
+    public static CampaignBatch readCampaigns(String text, SubmissionParser submissions) {
+        var reader = new CampaignCsvReader(text.startsWith("\uFEFF") ? text.substring(1) : text, submissions);
         boolean inheritsFields = !reader.table.hasAllColumns();
         reader.batch.parseCampaigns(reader.groupRowsById().entrySet().stream(), (group, part) -> {
-            Campaign existingCampaign = inheritsFields ? findExistingCampaign.apply(group.getKey()) : null;
+            Campaign existingCampaign = inheritsFields ? submissions.findCampaign(group.getKey()) : null;
             new CampaignCsvReader(reader, part).readCampaign(group.getValue(), existingCampaign);
         });
         return reader.batch;
@@ -101,9 +103,9 @@ public final class CampaignCsvReader {
             rows.forEach(row -> creatives.add(readCreative(row, creativeColumns, existingCreatives)));
         }
         try {
-            batch.addCampaign(rows.getFirst().number(), CampaignJson.fromTree(campaign));
-        } catch (InvalidCampaignException _) {
-            CampaignJson.listErrors(campaign).forEach(error -> addFieldError(rows, error));
+            batch.addCampaign(submissions.parseCampaign(rows.getFirst().number(), campaign));
+        } catch (InvalidCampaignException exception) {
+            exception.errors().forEach(error -> addFieldError(rows, error));
         }
     }
 
@@ -149,9 +151,13 @@ public final class CampaignCsvReader {
                 case TEXT_LIST -> parseList(cell, JSON::textNode);
                 case INTEGER -> parseInteger(cell);
                 case INTEGER_LIST -> parseList(cell, CampaignCsvReader::parseInteger);
+                case DEVICE_TYPE_LIST ->
+                    parseList(cell, text -> INTEGER.matcher(text).matches() ? parseInteger(text) : JSON.textNode(text));
                 case DOLLARS -> JSON.numberNode(amounts.parseMicros(cell, Dollars.TOTAL));
                 case CPM -> JSON.numberNode(amounts.parseMicros(cell, Dollars.CPM));
-                case TIME -> JSON.textNode(times.parseTime(cell).toString());
+                case START_TIME ->
+                    JSON.textNode(times.parseInterval(cell).start().toString());
+                case END_TIME -> JSON.textNode(times.parseInterval(cell).end().toString());
             };
         } catch (IllegalArgumentException exception) {
             addValueError(row, column, String.valueOf(exception.getMessage()));

@@ -2,8 +2,6 @@ package com.saltmarsh.admin.format;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
-import com.saltmarsh.campaign.Campaign;
-import com.saltmarsh.campaign.CampaignJson;
 import com.saltmarsh.campaign.Dollars;
 import java.io.IOException;
 import java.io.Writer;
@@ -11,22 +9,21 @@ import java.util.Arrays;
 import org.apache.commons.csv.CSVPrinter;
 
 /** Writes the format of {@link CampaignCsvReader}. Only a campaign's first row has its budget, so the column sums. */
-public final class CampaignCsvWriter {
+final class CampaignCsvWriter {
     private final CSVPrinter printer;
 
-    public CampaignCsvWriter(Writer output) throws IOException {
+    CampaignCsvWriter(Writer output) throws IOException {
         printer = CsvText.openPrinter(
                 output,
                 Arrays.stream(CsvColumn.values()).map(CsvColumn::getHeader).toList());
     }
 
-    public void writeCampaign(Campaign campaign) throws IOException {
-        JsonNode tree = CampaignJson.toTree(campaign);
+    void writeCampaign(JsonNode tree) throws IOException {
         JsonNode sharedFields = tree;
         for (JsonNode creative : tree.path("creatives")) {
             for (CsvColumn column : CsvColumn.values()) {
                 JsonNode parent = switch (column.parent) {
-                    case CAMPAIGN -> column == CsvColumn.ID ? tree : sharedFields;
+                    case CAMPAIGN -> column == CsvColumn.ID || column == CsvColumn.VERSION ? tree : sharedFields;
                     case TARGETING -> sharedFields.path("targeting");
                     case CREATIVE -> creative;
                 };
@@ -42,9 +39,9 @@ public final class CampaignCsvWriter {
     private static String formatCell(CsvColumn column, JsonNode value) {
         return switch (column.type) {
             case TEXT -> CsvText.encodeText(value.asText());
-            case TEXT_LIST, INTEGER_LIST ->
+            case TEXT_LIST, INTEGER_LIST, DEVICE_TYPE_LIST ->
                 CsvText.encodeList(value.valueStream().map(JsonNode::asText).toList());
-            case INTEGER, TIME -> value.asText();
+            case INTEGER, START_TIME, END_TIME -> value.asText();
             case DOLLARS -> Dollars.TOTAL.formatMicros(value.asLong());
             case CPM -> Dollars.CPM.formatMicros(value.asLong());
         };

@@ -29,13 +29,15 @@ public final class CampaignNdjsonReader {
 
     private final CampaignBatch batch = new CampaignBatch();
     private final byte[] content;
+    private final SubmissionParser submissions;
 
-    private CampaignNdjsonReader(byte[] content) {
+    private CampaignNdjsonReader(byte[] content, SubmissionParser submissions) {
         this.content = content;
+        this.submissions = submissions;
     }
 
-    public static CampaignBatch readCampaigns(byte[] content) {
-        var reader = new CampaignNdjsonReader(content);
+    public static CampaignBatch readCampaigns(byte[] content, SubmissionParser submissions) {
+        var reader = new CampaignNdjsonReader(content, submissions);
         if (reader.isArray()) {
             reader.readArray();
         } else {
@@ -106,7 +108,7 @@ public final class CampaignNdjsonReader {
 
     private void parseCampaign(int lineNumber, int start, int end, String pathPrefix, CampaignBatch part) {
         try {
-            part.addCampaign(lineNumber, CampaignJson.parse(content, start, end - start));
+            part.addCampaign(submissions.parseCampaign(lineNumber, CampaignJson.readTree(content, start, end - start)));
         } catch (InvalidCampaignException exception) {
             exception.errors().forEach(error -> part.addError(lineNumber, pathPrefix + error.path(), error.message()));
         }
@@ -114,7 +116,7 @@ public final class CampaignNdjsonReader {
 
     private void checkUniqueIds() {
         Map<String, Integer> lineNumbersById = new HashMap<>();
-        for (CampaignBatch.Entry entry : batch.getEntries()) {
+        for (SubmittedCampaign entry : batch.getEntries()) {
             String id = entry.definition().id();
             Integer firstNumber = lineNumbersById.putIfAbsent(id, entry.line());
             if (firstNumber != null) {

@@ -5,19 +5,19 @@ import org.jspecify.annotations.Nullable;
 
 /** A column of the campaign CSV format, and the JSON field that it holds. */
 enum CsvColumn {
-    ID(Parent.CAMPAIGN, "id", Type.TEXT),
+    ID(Parent.CAMPAIGN, "id", Type.TEXT, "campaign_id"),
     ADVERTISER_ID(Parent.CAMPAIGN, "advertiser_id", Type.TEXT),
     SEAT(Parent.CAMPAIGN, "seat", Type.TEXT),
     STATUS(Parent.CAMPAIGN, "status", Type.TEXT),
     BUDGET_USD(Parent.CAMPAIGN, "budget_micros", Type.DOLLARS),
     BID_CPM_USD(Parent.CAMPAIGN, "bid_price_micros", Type.CPM),
     MAX_BID_CPM_USD(Parent.CAMPAIGN, "max_bid_price_micros", Type.CPM),
-    START_TIME(Parent.CAMPAIGN, "start_time", Type.TIME),
-    END_TIME(Parent.CAMPAIGN, "end_time", Type.TIME),
+    START_TIME(Parent.CAMPAIGN, "start_time", Type.START_TIME, "start_date"),
+    END_TIME(Parent.CAMPAIGN, "end_time", Type.END_TIME, "end_date"),
     DEAL_IDS(Parent.TARGETING, "deal_ids", Type.TEXT_LIST),
     COUNTRIES(Parent.TARGETING, "countries", Type.TEXT_LIST),
     DOMAINS(Parent.TARGETING, "domains", Type.TEXT_LIST),
-    DEVICE_TYPES(Parent.TARGETING, "device_types", Type.INTEGER_LIST),
+    DEVICE_TYPES(Parent.TARGETING, "device_types", Type.DEVICE_TYPE_LIST),
     SEGMENTS(Parent.TARGETING, "segments", Type.TEXT_LIST),
     CREATIVE_ID(Parent.CREATIVE, "id", Type.TEXT),
     FORMAT(Parent.CREATIVE, "format", Type.TEXT),
@@ -33,7 +33,8 @@ enum CsvColumn {
     APP_BUNDLE(Parent.CREATIVE, "app_bundle", Type.TEXT),
     MIME_TYPES(Parent.CREATIVE, "mime_types", Type.TEXT_LIST),
     API_FRAMEWORKS(Parent.CREATIVE, "api_frameworks", Type.INTEGER_LIST),
-    MARKUP(Parent.CREATIVE, "markup", Type.TEXT);
+    MARKUP(Parent.CREATIVE, "markup", Type.TEXT),
+    VERSION(Parent.CAMPAIGN, ExportVersion.FIELD_NAME, Type.TEXT);
 
     /** The JSON object that has the field. */
     enum Parent {
@@ -47,19 +48,27 @@ enum CsvColumn {
         TEXT_LIST,
         INTEGER,
         INTEGER_LIST,
+        DEVICE_TYPE_LIST,
         DOLLARS,
         CPM,
-        TIME
+        START_TIME,
+        END_TIME
     }
 
     final Parent parent;
     final String fieldName;
     final Type type;
+    private final String alternativeHeader;
 
     CsvColumn(Parent parent, String fieldName, Type type) {
+        this(parent, fieldName, type, null);
+    }
+
+    CsvColumn(Parent parent, String fieldName, Type type, @Nullable String alternativeHeader) {
         this.parent = parent;
         this.fieldName = fieldName;
         this.type = type;
+        this.alternativeHeader = alternativeHeader == null ? name() : alternativeHeader;
     }
 
     String getHeader() {
@@ -70,7 +79,8 @@ enum CsvColumn {
     static @Nullable CsvColumn findByHeader(String header) {
         String letters = header.replaceAll("[^\\p{L}\\p{N}]", "");
         for (CsvColumn column : values()) {
-            if (column.name().replace("_", "").equalsIgnoreCase(letters)) {
+            if (column.name().replace("_", "").equalsIgnoreCase(letters)
+                    || column.alternativeHeader.replace("_", "").equalsIgnoreCase(letters)) {
                 return column;
             }
         }

@@ -1,6 +1,7 @@
 package com.saltmarsh.admin.format;
 
 import java.text.ParsePosition;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalTime;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Parses the times of one file as a spreadsheet formats them. A time without an offset is in UTC, and a date alone is
- * the start of that day. {@code 1/2/2027} has two readings, so the file's other dates decide the field order.
+ * that whole day. {@code 1/2/2027} has two readings, so the file's other dates decide the field order.
  */
 public final class TimeParser {
     private static final List<DateTimeFormatter> UNAMBIGUOUS = createFormatters(
@@ -40,9 +41,12 @@ public final class TimeParser {
 
     private static final Pattern SPACES = Pattern.compile("\\h+");
 
+    /** The times that a text covers: a whole day for a date alone, and otherwise one instant. */
+    public record Interval(Instant start, Instant end) {}
+
     /** The meanings of one text under each field order. They are equal for an unambiguous format. */
     private record Readings(
-            @Nullable Instant monthFirst, @Nullable Instant dayFirst) {}
+            @Nullable Interval monthFirst, @Nullable Interval dayFirst) {}
 
     private final Map<String, Readings> readingsByText = new HashMap<>();
     private final boolean usesMonthFirst;
@@ -58,14 +62,18 @@ public final class TimeParser {
 
     /** Parses a time that has no context, or throws {@link IllegalArgumentException} with the broken rule. */
     public static Instant parseSingleTime(String text) {
-        return new TimeParser(Set.of(text)).parseTime(text);
+        return parseSingleInterval(text).start();
+    }
+
+    public static Interval parseSingleInterval(String text) {
+        return new TimeParser(Set.of(text)).parseInterval(text);
     }
 
     /** {@code text} must be one of the constructor's cells. */
-    Instant parseTime(String text) {
+    Interval parseInterval(String text) {
         Readings readings = Objects.requireNonNull(readingsByText.get(text));
-        Instant monthFirst = readings.monthFirst();
-        Instant dayFirst = readings.dayFirst();
+        Interval monthFirst = readings.monthFirst();
+        Interval dayFirst = readings.dayFirst();
         if (monthFirst == null) {
             if (dayFirst == null) {
                 throw new IllegalArgumentException(
@@ -78,28 +86,30 @@ public final class TimeParser {
         }
         if (usesMonthFirst == usesDayFirst) {
             throw new IllegalArgumentException(
-                    "can mean %s or %s; write it as year-month-day".formatted(monthFirst, dayFirst));
+                    "can mean %s or %s; write it as year-month-day".formatted(monthFirst.start(), dayFirst.start()));
         }
         return usesMonthFirst ? monthFirst : dayFirst;
     }
 
     private static Readings parseReadings(String cell) {
         String text = SPACES.matcher(cell).replaceAll(" ");
-        Instant time = tryParse(text, UNAMBIGUOUS);
+        Interval time = tryParse(text, UNAMBIGUOUS);
         return time == null
                 ? new Readings(tryParse(text, MONTH_FIRST), tryParse(text, DAY_FIRST))
                 : new Readings(time, time);
     }
 
-    private static @Nullable Instant tryParse(String text, List<DateTimeFormatter> formatters) {
+    private static @Nullable Interval tryParse(String text, List<DateTimeFormatter> formatters) {
         for (DateTimeFormatter formatter : formatters) {
             // Unlike DateTimeFormatter.parse, this reports another format without the cost of an exception.
             var position = new ParsePosition(0);
             if (formatter.toFormat().parseObject(text, position) instanceof TemporalAccessor fields
                     && position.getIndex() == text.length()) {
-                return LocalDate.from(fields)
-                        .atTime(Objects.requireNonNullElse(fields.query(TemporalQueries.localTime()), LocalTime.MIN))
+                LocalTime timeOfDay = fields.query(TemporalQueries.localTime());
+                Instant start = LocalDate.from(fields)
+                        .atTime(Objects.requireNonNullElse(timeOfDay, LocalTime.MIN))
                         .toInstant(Objects.requireNonNullElse(fields.query(TemporalQueries.offset()), ZoneOffset.UTC));
+                return new Interval(start, timeOfDay == null ? start.plus(Duration.ofDays(1)) : start);
             }
         }
         return null;

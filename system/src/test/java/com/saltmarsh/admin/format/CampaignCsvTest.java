@@ -3,7 +3,9 @@ package com.saltmarsh.admin.format;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.saltmarsh.campaign.Campaign;
+import com.saltmarsh.campaign.CampaignJson;
 import com.saltmarsh.campaign.Creative;
+import com.saltmarsh.campaign.CreativeMetadata;
 import com.saltmarsh.campaign.Targeting;
 import java.io.IOException;
 import java.io.StringWriter;
@@ -39,10 +41,11 @@ class CampaignCsvTest {
             throws IOException {
         Campaign campaign = createCampaign(id, text);
         var csv = new StringWriter();
-        new CampaignCsvWriter(csv).writeCampaign(campaign);
-        CampaignBatch batch = CampaignCsvReader.readCampaigns(csv.toString(), _ -> null);
+        new CampaignCsvWriter(csv).writeCampaign(CampaignJson.toTree(campaign));
+        CampaignBatch batch =
+                CampaignCsvReader.readCampaigns(csv.toString(), new SubmissionParser(_ -> campaign, false));
         assertThat(batch.getErrors()).isEmpty();
-        assertThat(batch.getEntries()).map(CampaignBatch.Entry::line).containsExactly(2);
+        assertThat(batch.getEntries()).map(SubmittedCampaign::line).containsExactly(2);
         assertThat(decodeFirstCampaign(batch)).isEqualTo(campaign);
         assertThat(CSVParser.parse(csv.toString(), CSVFormat.EXCEL).stream().flatMap(row -> row.stream()))
                 .noneMatch(cell -> cell.matches("(?s)\\s*[-=+@].*|0\\d+"));
@@ -73,7 +76,46 @@ class CampaignCsvTest {
             January 31, 2027 | 2027-01-31T00:00:00Z
             """)
     void readsTimeSpellings(String cell, Instant expected) {
-        assertThat(readCampaign("id;end_time\nsale;" + cell).endTime()).isEqualTo(expected);
+        assertThat(readCampaign("id;start_time\nsale;" + cell).startTime()).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "2027-01-31, 2027-02-01T00:00:00Z",
+        "31 Jan 2027, 2027-02-01T00:00:00Z",
+        "2027-02-01 00:00, 2027-02-01T00:00:00Z"
+    })
+    void includesTheDayOfAnEndDateWithoutTime(String cell, Instant expected) {
+        Campaign campaign = readCampaign("Campaign ID,Start Date,End Date\nsale,2027-01-31," + cell);
+
+        assertThat(campaign.startTime()).isEqualTo("2027-01-31T00:00:00Z");
+        assertThat(campaign.endTime()).isEqualTo(expected);
+    }
+
+    @Test
+    void readsDeviceTypesByName() {
+        assertThat(readCampaign("id,Device Types\nsale,Desktop|Connected TV|set-top box|5|mobile")
+                        .targeting()
+                        .deviceTypes())
+                .containsExactly(2, 3, 7, 5, 1, 4);
+        assertThat(readBatch("id,device_types\nsale,phone|watch").getErrors())
+                .singleElement()
+                .asString()
+                .contains("device_types", "watch", "tablet");
+    }
+
+    @Test
+    void readsSeatAndCreativeMetadata() {
+        Campaign campaign = readCampaign("""
+                id,seat,creative_id,category_taxonomy,attributes,language,app_bundle,mime_types,api_frameworks
+                sale,agency,x,7,1|6,pt-BR,com.acme.game,image/png|image/gif,5
+                """);
+
+        assertThat(campaign.seat()).isEqualTo("agency");
+        assertThat(campaign.creatives())
+                .map(Creative::metadata)
+                .containsExactly(new CreativeMetadata(
+                        List.of(1, 6), "pt-BR", "com.acme.game", List.of("image/png", "image/gif"), List.of(5), 7));
     }
 
     @Test
@@ -86,7 +128,7 @@ class CampaignCsvTest {
                         "value=01/02/2027 can mean 2027-01-02T00:00:00Z or 2027-02-01T00:00:00Z; write it as year-month-day");
         Campaign campaign = readCampaign(csv + "other;2,5;13/02/2027");
         assertThat(campaign.budgetMicros()).isEqualTo(1_250_000_000);
-        assertThat(campaign.endTime()).isEqualTo("2027-02-01T00:00:00Z");
+        assertThat(campaign.endTime()).isEqualTo("2027-02-02T00:00:00Z");
     }
 
     @Test
@@ -100,7 +142,8 @@ class CampaignCsvTest {
                 ,acme
                 b,"unclosed
                 """;
-        assertThat(CampaignCsvReader.readCampaigns(csv, _ -> null).getErrors())
+        assertThat(CampaignCsvReader.readCampaigns(csv, new SubmissionParser(_ -> null, false))
+                        .getErrors())
                 .map(error -> error.line() + " " + error.field())
                 .containsExactlyInAnyOrder(
                         "1 column 11",
@@ -131,7 +174,7 @@ class CampaignCsvTest {
         assertThat(batch.getEntries())
                 .hasSize(1996)
                 .allMatch(entry -> entry.budgetMicros() == entry.line() * 1_000_000L)
-                .map(CampaignBatch.Entry::line)
+                .map(SubmittedCampaign::line)
                 .isSorted();
     }
 
@@ -154,7 +197,7 @@ class CampaignCsvTest {
     }
 
     private static CampaignBatch readBatch(String csv) {
-        return CampaignCsvReader.readCampaigns(csv, id -> createCampaign(id, "x"));
+        return CampaignCsvReader.readCampaigns(csv, new SubmissionParser(id -> createCampaign(id, "x"), false));
     }
 
     private static Campaign readCampaign(String csv) {
@@ -164,7 +207,7 @@ class CampaignCsvTest {
     }
 
     private static Campaign decodeFirstCampaign(CampaignBatch batch) {
-        CampaignBatch.Entry entry = batch.getEntries().getFirst();
+        SubmittedCampaign entry = batch.getEntries().getFirst();
         return entry.definition().toCampaign(entry.budgetMicros());
     }
 

@@ -44,7 +44,8 @@ class CampaignNdjsonReaderTest {
     }
 
     private static List<Campaign> readCampaigns(String text) {
-        CampaignBatch batch = CampaignNdjsonReader.readCampaigns(text.getBytes(UTF_8));
+        CampaignBatch batch =
+                CampaignNdjsonReader.readCampaigns(text.getBytes(UTF_8), new SubmissionParser(_ -> null, false));
         assertThat(batch.getErrors()).isEmpty();
         return batch.getEntries().stream()
                 .map(entry -> entry.definition().toCampaign(entry.budgetMicros()))
@@ -52,6 +53,7 @@ class CampaignNdjsonReaderTest {
     }
 
     private static List<LineError> readErrors(String text) {
-        return CampaignNdjsonReader.readCampaigns(text.getBytes(UTF_8)).getErrors();
+        return CampaignNdjsonReader.readCampaigns(text.getBytes(UTF_8), new SubmissionParser(_ -> null, false))
+                .getErrors();
     }
 }

@@ -1,0 +1,41 @@
+package com.saltmarsh.admin.format;
+
+import com.saltmarsh.protocol.model.CampaignDefinition;
+import java.nio.ByteBuffer;
+import java.util.HexFormat;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of a campaign when it was exported. The number shows whether the campaign has changed since, and the
+ * checksum whether the exported copy has been edited. Its text starts with a letter, so no spreadsheet reformats it.
+ *
+ * @param number the campaign's version in the audit log
+ */
+public record ExportVersion(long number, int checksum) {
+    static final String FIELD_NAME = "version";
+    private static final Pattern TEXT = Pattern.compile("v(\\d{1,18})-(\\p{XDigit}{8})", Pattern.CASE_INSENSITIVE);
+
+    public static ExportVersion of(long number, CampaignDefinition definition, long budgetMicros) {
+        var checksum = new CRC32C();
+        checksum.update(definition.matchingBytes());
+        checksum.update(definition.markupBytes());
+        checksum.update(ByteBuffer.allocate(Long.BYTES).putLong(0, budgetMicros));
+        return new ExportVersion(number, (int) checksum.getValue());
+    }
+
+    /** Returns null unless {@code text} is a result of {@link #toString}. */
+    static @Nullable ExportVersion parse(String text) {
+        Matcher matcher = TEXT.matcher(text);
+        return matcher.matches()
+                ? new ExportVersion(Long.parseLong(matcher.group(1)), HexFormat.fromHexDigits(matcher.group(2)))
+                : null;
+    }
+
+    @Override
+    public String toString() {
+        return "v" + number + "-" + HexFormat.of().toHexDigits(checksum);
+    }
+}

@@ -1,0 +1,121 @@
+package com.saltmarsh.admin.format;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.saltmarsh.campaign.Campaign;
+import com.saltmarsh.campaign.CampaignJson;
+import com.saltmarsh.campaign.Dollars;
+import com.saltmarsh.campaign.Domains;
+import com.saltmarsh.campaign.FieldError;
+import com.saltmarsh.campaign.InvalidCampaignException;
+import com.saltmarsh.protocol.model.CampaignDefinition;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Validates the campaigns of one request, in whichever format it has. Besides the rules of every stored campaign, it
+ * refuses values that are probably mistakes, unless the stored campaign already has them. Thread-safe.
+ */
+public final class SubmissionParser {
+    private static final long MAX_UNCONFIRMED_PRICE_MICROS = Dollars.CPM.parseMicros("1000");
+    private static final Pattern HOST = Pattern.compile("\\w[\\w-]*+(\\.[\\w-]++)*+");
+    private static final Pattern URL_WITHOUT_PATH = Pattern.compile("((\\w++:)?//)?[^/?#@]*+/?");
+
+    private record SuspectValue(Object value, String rule) {}
+
+    private final Function<String, @Nullable Campaign> findStoredCampaign;
+    private final boolean isHighPriceConfirmed;
+
+    public SubmissionParser(Function<String, @Nullable Campaign> findStoredCampaign, boolean isHighPriceConfirmed) {
+        this.findStoredCampaign = findStoredCampaign;
+        this.isHighPriceConfirmed = isHighPriceConfirmed;
+    }
+
+    /** Parses a body that is one campaign, or throws {@link InvalidCampaignException}. */
+    public SubmittedCampaign parseCampaign(byte[] json) {
+        return parseCampaign(1, CampaignJson.readTree(json, 0, json.length));
+    }
+
+    /** Removes the version from {@code tree}. */
+    SubmittedCampaign parseCampaign(int line, JsonNode tree) {
+        JsonNode versionField = tree instanceof ObjectNode fields ? fields.remove(ExportVersion.FIELD_NAME) : null;
+        ExportVersion version = versionField == null ? null : ExportVersion.parse(versionField.asText());
+        Campaign campaign = CampaignJson.fromTree(tree, candidate -> {
+            List<FieldError> errors = checkNewValues(candidate);
+            if (version == null && versionField != null && !versionField.isNull()) {
+                errors.add(FieldError.of(ExportVersion.FIELD_NAME, versionField, "must be as exported, or empty"));
+            }
+            return errors;
+        });
+        return new SubmittedCampaign(line, CampaignDefinition.of(campaign), campaign.budgetMicros(), version);
+    }
+
+    /** Synchronized, because a copy of the ledger builds its index of ids at the first lookup. */
+    synchronized @Nullable Campaign findCampaign(String id) {
+        return findStoredCampaign.apply(id);
+    }
+
+    private List<FieldError> checkNewValues(Campaign campaign) {
+        Map<String, SuspectValue> suspectsByPath = findSuspectValues(campaign);
+        Campaign storedCampaign = suspectsByPath.isEmpty() ? null : findCampaign(campaign.id());
+        if (storedCampaign != null) {
+            suspectsByPath
+                    .values()
+                    .removeAll(new HashSet<>(findSuspectValues(storedCampaign).values()));
+        }
+        List<FieldError> errors = new ArrayList<>();
+        suspectsByPath.forEach((path, suspect) -> errors.add(FieldError.of(path, suspect.value(), suspect.rule())));
+        return errors;
+    }
+
+    private Map<String, SuspectValue> findSuspectValues(Campaign campaign) {
+        Map<String, SuspectValue> suspectsByPath = new LinkedHashMap<>();
+        checkPrice("bid_price_micros", campaign.bidPriceMicros(), suspectsByPath);
+        if (campaign.maxBidPriceMicros() != campaign.bidPriceMicros()) {
+            checkPrice("max_bid_price_micros", campaign.maxBidPriceMicros(), suspectsByPath);
+        }
+        List<String> domains = campaign.targeting().domains();
+        for (int index = 0; index < domains.size(); index++) {
+            String domain = domains.get(index);
+            // Only the host is compared, so a path would silently target the whole site.
+            if (!hasValidHost(domain) || !URL_WITHOUT_PATH.matcher(domain).matches()) {
+                suspectsByPath.put(
+                        "targeting.domains[" + index + "]",
+                        new SuspectValue(
+                                domain, "must be a domain without a path, such as news.example, or an app bundle"));
+            }
+        }
+        for (int index = 0; index < campaign.creatives().size(); index++) {
+            String domain = campaign.creatives().get(index).advertiserDomain();
+            if (!domain.isEmpty() && !hasValidHost(domain)) {
+                suspectsByPath.put(
+                        "creatives[" + index + "].advertiser_domain",
+                        new SuspectValue(domain, "must be a domain or a URL, such as acme.example"));
+            }
+        }
+        return suspectsByPath;
+    }
+
+    private void checkPrice(String path, long priceMicros, Map<String, SuspectValue> suspectsByPath) {
+        if (priceMicros > MAX_UNCONFIRMED_PRICE_MICROS && !isHighPriceConfirmed) {
+            String rule = "is a CPM of $%s; %s above a CPM of $%s needs confirm_high_price=true (--confirm-high-price)"
+                    .formatted(
+                            Dollars.CPM.formatMicros(priceMicros),
+                            path,
+                            Dollars.CPM.formatMicros(MAX_UNCONFIRMED_PRICE_MICROS));
+            suspectsByPath.put(path, new SuspectValue(priceMicros, rule));
+        }
+    }
+
+    /** A single label can be an app's store id, but not the host of a URL: {@code N/A} is not the host {@code n}. */
+    private static boolean hasValidHost(String domainOrUrl) {
+        String host = Domains.getHost(domainOrUrl);
+        return HOST.matcher(host).matches() && (host.contains(".") || host.equalsIgnoreCase(domainOrUrl));
+    }
+}
