@@ -53,6 +53,7 @@ final class Scenarios {
         local.addPartition(BIDDER, Direction.BOTH);
         local.addPartition(GATEWAY, Direction.OUTBOUND);
         local.addPartition(LEADER, Direction.OUTBOUND);
+        Stream.of(Direction.INBOUND, Direction.OUTBOUND).forEach(local::addLeaderPartitionFromCells);
         local.addDiskScenarios();
         local.addScenario("rotate-tokens", Requirement.NONE, RecoveryLimits.ONE_NODE, 18, TokenRotation::rotateTokens);
 
@@ -67,6 +68,7 @@ final class Scenarios {
         addKill(ALL, 42);
         Stream.of(GATEWAY, LEADER, CELL, LEADER_AND_CELL).forEach(target -> addPartition(target, Direction.BOTH));
         Stream.of(GATEWAY, LEADER).forEach(target -> addPartition(target, Direction.INBOUND));
+        addLeaderPartitionFromCells(Direction.BOTH);
         addScenario("rolling-restart", Requirement.NONE, RecoveryLimits.ONE_NODE, 120, injector -> {
             for (Node node : injector.selectNodes(ALL)) {
                 injector.restartGracefully(node);
@@ -97,10 +99,8 @@ final class Scenarios {
     }
 
     private void addPartition(Target target, Direction direction) {
-        String suffix =
-                direction == Direction.BOTH ? "" : "-" + direction.name().toLowerCase(Locale.ROOT);
         addScenario(
-                "partition-" + target.getLabel() + suffix,
+                "partition-" + target.getLabel() + formatSuffix(direction),
                 Requirement.NAMESPACES,
                 target.getLimits(durability),
                 31,
@@ -109,6 +109,24 @@ final class Scenarios {
                     injector.partitionNodes(
                             nodes, excludeNodes(injector.selectNodes(ALL), nodes), direction, PARTITION_DURATION);
                 });
+    }
+
+    /** The leader keeps its followers, so Raft alone would not replace it. */
+    private void addLeaderPartitionFromCells(Direction direction) {
+        addScenario(
+                "partition-leader-from-cells" + formatSuffix(direction),
+                Requirement.NAMESPACES,
+                RecoveryLimits.ONE_NODE,
+                31,
+                injector -> injector.partitionNodes(
+                        injector.selectNodes(LEADER),
+                        excludeNodes(injector.selectNodes(ALL), injector.cluster.getNodes(NodeRole.WALLET)),
+                        direction,
+                        PARTITION_DURATION));
+    }
+
+    private static String formatSuffix(Direction direction) {
+        return direction == Direction.BOTH ? "" : "-" + direction.name().toLowerCase(Locale.ROOT);
     }
 
     private void addDiskScenarios() {

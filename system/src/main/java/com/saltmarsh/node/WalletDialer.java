@@ -97,9 +97,8 @@ public final class WalletDialer implements AutoCloseable {
                         replicas.peerAddresses().stream().map(Address::parse).toList();
                 announcementsBySender.put(address, addresses);
                 addresses.forEach(WalletDialer.this::dialReplica);
-            } else {
-                driver.deliverMessage(link, message);
             }
+            driver.deliverMessage(link, message);
         }
 
         @Override

@@ -162,6 +162,35 @@ public final class RaftLog implements AutoCloseable {
         }
     }
 
+    /** Returns the term of the leader that this replica follows, or 0 if it leads or knows no leader. */
+    public long getFollowedTerm() {
+        Leadership leader = leadership;
+        return leader == null || leader.address().equals(config.address()) ? 0 : leader.term();
+    }
+
+    /**
+     * Asks the leader of {@code term} for a transfer to this replica. Nothing commits during a transfer, so a replica
+     * that cannot catch up within an election timeout does not ask.
+     */
+    public void requestLeadership(long term, String reason) {
+        Leadership leader = leadership;
+        if (leader == null) {
+            return;
+        }
+        var request = new WireWriter();
+        request.writeLong(term);
+        request.writeString(config.address());
+        var _ = requestReadBarrier(Duration.ofMillis(config.electionTimeoutMillis()))
+                .thenCompose(_ -> transport.sendRequest(
+                        leader.address(),
+                        TrafficClass.CONTROL,
+                        RequestType.REQUEST_LEADERSHIP,
+                        replica.getClusterId(),
+                        request.toByteArray(),
+                        FORWARD_TIMEOUT_MILLIS))
+                .thenRun(() -> LOG.warn("Taking over from leader={}, because {}", leader.address(), reason));
+    }
+
     /** Stops the replica. The executor and the transport must outlive this call. */
     @Override
     public void close() {
@@ -192,11 +221,23 @@ public final class RaftLog implements AutoCloseable {
     }
 
     private CompletableFuture<byte[]> handleRequest(RequestType type, long clusterId, byte[] body) {
+        if (type == RequestType.REQUEST_LEADERSHIP && clusterId == replica.getClusterId()) {
+            return CompletableFuture.runAsync(() -> handleLeadershipRequest(new WireReader(body)), blockingExecutor)
+                    .thenApply(_ -> new byte[0]);
+        }
         if (type != RequestType.PROPOSE || clusterId != replica.getClusterId()) {
             return replica.handleRequest(type, clusterId, body);
         }
         var request = new WireReader(body);
         return appendProposal(request.readLong(), request.readBytes()).thenApply(_ -> new byte[0]);
+    }
+
+    private void handleLeadershipRequest(WireReader request) {
+        TermAppender current = appender;
+        if (current == null || current.term() != request.readLong()) {
+            throw RaftRequestException.createNotLeader();
+        }
+        replica.transferLeadership(request.readString());
     }
 
     private CompletableFuture<Void> appendProposal(long term, byte[] entry) {

@@ -13,5 +13,7 @@ enum RequestType {
     PROPOSE,
     CHANGE_MEMBERS,
     TRANSFER_LEADERSHIP,
-    OVERRIDE_VOTE_FILTER
+    OVERRIDE_VOTE_FILTER,
+    /** A follower asks the leader of a given term for a transfer to itself. */
+    REQUEST_LEADERSHIP
 }

@@ -62,7 +62,31 @@ public final class Consensus {
 
     /** Starts a new term now, if any replica has a majority. */
     public void electLeader() {
-        List<SimulatedNode> candidates = cluster.listNodes(Role.WALLET).stream()
+        electLeader(cluster.listNodes(Role.WALLET));
+    }
+
+    public long getTerm() {
+        return term;
+    }
+
+    /** Returns the current term if {@code node} is a follower in contact with the leader, and otherwise 0. */
+    long getFollowedTerm(SimulatedNode node) {
+        return leader != null
+                        && leader.isAlive()
+                        && !isLeader(node)
+                        && cluster.getNetwork().canCall(node, leader.node)
+                ? term
+                : 0;
+    }
+
+    void requestLeadership(SimulatedNode follower, long followedTerm) {
+        if (getFollowedTerm(follower) == followedTerm) {
+            electLeader(List.of(follower));
+        }
+    }
+
+    private void electLeader(List<SimulatedNode> replicas) {
+        List<SimulatedNode> candidates = replicas.stream()
                 .filter(node -> hasMajority(node) && !node.getProcess().isDraining())
                 .toList();
         if (candidates.isEmpty()) {

@@ -1,6 +1,8 @@
 package com.saltmarsh.simulator.cluster;
 
+import com.saltmarsh.protocol.ledger.LeaderCommand;
 import com.saltmarsh.protocol.ledger.LedgerSnapshot;
+import com.saltmarsh.protocol.wallet.ReplicatedLog;
 import com.saltmarsh.protocol.wallet.WalletReplica;
 import java.util.Arrays;
 import java.util.List;
@@ -19,11 +21,7 @@ public final class WalletProcess extends SimulatedProcess {
     WalletProcess(SimulatedCluster cluster, SimulatedNode node) {
         super(cluster, node);
         consensus = cluster.getConsensus();
-        replica = new WalletReplica(
-                cluster.getConfig().timeouts(),
-                clock,
-                (term, command) -> queueOutput(consensus, () -> consensus.appendCommand(term, command)),
-                this::publishEvent);
+        replica = new WalletReplica(cluster.getConfig().timeouts(), clock, new ConsensusLog(), this::publishEvent);
         byte[] snapshot = node.getDisk().ledgerSnapshot;
         if (snapshot != null) {
             replica.restoreSnapshot(LedgerSnapshot.CODEC.decode(snapshot));
@@ -117,6 +115,23 @@ public final class WalletProcess extends SimulatedProcess {
         if (leaderTerm != 0 && leaderTerm < term) {
             leaderTerm = 0;
             submitInput(replica::onLeaderStop);
+        }
+    }
+
+    private final class ConsensusLog implements ReplicatedLog {
+        @Override
+        public void append(long term, LeaderCommand command) {
+            queueOutput(consensus, () -> consensus.appendCommand(term, command));
+        }
+
+        @Override
+        public long getFollowedTerm() {
+            return consensus.getFollowedTerm(node);
+        }
+
+        @Override
+        public void requestLeadership(long term) {
+            queueOutput(consensus, () -> consensus.requestLeadership(node, term));
         }
     }
 }

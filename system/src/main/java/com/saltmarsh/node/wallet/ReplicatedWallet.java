@@ -13,6 +13,7 @@ import com.saltmarsh.protocol.ledger.LeaderCommand;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.LedgerSnapshot;
 import com.saltmarsh.protocol.message.Message;
+import com.saltmarsh.protocol.wallet.ReplicatedLog;
 import com.saltmarsh.protocol.wallet.WalletReplica;
 import com.saltmarsh.raft.RaftConfig;
 import com.saltmarsh.raft.RaftLog;
@@ -56,7 +57,7 @@ final class ReplicatedWallet implements WalletAccess {
     ReplicatedWallet(
             RaftConfig config, RaftTransport transport, Timeouts timeouts, Clock clock, PrometheusRegistry registry) {
         this.clock = clock;
-        replica = new WalletReplica(timeouts, clock, this::appendCommand, new EventRecorder(registry));
+        replica = new WalletReplica(timeouts, clock, new CommandLog(), new EventRecorder(registry));
         driver = new ProtocolDriver(loop, replica);
         log = new RaftLog(config, transport, new LedgerStateMachine(), driver, Halt::halt);
         metrics = new WalletMetrics(registry, log);
@@ -122,6 +123,23 @@ final class ReplicatedWallet implements WalletAccess {
 
     private void appendCommand(long term, LeaderCommand command) {
         log.appendEntry(term, StorageFormat.ENTRY_CODEC.encode(new LogEntry(0, command)));
+    }
+
+    private final class CommandLog implements ReplicatedLog {
+        @Override
+        public void append(long term, LeaderCommand command) {
+            appendCommand(term, command);
+        }
+
+        @Override
+        public long getFollowedTerm() {
+            return log.getFollowedTerm();
+        }
+
+        @Override
+        public void requestLeadership(long term) {
+            log.requestLeadership(term, "most gateways reach this replica and not the leader");
+        }
     }
 
     private final class PeerHandler implements WalletConnection.Handler {

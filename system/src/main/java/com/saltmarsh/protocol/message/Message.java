@@ -19,6 +19,8 @@ public sealed interface Message
                 BidderMessage,
                 Message.LeaderAnnouncement,
                 Message.ReplicaList,
+                Message.ReplicaProbe,
+                Message.ProbeReply,
                 Message.CatalogRequest,
                 Message.CatalogDelta {
     /** Wallet leader to every gateway and bidder, after an election and on each new connection. */
@@ -26,6 +28,16 @@ public sealed interface Message
 
     /** Any replica to every gateway and bidder, on connection and on a change. A node connects to all replicas. */
     record ReplicaList(List<String> peerAddresses) implements Message {}
+
+    /**
+     * A gateway to every replica, every 100 ms while the leader is silent.
+     *
+     * @param answeredCount the consecutive probes of this silence that the receiver has answered
+     */
+    record ReplicaProbe(long incarnation, int answeredCount) implements Message {}
+
+    /** Any replica's answer to a {@link ReplicaProbe}. */
+    record ProbeReply() implements Message {}
 
     /** Asks for one {@link CatalogDelta}, which is sent as soon as the source is past {@code afterVersion}. */
     record CatalogRequest(int afterVersion) implements Message {}

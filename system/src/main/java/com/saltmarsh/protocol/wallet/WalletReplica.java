@@ -36,6 +36,7 @@ public final class WalletReplica implements ProtocolNode {
     private final ReplicatedLog log;
     private final EventListener listener;
     private final Ticker ticker;
+    private final LeadershipRequester leadershipRequester;
     private final Set<Connection> connections = new LinkedHashSet<>();
     private final NavigableMap<Long, Sample> samples = new TreeMap<>();
     private Ledger ledger;
@@ -48,6 +49,7 @@ public final class WalletReplica implements ProtocolNode {
         this.log = log;
         this.listener = listener;
         this.ticker = new Ticker(clock);
+        this.leadershipRequester = new LeadershipRequester(log, ticker);
         this.ledger = new Ledger(LedgerSnapshot.createEmpty(), listener, this::onCampaignChanged);
     }
 
@@ -101,6 +103,9 @@ public final class WalletReplica implements ProtocolNode {
             if (sample != null) {
                 sample.bodies().addAll(reply.bodies());
             }
+        } else if (message instanceof Message.ReplicaProbe probe) {
+            connection.send(new Message.ProbeReply());
+            leadershipRequester.onProbe(probe, ledger);
         } else if (leader != null) {
             leader.onMessage(connection, message);
         }
@@ -122,7 +127,9 @@ public final class WalletReplica implements ProtocolNode {
 
     @Override
     public long poll() {
-        ticker.tryTick();
+        if (ticker.tryTick()) {
+            leadershipRequester.observeTerm();
+        }
         while (!samples.isEmpty()
                 && ticker.hasElapsed(samples.firstEntry().getValue().startNanos(), SAMPLE_TIMEOUT)) {
             Sample sample = samples.pollFirstEntry().getValue();

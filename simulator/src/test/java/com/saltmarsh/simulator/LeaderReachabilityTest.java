@@ -1,0 +1,185 @@
+package com.saltmarsh.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.saltmarsh.protocol.Timeouts;
+import com.saltmarsh.protocol.cell.Caller;
+import com.saltmarsh.protocol.ledger.CellLease;
+import com.saltmarsh.protocol.model.LeaseTerms.Durability;
+import com.saltmarsh.protocol.model.LeaseTerms.GrantMode;
+import com.saltmarsh.protocol.model.NoBidReason;
+import com.saltmarsh.protocol.model.NodeInfo.Role;
+import com.saltmarsh.simulator.check.LeaseChecker;
+import com.saltmarsh.simulator.check.MoneyChecker;
+import com.saltmarsh.simulator.cluster.ClusterConfig;
+import com.saltmarsh.simulator.cluster.Latencies;
+import com.saltmarsh.simulator.cluster.Scheduler;
+import com.saltmarsh.simulator.cluster.SimulatedCluster;
+import com.saltmarsh.simulator.cluster.SimulatedNode;
+import com.saltmarsh.simulator.fault.SyntheticMatcher;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Partitions between cells and wallet replicas, while the replicas reach each other. */
+class LeaderReachabilityTest implements Caller {
+    private static final long PRICE = 1000;
+    private static final Duration PARTITION_DURATION =
+            Timeouts.DEFAULT.leaseTtl().multipliedBy(2);
+
+    private final Scheduler scheduler = new Scheduler(1);
+    private final List<String> answers = new ArrayList<>();
+    private Duration commitDelay = Duration.ofMillis(1);
+    private SimulatedCluster cluster;
+    private List<SimulatedNode> gateways;
+    private List<SimulatedNode> cellNodes;
+    private SimulatedNode firstLeader;
+
+    @ParameterizedTest
+    @CsvSource({
+        "LOCAL, true, true",
+        "LOCAL, true, false",
+        "LOCAL, false, true",
+        "QUORUM, true, true",
+        "QUORUM, true, false",
+        "QUORUM, false, true"
+    })
+    void cellsKeepTheirLeasesAndBidWhenTheyLoseOnlyTheLeader(
+            Durability durability, boolean dropsInbound, boolean dropsOutbound) {
+        startCluster(durability, 3);
+        List<CellLease> leases = List.copyOf(cluster.getLedger().getLeaseTable().getLeases());
+        dropPackets(dropsInbound ? cellNodes : List.of(), List.of(firstLeader));
+        dropPackets(List.of(firstLeader), dropsOutbound ? cellNodes : List.of());
+
+        scheduler.runFor(Timeouts.DEFAULT.fenceTimeout());
+        assertThat(countTransfers()).isOne();
+        scheduler.runFor(PARTITION_DURATION);
+
+        assertThat(countTransfers()).isOne();
+        assertThat(leases).hasSize(3).allMatch(CellLease::isOpen);
+        assertThat(sendRequests()).containsExactly("bid", "bid", "bid");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "LOCAL, 0, 0, 0",
+        "LOCAL, 1, 1, 1",
+        "LOCAL, 2, 1, 0",
+        "QUORUM, 2, 1, 0",
+        "LOCAL, 3, 1, 0",
+        "LOCAL, 3, 2, 1",
+        "QUORUM, 3, 2, 1"
+    })
+    void transfersOnlyForMostGateways(Durability durability, int cellCount, int cutOffCount, int expectedCount) {
+        startCluster(durability, cellCount);
+        dropPackets(gateways.subList(0, cutOffCount), List.of(firstLeader));
+        scheduler.runFor(PARTITION_DURATION);
+
+        assertThat(countTransfers()).isEqualTo(expectedCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true"})
+    void keepsTheLeaderWhenEveryReplicaIsCutOff(boolean dropsInbound, boolean dropsOutbound) {
+        startCluster(Durability.LOCAL, 3);
+        dropPackets(dropsInbound ? cellNodes : List.of(), cluster.listNodes(Role.WALLET));
+        dropPackets(cluster.listNodes(Role.WALLET), dropsOutbound ? cellNodes : List.of());
+        scheduler.runFor(PARTITION_DURATION);
+
+        assertThat(countTransfers()).isZero();
+    }
+
+    @Test
+    void keepsALeaderWhoseCommitsAreSlow() {
+        startCluster(Durability.LOCAL, 3);
+        commitDelay = Duration.ofSeconds(2);
+        scheduler.runFor(PARTITION_DURATION);
+
+        assertThat(countTransfers()).isZero();
+    }
+
+    @ParameterizedTest
+    @EnumSource(Durability.class)
+    void leadershipSettlesUnderRandomPartitions(Durability durability) {
+        startCluster(durability, 3);
+        for (int round = 0; round < 20; round++) {
+            List<Runnable> repairs = new ArrayList<>();
+            for (SimulatedNode node : cellNodes) {
+                for (SimulatedNode replica : cluster.listNodes(Role.WALLET)) {
+                    switch (scheduler.getRandom().nextInt(4)) {
+                        case 0 -> repairs.add(dropPackets(List.of(node), List.of(replica)));
+                        case 1 -> repairs.add(dropPackets(List.of(replica), List.of(node)));
+                        default -> {}
+                    }
+                }
+            }
+            scheduler.runFor(PARTITION_DURATION);
+            long expectedCount = countTransfers();
+            scheduler.runFor(PARTITION_DURATION);
+            assertThat(countTransfers()).as("transfers after round=%d", round).isEqualTo(expectedCount);
+            repairs.forEach(Runnable::run);
+        }
+        assertThat(countTransfers()).isPositive();
+    }
+
+    @Override
+    public void sendBids(String requestId, List<Bid> bids) {
+        answers.add("bid");
+    }
+
+    @Override
+    public void sendNoBid(NoBidReason reason) {
+        answers.add(reason.getHeaderValue());
+    }
+
+    @Override
+    public void sendRejection(String error) {
+        answers.add(error);
+    }
+
+    private void startCluster(Durability durability, int cellCount) {
+        var latencies = new Latencies(_ -> 200_000, _ -> 1_000_000, _ -> commitDelay.toNanos(), _ -> 0);
+        cluster = new SimulatedCluster(
+                scheduler,
+                new ClusterConfig(
+                        3,
+                        durability,
+                        GrantMode.MEMORY,
+                        Duration.ofMillis(100),
+                        Timeouts.DEFAULT,
+                        latencies,
+                        _ -> new SyntheticMatcher(),
+                        true));
+        List.of(new MoneyChecker(cluster), new LeaseChecker(Timeouts.DEFAULT)).forEach(cluster::addObserver);
+        cluster.putCampaigns(List.of(SyntheticMatcher.createCampaign(0, 1_000_000 * PRICE, PRICE, PRICE)));
+        cellNodes = new ArrayList<>();
+        for (Role role : List.of(Role.GATEWAY, Role.BIDDER)) {
+            for (int index = 0; index < cellCount; index++) {
+                cellNodes.add(cluster.addNode(role, "host-" + cellNodes.size()));
+            }
+            scheduler.runFor(Duration.ofSeconds(1));
+        }
+        gateways = cluster.listNodes(Role.GATEWAY);
+        firstLeader = cluster.getConsensus().getLeaderNode();
+    }
+
+    private Runnable dropPackets(List<SimulatedNode> sources, List<SimulatedNode> destinations) {
+        return cluster.getNetwork()
+                .addPartition((source, destination) -> sources.contains(source) && destinations.contains(destination));
+    }
+
+    private long countTransfers() {
+        return cluster.getConsensus().getTerm() - 1;
+    }
+
+    /** Sends one request to each gateway, and returns the answers. */
+    private List<String> sendRequests() {
+        gateways.forEach(gateway -> cluster.sendRequest(gateway, SyntheticMatcher.createRequest(0b1, 0, 1, 0), this));
+        scheduler.runFor(Duration.ofMillis(200));
+        return answers;
+    }
+}
