@@ -5,6 +5,7 @@ import com.saltmarsh.load.workload.WorkloadSpec;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -49,6 +50,19 @@ final class WorkloadOptions {
     private boolean isCorrelated;
 
     @Option(
+            names = "--restricted-share",
+            paramLabel = "SHARE",
+            description =
+                    "The share of requests with restrictions such as battr, wseat or GDPR, from 0 to 1. Default: ${DEFAULT-VALUE}.")
+    private double restrictedShare = 0;
+
+    @Option(
+            names = "--metadata-share",
+            paramLabel = "SHARE",
+            description = "The share of campaigns with a seat and creative metadata. Default: --restricted-share.")
+    private @Nullable Double metadataShare;
+
+    @Option(
             names = "--phase",
             paramLabel = "NAME[,KEY=VALUE...]",
             converter = PhaseConverter.class,
@@ -90,6 +104,9 @@ final class WorkloadOptions {
                 requestsPerSecond,
                 durationSeconds,
                 generatorCount,
-                phases);
+                phases,
+                restrictedShare,
+                Objects.requireNonNullElse(metadataShare, restrictedShare),
+                WorkloadSpec.CURRENT_REVISION);
     }
 }

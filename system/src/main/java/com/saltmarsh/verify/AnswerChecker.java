@@ -142,7 +142,7 @@ final class AnswerChecker {
         }
         for (Creative creative : winner.campaign.creatives()) {
             if (creative.id().equals(bid.creativeId())
-                    && Eligibility.acceptsCreative(exchange.request().placement(), creative)) {
+                    && Eligibility.acceptsCreative(exchange.request().placement(), bid.dealId(), creative)) {
                 return bid.contentHash() == Bid.hashContent(creative.markup(), List.of(creative.advertiserDomain()))
                         ? null
                         : "adm or adomain differs from the creative's";

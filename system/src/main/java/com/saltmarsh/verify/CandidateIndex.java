@@ -89,27 +89,28 @@ final class CandidateIndex {
 
         void scanDeal(String dealId) {
             Map<String, List<CampaignHistory>> lists = campaignsByDeal.get(dealId);
-            long floorMicros = Eligibility.findFloorMicros(request.placement(), dealId);
-            if (lists == null || floorMicros == Eligibility.INELIGIBLE) {
+            AdPlacement.Deal deal = Eligibility.findDeal(request.placement(), dealId);
+            if (lists == null || deal == null) {
                 return;
             }
-            scanList(lists.getOrDefault(request.placement().domain(), List.of()), dealId, floorMicros);
-            scanList(lists.getOrDefault(UNTARGETED, List.of()), dealId, floorMicros);
+            scanList(lists.getOrDefault(request.placement().domain(), List.of()), deal);
+            scanList(lists.getOrDefault(UNTARGETED, List.of()), deal);
             for (String segment : request.segments()) {
-                scanList(lists.getOrDefault(segment, List.of()), dealId, floorMicros);
+                scanList(lists.getOrDefault(segment, List.of()), deal);
             }
         }
 
-        private void scanList(List<CampaignHistory> entries, String dealId, long floorMicros) {
+        private void scanList(List<CampaignHistory> entries, AdPlacement.Deal deal) {
             for (CampaignHistory entry : entries) {
-                if (Math.max(entry.campaign.bidPriceMicros(), floorMicros) <= priceToBeatMicros) {
+                if (Eligibility.computeDealPriceMicros(entry.campaign, request.placement(), deal)
+                        <= priceToBeatMicros) {
                     return;
                 }
                 if (entry.isDepleted(timeMicros)) {
                     continue;
                 }
                 Candidate candidate =
-                        new Candidate(entry, Eligibility.computePriceMicros(entry.campaign, request, dealId));
+                        new Candidate(entry, Eligibility.computePriceMicros(entry.campaign, request, deal.id()));
                 if (candidate.priceMicros() > priceToBeatMicros && filter.test(candidate)) {
                     best = candidate;
                     priceToBeatMicros = candidate.priceMicros();

@@ -4,9 +4,12 @@ import com.saltmarsh.campaign.Campaign;
 import com.saltmarsh.campaign.Creative;
 import com.saltmarsh.campaign.Targeting;
 import com.saltmarsh.load.workload.AdPlacement;
+import com.saltmarsh.load.workload.AdPlacement.Deal;
 import com.saltmarsh.load.workload.GeneratedRequest;
+import com.saltmarsh.load.workload.Restrictions;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The matching and pricing rule for generated requests. It shares no code with the bidder's, so that a mistake in one
@@ -16,68 +19,70 @@ final class Eligibility {
     static final long INELIGIBLE = -1;
     static final String OPEN_AUCTION = "";
 
+    private static final Deal OPEN_AUCTION_TERMS = new Deal(OPEN_AUCTION, 0, false, List.of(), List.of());
+
     private Eligibility() {}
 
     /** Returns the campaign's price on the deal {@code dealId} or in the {@link #OPEN_AUCTION}, or INELIGIBLE. */
     static long computePriceMicros(Campaign campaign, GeneratedRequest request, String dealId) {
         AdPlacement placement = request.placement();
-        Targeting targeting = campaign.targeting();
-        long floorMicros = findFloorMicros(placement, dealId);
-        boolean isTargeted = floorMicros != INELIGIBLE
-                && floorMicros <= campaign.maxBidPriceMicros()
-                && (dealId.equals(OPEN_AUCTION)
-                        ? targeting.dealIds().isEmpty()
-                        : targeting.dealIds().contains(dealId))
-                && allowsValue(targeting.countries(), request.country())
-                && allowsValue(targeting.deviceTypes(), request.deviceType())
-                && allowsValue(targeting.domains(), placement.domain())
-                && (targeting.segments().isEmpty() || !Collections.disjoint(targeting.segments(), request.segments()));
-        if (isTargeted) {
+        Deal deal = findDeal(placement, dealId);
+        if (deal == null) {
+            return INELIGIBLE;
+        }
+        long priceMicros = computeDealPriceMicros(campaign, placement, deal);
+        if (priceMicros <= campaign.maxBidPriceMicros()
+                && isTargeted(campaign.targeting(), request, dealId)
+                && allowsSeat(placement.restrictions(), deal, campaign.seat())) {
             for (Creative creative : campaign.creatives()) {
-                if (acceptsCreative(placement, creative)) {
-                    return Math.max(campaign.bidPriceMicros(), floorMicros);
+                if (CreativeRules.acceptsCreative(placement, deal, creative)) {
+                    return priceMicros;
                 }
             }
         }
         return INELIGIBLE;
     }
 
-    static long findFloorMicros(AdPlacement placement, String dealId) {
-        for (AdPlacement.Deal deal : placement.deals()) {
+    /** Returns the price that the campaign would pay if it were eligible. It never falls as the bid price rises. */
+    static long computeDealPriceMicros(Campaign campaign, AdPlacement placement, Deal deal) {
+        long floorMicros = deal.floorMicros() == 0 ? placement.floorMicros() : deal.floorMicros();
+        return deal.isFixedPrice() ? floorMicros : Math.max(campaign.bidPriceMicros(), floorMicros);
+    }
+
+    /** Returns null if the placement does not offer {@code dealId}. */
+    static @Nullable Deal findDeal(AdPlacement placement, String dealId) {
+        for (Deal deal : placement.deals()) {
             if (deal.id().equals(dealId)) {
-                return deal.floorMicros();
+                return deal;
             }
         }
-        return dealId.equals(OPEN_AUCTION) && !placement.privateAuction() ? placement.floorMicros() : INELIGIBLE;
+        return dealId.equals(OPEN_AUCTION) && !placement.privateAuction() ? OPEN_AUCTION_TERMS : null;
     }
 
-    static boolean acceptsCreative(AdPlacement placement, Creative creative) {
-        AdPlacement.Video video = placement.video();
-        boolean fits = switch (creative.format()) {
-            case BANNER -> placement.bannerSizes().contains(new AdPlacement.Size(creative.width(), creative.height()));
-            case VIDEO ->
-                video != null
-                        && creative.durationSeconds() >= video.minDurationSeconds()
-                        && creative.durationSeconds() <= video.maxDurationSeconds()
-                        && video.mimeTypes().contains(creative.mimeType());
-        };
-        return fits
-                && !placement.blockedAdvertiserDomains().contains(creative.advertiserDomain())
-                && !blocksCategory(placement, creative);
+    static boolean acceptsCreative(AdPlacement placement, String dealId, Creative creative) {
+        Deal deal = findDeal(placement, dealId);
+        return deal != null && CreativeRules.acceptsCreative(placement, deal, creative);
     }
 
-    private static boolean blocksCategory(AdPlacement placement, Creative creative) {
-        for (String blocked : placement.blockedCategories()) {
-            for (String category : creative.categories()) {
-                if (category.equals(blocked) || category.startsWith(blocked + "-")) {
-                    return true;
-                }
-            }
-        }
-        return false;
+    private static boolean isTargeted(Targeting targeting, GeneratedRequest request, String dealId) {
+        boolean mayUseSegments = request.placement().restrictions().privacy() == Restrictions.Privacy.NONE;
+        return (dealId.equals(OPEN_AUCTION)
+                        ? targeting.dealIds().isEmpty()
+                        : targeting.dealIds().contains(dealId))
+                && allowsValue(targeting.countries(), request.country())
+                && allowsValue(targeting.deviceTypes(), request.deviceType())
+                && allowsValue(targeting.domains(), request.placement().domain())
+                && (targeting.segments().isEmpty()
+                        || (mayUseSegments && !Collections.disjoint(targeting.segments(), request.segments())));
     }
 
-    private static <T> boolean allowsValue(List<T> targetedValues, T value) {
-        return targetedValues.isEmpty() || targetedValues.contains(value);
+    private static boolean allowsSeat(Restrictions restrictions, Deal deal, String seat) {
+        return allowsValue(restrictions.allowedSeats(), seat)
+                && allowsValue(deal.allowedSeats(), seat)
+                && !restrictions.blockedSeats().contains(seat);
+    }
+
+    private static <T> boolean allowsValue(List<T> allowedValues, T value) {
+        return allowedValues.isEmpty() || allowedValues.contains(value);
     }
 }

@@ -62,6 +62,15 @@ class RecordedHistoryTest {
     }
 
     @Test
+    void verifiesRecordOfFirstRelease() throws Exception {
+        VerificationReport report = Verifier.verifyRecords(
+                List.of(Path.of("src/test/resources/load-0.1.0.record")), VerifyOptions.DEFAULTS);
+
+        assertThat(report.formatText()).containsPattern("PASSED +Answers|Answers.* PASSED");
+        assertThat(report.bidShare()).isGreaterThan(0.9);
+    }
+
+    @Test
     void refusesIncompleteOrMixedRuns() throws Exception {
         List<Path> files = new SimulatedRun(SPEC.withGeneratorCount(2)).writeRecords(directory);
         List<Path> otherFiles = new SimulatedRun(SPEC.withGeneratorCount(2).withIdPrefix("x")).writeRecords(directory);

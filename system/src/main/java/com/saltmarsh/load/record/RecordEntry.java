@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
+import com.saltmarsh.campaign.Campaign;
+import com.saltmarsh.campaign.CampaignJson;
+import com.saltmarsh.campaign.Creative;
 import com.saltmarsh.load.workload.Workload;
 import com.saltmarsh.wire.WireReader;
 import com.saltmarsh.wire.WireWriter;
@@ -43,13 +46,24 @@ record RecordEntry(EntryType type, List<byte[]> compressedColumns) {
         long requestCount =
                 (long) workload.getRequestsPerSecond(0) * workload.getSpec().durationSeconds();
         for (int percent = 0; percent <= 100; percent++) {
-            checksum.update(workload.getCampaigns()
-                    .get((campaignCount - 1) * percent / 100)
-                    .toString()
-                    .getBytes(UTF_8));
+            Campaign campaign = workload.getCampaigns().get((campaignCount - 1) * percent / 100);
+            checksum.update(
+                    describeCampaign(campaign, workload.getSpec().revision()).getBytes(UTF_8));
             checksum.update(workload.createRequestJson(0, requestCount * percent / 100));
         }
         return Long.toHexString(checksum.getValue()).getBytes(UTF_8);
+    }
+
+    /** Revision 0 used {@code toString} of the records as release 0.1.0 declared them. */
+    private static String describeCampaign(Campaign campaign, int revision) {
+        if (revision > 0) {
+            return CampaignJson.format(campaign);
+        }
+        String text = campaign.toString().replace(", seat=", "");
+        for (Creative creative : campaign.creatives()) {
+            text = text.replace(", metadata=%s, facts=%s".formatted(creative.metadata(), creative.facts()), "");
+        }
+        return text;
     }
 
     byte[] toByteArray() {

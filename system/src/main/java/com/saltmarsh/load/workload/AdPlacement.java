@@ -20,7 +20,8 @@ public record AdPlacement(
         List<Deal> deals,
         boolean privateAuction,
         List<String> blockedCategories,
-        List<String> blockedAdvertiserDomains) {
+        List<String> blockedAdvertiserDomains,
+        Restrictions restrictions) {
 
     /** A banner size in pixels. */
     public record Size(int width, int height) {}
@@ -28,6 +29,15 @@ public record AdPlacement(
     /** The video creatives that a placement accepts. */
     public record Video(int minDurationSeconds, int maxDurationSeconds, List<String> mimeTypes) {}
 
-    /** An entry of {@code pmp.deals}. */
-    public record Deal(String id, long floorMicros) {}
+    /** An entry of {@code pmp.deals}. A floor of 0 and an empty list are absent from the request. */
+    public record Deal(
+            String id,
+            long floorMicros,
+            boolean isFixedPrice,
+            List<String> allowedSeats,
+            List<String> allowedAdvertiserDomains) {
+        Deal(String id, long floorMicros) {
+            this(id, floorMicros, false, List.of(), List.of());
+        }
+    }
 }

@@ -36,6 +36,9 @@ final class Market {
     private static final ZipfDistribution DEVICE_POPULARITY = new ZipfDistribution(DEVICE_TYPES.size(), 1.3);
 
     final List<AdPlacement> placements;
+    /** The variant of each placement for restricted requests; empty if there are none. */
+    final List<AdPlacement> restrictedPlacements;
+
     final List<String> segments;
     /** Deals that each span many publishers. A placement's other deal is its publisher's own. */
     final List<String> packageDealIds;
@@ -55,10 +58,25 @@ final class Market {
         placements = IntStream.range(0, placementCount)
                 .mapToObj(this::createPlacement)
                 .toList();
+        restrictedPlacements = spec.restrictedShare() == 0
+                ? List.of()
+                : placements.stream()
+                        .map(placement ->
+                                new RestrictionSampler(spec.seed(), this, placement).drawRestrictedPlacement())
+                        .toList();
     }
 
     AdPlacement drawPlacement(SplittableRandom random) {
-        return placements.get(popularity.drawRank(random));
+        boolean isRestricted = spec.restrictedShare() > 0 && drawBoolean(random, spec.restrictedShare());
+        return (isRestricted ? restrictedPlacements : placements).get(popularity.drawRank(random));
+    }
+
+    /** Returns the domains whose restricted requests have a privacy signal. */
+    List<String> listPrivacyDomains() {
+        return restrictedPlacements.stream()
+                .filter(placement -> placement.restrictions().privacy() != Restrictions.Privacy.NONE)
+                .map(AdPlacement::domain)
+                .toList();
     }
 
     GeneratedRequest drawRequest(SplittableRandom random, AdPlacement placement) {
@@ -131,7 +149,8 @@ final class Market {
                 hasDeals ? deals : List.of(),
                 isPrivate,
                 drawDistinct(random.nextInt(4), () -> drawCategory(random)),
-                drawDistinct(random.nextInt(3), () -> formatAdvertiserDomain(drawAdvertiserId(random))));
+                drawDistinct(random.nextInt(3), () -> formatAdvertiserDomain(drawAdvertiserId(random))),
+                Restrictions.DEFAULT);
     }
 
     String formatPublisherDealId(int placementIndex) {

@@ -20,6 +20,7 @@ final class PhaseInventory {
     final List<AdPlacement> placements = new ArrayList<>();
     final List<CampaignEdit> edits = new ArrayList<>();
 
+    private final CampaignTraits traits;
     private final String idPrefix;
     private final int firstCampaignIndex;
     private final int firstPlacementIndex;
@@ -29,6 +30,7 @@ final class PhaseInventory {
         this.firstCampaignIndex = firstCampaignIndex;
         this.firstPlacementIndex = firstPlacementIndex;
         phase = spec.phases().get(phaseIndex);
+        traits = CampaignTraits.createPlain(spec);
         idPrefix = spec.idPrefix() + "-phase" + phaseIndex;
         durationSeconds = Math.min(phase.endSecond(), spec.durationSeconds()) - phase.startSecond();
         SplittableRandom random = Sampling.createRandom(spec.seed(), Sampling.Purpose.PHASE, 0, phaseIndex);
@@ -87,7 +89,8 @@ final class PhaseInventory {
                 deals,
                 true,
                 List.of(),
-                List.of()));
+                List.of(),
+                Restrictions.DEFAULT));
     }
 
     private void addCampaign(String id, String dealId, long budgetMicros, long priceMicros) {
@@ -101,7 +104,7 @@ final class PhaseInventory {
                 null,
                 null,
                 new Targeting(List.of(dealId), List.of(), List.of(), List.of(), List.of()),
-                List.of(Creatives.createBanner(id, "direct", SIZE, List.of("IAB22")))));
+                List.of(new Creatives(id, "direct", List.of("IAB22"), traits).createBanner(SIZE))));
     }
 
     private String formatBackfillId() {

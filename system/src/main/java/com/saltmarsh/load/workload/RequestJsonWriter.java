@@ -5,9 +5,12 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.saltmarsh.load.workload.Restrictions.Privacy;
 import com.saltmarsh.wire.WireWriter;
 import java.math.BigDecimal;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Renders requests as OpenRTB 2.6 JSON. Each placement's members are encoded once. The rest is concatenated, which is
@@ -21,18 +24,19 @@ final class RequestJsonWriter {
             "Mozilla/5.0 (iPad; CPU OS 18_6 like Mac OS X) AppleWebKit/605.1.15 (KHTML, like Gecko) Mobile/15E148",
             "Mozilla/5.0 (SMART-TV; Linux; Tizen 8.0) AppleWebKit/537.36 (KHTML, like Gecko) TV Safari/537.36");
 
-    /** By placement index: a JSON object without its closing brace. */
-    private final byte[][] placementPrefixes;
+    /** Each value is a JSON object without its closing brace. */
+    private final IdentityHashMap<AdPlacement, byte[]> prefixesByPlacement = new IdentityHashMap<>();
 
     RequestJsonWriter(List<AdPlacement> placements) {
-        placementPrefixes = placements.stream()
-                .map(placement -> buildPlacementJson(placement).toString())
-                .map(json -> json.substring(0, json.length() - 1).getBytes(ISO_8859_1))
-                .toArray(byte[][]::new);
+        for (AdPlacement placement : placements) {
+            String json = buildPlacementJson(placement).toString();
+            prefixesByPlacement.put(
+                    placement, json.substring(0, json.length() - 1).getBytes(ISO_8859_1));
+        }
     }
 
     void writeRequest(GeneratedRequest request, WireWriter output) {
-        byte[] prefix = placementPrefixes[request.placement().index()];
+        byte[] prefix = Objects.requireNonNull(prefixesByPlacement.get(request.placement()));
         output.writeRaw(prefix, 0, prefix.length);
         String id = request.formatId();
         writeText(
@@ -41,6 +45,9 @@ final class RequestJsonWriter {
                         + "\",\"ip\":\"198.51.100." + (request.id() & 0xFF)
                         + "\",\"language\":\"en\",\"js\":1,\"dnt\":0,\"connectiontype\":2,\"devicetype\":"
                         + request.deviceType()
+                        + (request.placement().restrictions().privacy() == Privacy.LIMIT_AD_TRACKING
+                                ? ",\"lmt\":1"
+                                : "")
                         + ",\"geo\":{\"type\":2,\"country\":\"" + request.country() + "\"}},\"user\":{\"id\":\"u-" + id
                         + "\",\"data\":[{\"id\":\"audiences.example\",\"segment\":[{\"id\":\""
                         + String.join("\"},{\"id\":\"", request.segments()) + "\"}]}]}}",
@@ -53,6 +60,7 @@ final class RequestJsonWriter {
     }
 
     private static ObjectNode buildPlacementJson(AdPlacement placement) {
+        Restrictions restrictions = placement.restrictions();
         ObjectNode request = JsonNodeFactory.instance.objectNode().put("at", 1);
         request.putArray("cur").add("USD");
         fillImpression(request.putArray("imp").addObject(), placement);
@@ -64,42 +72,87 @@ final class RequestJsonWriter {
         channel.putObject("publisher").put("id", "publisher-" + placement.index());
         placement.blockedCategories().forEach(request.putArray("bcat")::add);
         placement.blockedAdvertiserDomains().forEach(request.putArray("badv")::add);
-        request.putObject("regs")
-                .put("coppa", 0)
-                .putObject("ext")
-                .put("gdpr", 0)
-                .put("us_privacy", "1YNN");
+        if (restrictions.omitsSiteDomain() && !placement.inApp()) {
+            channel.put("page", "https://www." + placement.domain() + "/topics/latest")
+                    .remove("domain");
+        }
+        ObjectNode regulations =
+                request.putObject("regs").put("coppa", restrictions.privacy() == Privacy.COPPA ? 1 : 0);
+        if (restrictions.privacy() == Privacy.GDPR) {
+            regulations.put("gdpr", 1);
+        } else {
+            regulations
+                    .putObject("ext")
+                    .put("gdpr", restrictions.privacy() == Privacy.GDPR_EXTENSION ? 1 : 0)
+                    .put("us_privacy", "1YNN");
+        }
+        putList(request, "wseat", restrictions.allowedSeats());
+        putList(request, "bseat", restrictions.blockedSeats());
+        putList(request, "wlang", restrictions.allowedLanguages());
+        putList(request, "acat", restrictions.allowedCategories());
+        putList(request, "bapp", restrictions.blockedApps());
         return request;
     }
 
     private static void fillImpression(ObjectNode impression, AdPlacement placement) {
+        Restrictions restrictions = placement.restrictions();
         impression
                 .put("id", GeneratedRequest.IMPRESSION_ID)
                 .put("tagid", "slot-" + placement.index())
-                .put("secure", 1);
+                .put("secure", restrictions.isSecure() ? 1 : 0);
         putFloor(impression, placement.floorMicros());
         AdPlacement.Video video = placement.video();
+        ObjectNode media = impression.putObject(video == null ? "banner" : "video");
         if (video == null) {
-            ArrayNode formats = impression.putObject("banner").put("pos", 1).putArray("format");
+            ArrayNode formats = media.put("pos", 1).putArray("format");
             placement
                     .bannerSizes()
                     .forEach(size -> formats.addObject().put("w", size.width()).put("h", size.height()));
+            putList(media, "btype", restrictions.blockedBannerTypes());
+            putList(media, "mimes", restrictions.bannerMimeTypes());
         } else {
-            ObjectNode node = impression
-                    .putObject("video")
-                    .put("w", 1280)
+            media.put("w", 1280)
                     .put("h", 720)
                     .put("linearity", 1)
                     .put("minduration", video.minDurationSeconds())
                     .put("maxduration", video.maxDurationSeconds());
-            video.mimeTypes().forEach(node.putArray("mimes")::add);
+            video.mimeTypes().forEach(media.putArray("mimes")::add);
+            putList(media, "protocols", restrictions.videoProtocols());
+            putNonZero(media, "minbitrate", restrictions.minBitrateKbps());
+            putNonZero(media, "maxbitrate", restrictions.maxBitrateKbps());
         }
+        putList(media, "battr", restrictions.blockedAttributes());
+        putList(media, "api", restrictions.apiFrameworks());
         if (!placement.deals().isEmpty()) {
             ArrayNode deals = impression
                     .putObject("pmp")
                     .put("private_auction", placement.privateAuction() ? 1 : 0)
                     .putArray("deals");
-            placement.deals().forEach(deal -> putFloor(deals.addObject().put("id", deal.id()), deal.floorMicros()));
+            placement.deals().forEach(deal -> fillDeal(deals.addObject(), deal));
+        }
+    }
+
+    private static void fillDeal(ObjectNode node, AdPlacement.Deal deal) {
+        node.put("id", deal.id());
+        if (deal.floorMicros() > 0) {
+            putFloor(node, deal.floorMicros());
+        }
+        if (deal.isFixedPrice()) {
+            node.put("at", 3);
+        }
+        putList(node, "wseat", deal.allowedSeats());
+        putList(node, "wadomain", deal.allowedAdvertiserDomains());
+    }
+
+    private static void putList(ObjectNode parent, String name, List<?> values) {
+        if (!values.isEmpty()) {
+            parent.putPOJO(name, values);
+        }
+    }
+
+    private static void putNonZero(ObjectNode parent, String name, int value) {
+        if (value != 0) {
+            parent.put(name, value);
         }
     }
 

@@ -14,7 +14,10 @@ final class Sampling {
         CAMPAIGN,
         PHASE,
         REQUEST,
-        ARRIVALS
+        ARRIVALS,
+        RESTRICTIONS,
+        MARKUP,
+        METADATA
     }
 
     private Sampling() {}

@@ -40,6 +40,7 @@ public final class Workload {
         }
         campaigns = List.copyOf(allCampaigns);
         campaigns.forEach(campaign -> campaignIndexes.put(campaign.id(), campaignIndexes.size()));
+        placements.addAll(market.restrictedPlacements);
         jsonWriter = new RequestJsonWriter(placements);
     }
 

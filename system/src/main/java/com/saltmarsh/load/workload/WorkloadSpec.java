@@ -11,6 +11,10 @@ import java.util.function.Consumer;
  * @param campaignCount the number of campaigns under Zipf demand; each phase adds its own
  * @param correlated whether the campaigns with the most demand have the largest budgets
  * @param requestsPerSecond the rate of all generators together
+ * @param restrictedShare the share of the requests under Zipf demand that have {@link Restrictions}. Above 0, markup
+ *     also varies in what they restrict.
+ * @param metadataShare the share of those campaigns that declare a seat and creative metadata
+ * @param revision of the generator; 0 in the records of release 0.1.0, whose VAST documents state no linearity
  */
 public record WorkloadSpec(
         long seed,
@@ -22,7 +26,15 @@ public record WorkloadSpec(
         int requestsPerSecond,
         int durationSeconds,
         int generatorCount,
-        List<Phase> phases) {
+        List<Phase> phases,
+        double restrictedShare,
+        double metadataShare,
+        int revision) {
+
+    public static final int CURRENT_REVISION = 1;
+
+    /** The default of {@code saltmarsh load} for both shares. */
+    public static final double DEFAULT_RESTRICTED_SHARE = 0.5;
 
     /** The kind of auction that requests offer. */
     public enum Traffic {
@@ -44,16 +56,31 @@ public record WorkloadSpec(
         requireRange("generatorCount", generatorCount, 1, 1_000);
         requireRange("requestsPerSecond", requestsPerSecond, generatorCount, 10_000_000);
         requireRange("durationSeconds", durationSeconds, 1, 86_400);
+        requireRange("restrictedShare", restrictedShare, 0, 1);
+        requireRange("metadataShare", metadataShare, 0, 1);
+        requireRange("revision", revision, 0, CURRENT_REVISION);
         for (Phase phase : phases) {
             requireRange("phase start", phase.startSecond(), 0, durationSeconds - 1);
         }
         phases = List.copyOf(phases);
     }
 
-    /** Returns mixed traffic from one generator, with Zipf 1.0 demand that is uncorrelated with budget. */
+    /** Returns unrestricted mixed traffic from one generator, with Zipf 1.0 demand that is uncorrelated with budget. */
     public static WorkloadSpec createZipf(long seed, int campaignCount, int requestsPerSecond, int durationSeconds) {
         return new WorkloadSpec(
-                seed, "w", campaignCount, Traffic.MIXED, 1.0, false, requestsPerSecond, durationSeconds, 1, List.of());
+                seed,
+                "w",
+                campaignCount,
+                Traffic.MIXED,
+                1.0,
+                false,
+                requestsPerSecond,
+                durationSeconds,
+                1,
+                List.of(),
+                0,
+                0,
+                CURRENT_REVISION);
     }
 
     public WorkloadSpec withIdPrefix(String newIdPrefix) {
@@ -79,6 +106,17 @@ public record WorkloadSpec(
         return createCopy(copy -> copy.phases = List.of(newPhases));
     }
 
+    public WorkloadSpec withRestrictions(double newRestrictedShare, double newMetadataShare) {
+        return createCopy(copy -> {
+            copy.restrictedShare = newRestrictedShare;
+            copy.metadataShare = newMetadataShare;
+        });
+    }
+
+    public WorkloadSpec withDefaultRestrictions() {
+        return withRestrictions(DEFAULT_RESTRICTED_SHARE, DEFAULT_RESTRICTED_SHARE);
+    }
+
     private WorkloadSpec createCopy(Consumer<MutableCopy> edit) {
         var copy = new MutableCopy();
         edit.accept(copy);
@@ -92,7 +130,10 @@ public record WorkloadSpec(
                 requestsPerSecond,
                 durationSeconds,
                 copy.generatorCount,
-                copy.phases);
+                copy.phases,
+                copy.restrictedShare,
+                copy.metadataShare,
+                revision);
     }
 
     /** The components that a {@code with} method can replace. */
@@ -103,6 +144,8 @@ public record WorkloadSpec(
         boolean correlated = correlated();
         int generatorCount = generatorCount();
         List<Phase> phases = phases();
+        double restrictedShare = restrictedShare();
+        double metadataShare = metadataShare();
     }
 
     public static void requireRange(String name, Number value, long minimum, long maximum) {

@@ -14,17 +14,20 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
 /**
  * Generates the campaigns that compete in a {@link Market}: 60% target publishers, 35% target audience segments, and
  * 5% buy the whole network cheaply. Narrow targeting pays more, which spreads the wins over thousands of campaigns.
  * House campaigns, one for the open auction and one for each package deal, buy at the floor what nobody else does.
+ * Where a privacy signal rules out segments, they target domains or only their deal.
  */
 final class ZipfCampaigns {
     private static final long MIN_BUDGET_CENTS = 200;
     private static final long MAX_BUDGET_CENTS = 500_000_000;
     private static final long MICROS_PER_CENT = 10_000;
+    private static final int HOUSE_DOMAIN_COUNT = 100;
 
     /** A campaign with the popularity rank of the busiest placement or segment that it targets. */
     private record RankedCampaign(Campaign campaign, int demandRank) {}
@@ -40,10 +43,16 @@ final class ZipfCampaigns {
     List<Campaign> createCampaigns() {
         List<Campaign> campaigns = new ArrayList<>(spec.campaignCount());
         if (spec.traffic() != Traffic.DEALS) {
-            campaigns.add(createHouseCampaign(0, List.of()));
+            campaigns.add(createHouseCampaign(0, List.of(), List.of(), List.of(market.universalSegment)));
+            market.listPrivacyDomains().stream()
+                    .gather(Gatherers.windowFixed(HOUSE_DOMAIN_COUNT))
+                    .forEachOrdered(domains ->
+                            campaigns.add(createHouseCampaign(campaigns.size(), List.of(), domains, List.of())));
         }
         if (spec.traffic() != Traffic.OPEN) {
-            market.packageDealIds.forEach(id -> campaigns.add(createHouseCampaign(campaigns.size(), List.of(id))));
+            List<String> segments = spec.restrictedShare() > 0 ? List.of() : List.of(market.universalSegment);
+            market.packageDealIds.forEach(
+                    id -> campaigns.add(createHouseCampaign(campaigns.size(), List.of(id), List.of(), segments)));
         }
         List<RankedCampaign> ranked = IntStream.range(campaigns.size(), spec.campaignCount())
                 .mapToObj(this::createCampaign)
@@ -102,6 +111,7 @@ final class ZipfCampaigns {
                 isRunOfNetwork ? drawLogNormal(random, 600, 0.25) : drawLogNormal(random, 2_500, 0.8), 200, 50_000);
         String id = formatCampaignId(index);
         String advertiserId = market.drawAdvertiserId(random);
+        CampaignTraits traits = CampaignTraits.drawTraits(spec, index);
         Campaign campaign = new Campaign(
                 id,
                 advertiserId,
@@ -112,28 +122,33 @@ final class ZipfCampaigns {
                 null,
                 null,
                 new Targeting(dealIds, countries, domains, deviceTypes, segments),
-                drawCreatives(random, id, advertiserId));
+                drawCreatives(random, id, advertiserId, traits),
+                traits.seat());
         return new RankedCampaign(campaign, isRunOfNetwork ? 0 : Collections.min(ranks));
     }
 
-    private static List<Creative> drawCreatives(SplittableRandom random, String campaignId, String advertiserId) {
-        List<String> categories = List.of(Market.drawCategory(random));
+    private static List<Creative> drawCreatives(
+            SplittableRandom random, String campaignId, String advertiserId, CampaignTraits traits) {
+        var creatives = new Creatives(campaignId, advertiserId, List.of(Market.drawCategory(random)), traits);
         if (drawBoolean(random, 0.2)) {
             String mimeType = Market.MIME_TYPES.get(drawBoolean(random, 0.9) ? 0 : 1);
             return drawDistinct(2, () -> drawElement(random, List.of(6, 15, 30))).stream()
-                    .map(seconds -> Creatives.createVideo(campaignId, advertiserId, seconds, mimeType, categories))
+                    .map(seconds -> creatives.createVideo(seconds, mimeType))
                     .toList();
         }
         return drawDistinct(random.nextInt(1, 5), () -> Market.drawBannerSize(random)).stream()
-                .map(size -> Creatives.createBanner(campaignId, advertiserId, size, categories))
+                .map(creatives::createBanner)
                 .toList();
     }
 
-    private Campaign createHouseCampaign(int index, List<String> dealIds) {
+    private Campaign createHouseCampaign(int index, List<String> dealIds, List<String> domains, List<String> segments) {
         String id = formatCampaignId(index);
+        CampaignTraits traits = CampaignTraits.createHouse(spec);
+        var factory = new Creatives(
+                id, "house", spec.restrictedShare() > 0 ? List.of(CampaignTraits.HOUSE_CATEGORY) : List.of(), traits);
         List<Creative> creatives = new ArrayList<>();
-        Market.BANNER_SIZES.forEach(size -> creatives.add(Creatives.createBanner(id, "house", size, List.of())));
-        creatives.add(Creatives.createVideo(id, "house", 15, Market.MIME_TYPES.getFirst(), List.of()));
+        Market.BANNER_SIZES.forEach(size -> creatives.add(factory.createBanner(size)));
+        creatives.add(factory.createVideo(15, Market.MIME_TYPES.getFirst()));
         return new Campaign(
                 id,
                 "house",
@@ -143,8 +158,9 @@ final class ZipfCampaigns {
                 Market.MAX_FLOOR_MICROS,
                 null,
                 null,
-                new Targeting(dealIds, List.of(), List.of(), List.of(), List.of(market.universalSegment)),
-                List.copyOf(creatives));
+                new Targeting(dealIds, List.of(), domains, List.of(), segments),
+                List.copyOf(creatives),
+                traits.seat());
     }
 
     private String formatCampaignId(int index) {

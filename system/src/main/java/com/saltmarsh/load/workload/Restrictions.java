@@ -1,0 +1,62 @@
+package com.saltmarsh.load.workload;
+
+import java.util.List;
+
+/**
+ * The OpenRTB restrictions of a request besides its sizes, floors, {@code bcat} and {@code badv}. An empty list and a
+ * bitrate of 0 are absent from the request.
+ *
+ * @param isSecure {@code imp.secure}
+ * @param omitsSiteDomain whether only {@code site.page} names the site
+ * @param allowedCategories {@code acat}
+ * @param blockedBannerTypes {@code banner.btype}
+ * @param apiFrameworks {@code api}
+ */
+public record Restrictions(
+        Privacy privacy,
+        boolean isSecure,
+        boolean omitsSiteDomain,
+        List<String> allowedSeats,
+        List<String> blockedSeats,
+        List<String> allowedLanguages,
+        List<String> allowedCategories,
+        List<String> blockedApps,
+        List<Integer> blockedAttributes,
+        List<Integer> apiFrameworks,
+        List<Integer> blockedBannerTypes,
+        List<String> bannerMimeTypes,
+        List<Integer> videoProtocols,
+        int minBitrateKbps,
+        int maxBitrateKbps) {
+
+    /** Only {@code imp.secure}. */
+    public static final Restrictions DEFAULT = new Restrictions(
+            Privacy.NONE,
+            true,
+            false,
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            0,
+            0);
+
+    /** The privacy signal that is 1. */
+    public enum Privacy {
+        NONE,
+        /** {@code regs.coppa}. */
+        COPPA,
+        /** {@code device.lmt}. */
+        LIMIT_AD_TRACKING,
+        /** {@code regs.gdpr}, as in OpenRTB 2.6. */
+        GDPR,
+        /** {@code regs.ext.gdpr}, as in OpenRTB 2.5. */
+        GDPR_EXTENSION
+    }
+}
