@@ -48,12 +48,13 @@ final class AnswerChecker {
         int winnerIndex = workload.findCampaignIndex(exchange.answer().getWinnerId());
         String error = bid == null ? findNoBidError(exchange) : findBidError(exchange, bid, winnerIndex);
         if (error != null || (bid == null && exchange.answer().outcome() != RequestOutcome.BUDGET)) {
-            return new Judgement(exchange, error, null, null, null);
+            return new Judgement(exchange, error, null, null, null, null);
         }
         long priceMicros = bid == null ? 0 : bid.priceMicros();
-        if (findOutrankingCampaign(exchange, priceMicros, 0) == null) {
+        if (findOutrankingCampaign(exchange, priceMicros, Remainder.ANY) == null) {
+            Entitlement win = findWin(exchange, winnerIndex, Remainder.FIVE_PERCENT_STRICT);
             return new Judgement(
-                    exchange, null, findWin(exchange, winnerIndex, 5), findWin(exchange, winnerIndex, 1), null);
+                    exchange, null, win, win, findWin(exchange, winnerIndex, Remainder.ONE_PERCENT_LINEARIZED), null);
         }
         Candidate refused = undepletedCampaigns.findBest(
                 exchange.request(),
@@ -63,41 +64,60 @@ final class AnswerChecker {
                         candidate.campaign(),
                         exchange,
                         candidate.campaign().campaign.maxBidPriceMicros() + 1,
-                        0));
+                        0,
+                        /* includesBidsInFlight= */ false));
         return new Judgement(
                 exchange,
                 null,
-                findEntitlement(exchange, winnerIndex, priceMicros, 5),
-                findEntitlement(exchange, winnerIndex, priceMicros, 1),
+                findEntitlement(exchange, winnerIndex, priceMicros, Remainder.FIVE_PERCENT_LINEARIZED),
+                findEntitlement(exchange, winnerIndex, priceMicros, Remainder.FIVE_PERCENT_STRICT),
+                findEntitlement(exchange, winnerIndex, priceMicros, Remainder.ONE_PERCENT_LINEARIZED),
                 refused == null ? null : refused.campaign());
     }
 
-    private @Nullable Entitlement findEntitlement(Exchange exchange, int winnerIndex, long priceMicros, int percent) {
-        Candidate missed = findOutrankingCampaign(exchange, priceMicros, percent);
+    private @Nullable Entitlement findEntitlement(
+            Exchange exchange, int winnerIndex, long priceMicros, Remainder remainder) {
+        Candidate missed = findOutrankingCampaign(exchange, priceMicros, remainder);
         return missed == null
-                ? findWin(exchange, winnerIndex, percent)
+                ? findWin(exchange, winnerIndex, remainder)
                 : new Entitlement(missed.campaign().index, true);
     }
 
-    private @Nullable Entitlement findWin(Exchange exchange, int winnerIndex, int percent) {
-        return winnerIndex >= 0 && hasRemainder(campaigns.get(winnerIndex), exchange, 1, percent)
+    private @Nullable Entitlement findWin(Exchange exchange, int winnerIndex, Remainder remainder) {
+        return winnerIndex >= 0
+                        && hasRemainder(
+                                campaigns.get(winnerIndex),
+                                exchange,
+                                1,
+                                remainder.percent,
+                                /* includesBidsInFlight= */ false)
                 ? new Entitlement(winnerIndex, false)
                 : null;
     }
 
-    private @Nullable Candidate findOutrankingCampaign(Exchange exchange, long priceMicros, int percent) {
+    private @Nullable Candidate findOutrankingCampaign(Exchange exchange, long priceMicros, Remainder remainder) {
         return undepletedCampaigns.findBest(
                 exchange.request(),
                 exchange.receivedMicros(),
                 priceMicros,
-                candidate -> hasRemainder(candidate.campaign(), exchange, candidate.priceMicros(), percent));
+                candidate -> hasRemainder(
+                        candidate.campaign(),
+                        exchange,
+                        candidate.priceMicros(),
+                        remainder.percent,
+                        remainder.includesBidsInFlight));
     }
 
     /** Whether the campaign was active, and had at least {@code minimumMicros} and {@code percent} of its budget. */
-    private boolean hasRemainder(CampaignHistory campaign, Exchange exchange, long minimumMicros, int percent) {
+    private boolean hasRemainder(
+            CampaignHistory campaign,
+            Exchange exchange,
+            long minimumMicros,
+            int percent,
+            boolean includesBidsInFlight) {
         long budgetMicros = campaign.getCertainBudgetMicros(exchange.sentMicros(), exchange.receivedMicros());
         long limitMicros = budgetMicros - Math.max(minimumMicros, Math.ceilDiv(budgetMicros, 100) * percent);
-        return campaign.isChargedAtMost(limitMicros, exchange.receivedMicros() + clockSkewMicros);
+        return campaign.isChargedAtMost(limitMicros, exchange.receivedMicros() + clockSkewMicros, includesBidsInFlight);
     }
 
     private @Nullable String findNoBidError(Exchange exchange) {

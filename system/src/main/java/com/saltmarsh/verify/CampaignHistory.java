@@ -30,7 +30,10 @@ final class CampaignHistory {
 
     final int index;
     final Campaign campaign;
+    /** By the time at which callers received the bids. */
     final SpendSeries spend = new SpendSeries();
+    /** By the time at which callers sent the requests, which is the earliest at which a bid can have been funded. */
+    private final SpendSeries earliestSpend = new SpendSeries();
 
     private final List<Version> versions = new ArrayList<>(1);
     /** Spend that the wallet reported at the end and no caller saw. {@link AccountingChecker} bounds it. */
@@ -60,14 +63,17 @@ final class CampaignHistory {
             for (int index = 0; index < winnerIndexes.length; index++) {
                 Exchange exchange = exchanges.get(index);
                 if (winnerIndexes[index] >= 0) {
-                    campaigns
-                            .get(winnerIndexes[index])
-                            .spend
-                            .addBid(exchange.receivedMicros(), exchange.answer().getSpentMicros());
+                    CampaignHistory winner = campaigns.get(winnerIndexes[index]);
+                    long priceMicros = exchange.answer().getSpentMicros();
+                    winner.spend.addBid(exchange.receivedMicros(), priceMicros);
+                    winner.earliestSpend.addBid(exchange.sentMicros(), priceMicros);
                 }
             }
         });
-        campaigns.parallelStream().forEach(campaign -> campaign.spend.accumulateBids());
+        campaigns.parallelStream().forEach(campaign -> {
+            campaign.spend.accumulateBids();
+            campaign.earliestSpend.accumulateBids();
+        });
         List<CampaignEdit> edits = workload.getEdits();
         for (EditResult result : history.getEditResults()) {
             CampaignEdit edit = edits.get(result.editIndex());
@@ -121,8 +127,9 @@ final class CampaignHistory {
     }
 
     /** Whether at most {@code limitMicros} had been charged. Most campaigns stay below it, and need no search. */
-    boolean isChargedAtMost(long limitMicros, long timeMicros) {
-        return spend.getTotalMicros() + unseenMicros <= limitMicros || getChargedMicros(timeMicros) <= limitMicros;
+    boolean isChargedAtMost(long limitMicros, long timeMicros, boolean includesBidsInFlight) {
+        return spend.getTotalMicros() + unseenMicros <= limitMicros
+                || (includesBidsInFlight ? earliestSpend : spend).getSpendAt(timeMicros) + unseenMicros <= limitMicros;
     }
 
     /** Returns the most by which received bids ever exceeded the budget. That is just before an edit, or at the end. */

@@ -16,6 +16,7 @@ final class MissCounter {
     private final List<CampaignHistory> campaigns;
     private final long[] impressionCounts;
     private final long[] missCounts;
+    private long budgetNoBidCount;
 
     MissCounter(List<CampaignHistory> campaigns) {
         this.campaigns = campaigns;
@@ -23,10 +24,11 @@ final class MissCounter {
         missCounts = new long[campaigns.size()];
     }
 
-    void countImpression(@Nullable Entitlement entitlement) {
+    void countImpression(@Nullable Entitlement entitlement, boolean hasBid) {
         if (entitlement != null) {
             impressionCounts[entitlement.campaignIndex()]++;
             missCounts[entitlement.campaignIndex()] += entitlement.isMissed() ? 1 : 0;
+            budgetNoBidCount += entitlement.isMissed() && !hasBid ? 1 : 0;
         }
     }
 
@@ -37,6 +39,7 @@ final class MissCounter {
         return new Misses(
                 impressionCount,
                 missCount,
+                budgetNoBidCount,
                 (double) missCount / Math.max(1, impressionCount),
                 ranked.isEmpty() ? null : ranked.getFirst().campaign.id(),
                 ranked.isEmpty() ? 0 : computeMissShare(ranked.getFirst()));

@@ -2,7 +2,7 @@ package com.saltmarsh.verify;
 
 import it.unimi.dsi.fastutil.longs.LongArrays;
 
-/** A campaign's spend over time, by the time at which callers received its bids. */
+/** A campaign's spend over time. */
 final class SpendSeries {
     private long[] timesMicros = LongArrays.EMPTY_ARRAY;
     /** Prices until {@link #accumulateBids}, and running totals afterwards. */

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * The verdict on a run. Checks and misses cover all of it; the traffic figures leave out the warm-up.
  *
  * @param goodputPerSecond correct answers within the latency limit; a miss at 5% is not correct
+ * @param strictMisses as {@code missesAtFivePercent}, but bids in flight do not count as spent
  */
 public record VerificationReport(
         List<Check> checks,
@@ -19,6 +20,7 @@ public record VerificationReport(
         double bidShare,
         Percentiles latency,
         Misses missesAtFivePercent,
+        Misses strictMisses,
         Misses missesAtOnePercent,
         List<FaultImpact> faults,
         List<StallSummary> stalls,
@@ -30,21 +32,24 @@ public record VerificationReport(
     /**
      * Impressions outside fault windows that a campaign with a given share of its budget left should have won.
      *
+     * @param budgetNoBidCount the misses that got a {@code budget} no-bid; a runner-up won the others
      * @param worstCampaignId among those with at least 100 impressions; null if none of them has a miss
      */
     public record Misses(
             long impressionCount,
             long missCount,
+            long budgetNoBidCount,
             double missShare,
             @Nullable String worstCampaignId,
             double worstMissShare) {
         String formatText() {
             return String.format(
                             Locale.ROOT,
-                            "%d of %d impressions missed (%.4f%%), worst campaign %.2f%%",
+                            "%d of %d impressions missed (%.4f%%), %d as budget no-bids, worst campaign %.2f%%",
                             missCount,
                             impressionCount,
                             100 * missShare,
+                            budgetNoBidCount,
                             100 * worstMissShare)
                     + (worstCampaignId == null ? "" : " (" + worstCampaignId + ")");
         }
@@ -119,6 +124,7 @@ public record VerificationReport(
                         .formatted(check.violationCount() - check.examples().size()));
             }
         }
+        text.append("Strict misses: ").append(strictMisses.formatText()).append('\n');
         text.append("With 1% of the budget left: ")
                 .append(missesAtOnePercent.formatText())
                 .append('\n');

@@ -32,6 +32,7 @@ public final class Verifier {
     private final AnswerChecker answerChecker;
     private final Timeline timeline;
     private final MissCounter missesAtFivePercent;
+    private final MissCounter strictMisses;
     private final MissCounter missesAtOnePercent;
     private final CutOffChecker cutOffs;
     private final ReportChecker reports;
@@ -51,6 +52,7 @@ public final class Verifier {
         answerChecker = new AnswerChecker(history.getWorkload(), campaigns, clockSkewMicros);
         timeline = new Timeline(history, MICROSECONDS.convert(options.latencyLimit()));
         missesAtFivePercent = new MissCounter(campaigns);
+        strictMisses = new MissCounter(campaigns);
         missesAtOnePercent = new MissCounter(campaigns);
         cutOffs = new CutOffChecker(schedule, history.getLeaseTtlMicros(), clockSkewMicros);
         reports = new ReportChecker(history, campaigns, schedule, clockSkewMicros);
@@ -104,8 +106,10 @@ public final class Verifier {
             stalls.addRefusal(judgement.refusedCampaign(), exchange);
         }
         if (schedule.isHealthy(exchange.sentMicros(), exchange.receivedMicros())) {
-            missesAtFivePercent.countImpression(judgement.atFivePercent());
-            missesAtOnePercent.countImpression(judgement.atOnePercent());
+            boolean hasBid = exchange.answer().bid() != null;
+            missesAtFivePercent.countImpression(judgement.atFivePercent(), hasBid);
+            strictMisses.countImpression(judgement.strictAtFivePercent(), hasBid);
+            missesAtOnePercent.countImpression(judgement.atOnePercent(), hasBid);
         }
     }
 
@@ -124,6 +128,7 @@ public final class Verifier {
                 (double) measured.byOutcome[RequestOutcome.BID.ordinal()] / measured.requestCount,
                 Percentiles.fromHistogram(latenciesMicros),
                 missesAtFivePercent.summarizeMisses(),
+                strictMisses.summarizeMisses(),
                 missesAtOnePercent.summarizeMisses(),
                 schedule.incidents.stream()
                         .map(incident -> measureImpact(incident, budgets))

@@ -198,8 +198,29 @@ class VerifierTest {
         run.withheldMicros = (second, campaign) -> second == 5 && isSmall(campaign) ? 2_000_000 : 0;
         assertViolated(Name.P5, SMALL_CAMPAIGN_ID);
         assertThat(report.missesAtFivePercent().missShare()).isLessThan(0.01);
+        assertThat(report.missesAtFivePercent().budgetNoBidCount()).isZero();
         assertThat(Math.round(report.goodputPerSecond() * DURATION_SECONDS))
                 .isEqualTo(report.requestCount() - report.missesAtFivePercent().missCount());
+    }
+
+    @Test
+    void countsOnlyStrictMissesWhenTheLastBidsAreStillInFlight() throws Exception {
+        run.answerFilter =
+                (second, answer) -> second >= 17 && answer.getWinnerId().equals(SMALL_CAMPAIGN_ID)
+                        ? new Answer(answer.outcome(), answer.bid(), 5_000_000, answer.gatewayIndex())
+                        : answer;
+        report = run.verifyRun(directory);
+        assertThat(report.getCheck(Name.P5).verdict()).isEqualTo(PASSED);
+        assertThat(report.missesAtFivePercent().missCount()).isZero();
+        assertThat(report.strictMisses().worstMissShare()).isGreaterThan(0.01);
+    }
+
+    @Test
+    void countsMissesWithoutABidAsBudgetNoBids() throws Exception {
+        run.withheldMicros = (second, campaign) -> second == 5 ? campaign.budgetMicros() : 0;
+        assertViolated(Name.P5, "overall misses");
+        assertThat(report.missesAtFivePercent().budgetNoBidCount())
+                .isEqualTo(report.missesAtFivePercent().missCount());
     }
 
     @Test
