@@ -669,7 +669,7 @@ components:
         sample:
           type: object
           description: A replay of recent requests, in which matching = below_floor + outbid + winning
-          required: [requests, impressions, matching, below_floor, outbid, winning]
+          required: [requests, impressions, matching, below_floor, outbid, winning, exclusions]
           properties:
             requests: {type: integer}
             impressions: {type: integer}
@@ -680,6 +680,16 @@ components:
             lowest_price_micros: {type: [integer, "null"], description: The campaign's lowest price}
             lowest_floor_micros: {type: [integer, "null"], description: The lowest floor above its maximum price}
             lowest_winning_price_micros: {type: [integer, "null"], description: The lowest price that outbid it}
+            exclusions:
+              type: array
+              description: The impressions that do not match, by the rule that excluded the campaign, most frequent first
+              items:
+                type: object
+                required: [rule, description, impressions]
+                properties:
+                  rule: {type: string, description: A rule of restrictions.md}
+                  description: {type: string}
+                  impressions: {type: integer}
     Cluster:
       type: object
       required: [leader, lease_ttl_ms, campaign_count, catalog_version, nodes, leases]

@@ -1,15 +1,20 @@
 package com.saltmarsh.admin;
 
+import com.saltmarsh.auction.CampaignExplainer;
+import com.saltmarsh.auction.CampaignExplainer.Decision;
 import com.saltmarsh.auction.CampaignIndex;
 import com.saltmarsh.auction.MatchCursor;
+import com.saltmarsh.auction.Rule;
 import com.saltmarsh.campaign.Campaign;
-import com.saltmarsh.campaign.CampaignValidator;
 import com.saltmarsh.openrtb.BidRequest;
 import com.saltmarsh.openrtb.BidRequestParser;
 import com.saltmarsh.openrtb.InvalidRequestException;
 import com.saltmarsh.protocol.ledger.Accounts;
 import com.saltmarsh.protocol.ledger.CampaignTable;
+import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +28,7 @@ final class AuctionReplay {
      * @param lowestPriceMicros the campaign's lowest price on an impression whose floor it met
      * @param lowestFloorMicros the lowest floor that was above the campaign's maximum price
      * @param lowestWinningPriceMicros the lowest price that outbid the campaign
+     * @param exclusions the impressions that do not match, by rule and in descending number
      */
     record Result(
             int requests,
@@ -33,12 +39,16 @@ final class AuctionReplay {
             int winning,
             @Nullable Long lowestPriceMicros,
             @Nullable Long lowestFloorMicros,
-            @Nullable Long lowestWinningPriceMicros) {}
+            @Nullable Long lowestWinningPriceMicros,
+            List<Exclusion> exclusions) {}
+
+    /** The number of impressions from which one rule excluded the campaign. */
+    record Exclusion(String rule, String description, int impressions) {}
 
     private final CampaignTable campaigns;
-    private final long maxPriceMicros;
     private final long nowMillis;
-    private final CampaignIndex ownIndex = new CampaignIndex(0);
+    private final CampaignExplainer explainer;
+    private final Map<Rule, Integer> exclusionCounts = new EnumMap<>(Rule.class);
     private @Nullable CampaignIndex catalogIndex;
     private int impressionCount;
     private int belowFloorCount;
@@ -50,21 +60,8 @@ final class AuctionReplay {
 
     private AuctionReplay(CampaignTable campaigns, Campaign campaign, long nowMillis) {
         this.campaigns = campaigns;
-        this.maxPriceMicros = campaign.maxBidPriceMicros();
         this.nowMillis = nowMillis;
-        ownIndex.put(
-                0,
-                new Campaign(
-                        campaign.id(),
-                        campaign.advertiserId(),
-                        Campaign.Status.ACTIVE,
-                        campaign.budgetMicros(),
-                        campaign.bidPriceMicros(),
-                        CampaignValidator.MAX_PRICE_MICROS,
-                        null,
-                        null,
-                        campaign.targeting(),
-                        campaign.creatives()));
+        explainer = new CampaignExplainer(campaign);
     }
 
     static Result replayRequests(List<byte[]> bodies, CampaignTable campaigns, Campaign campaign, long nowMillis) {
@@ -91,42 +88,61 @@ final class AuctionReplay {
                 replay.winningCount,
                 replay.outbidCount + replay.winningCount == 0 ? null : replay.lowestPriceMicros,
                 replay.belowFloorCount == 0 ? null : replay.lowestFloorMicros,
-                replay.outbidCount == 0 ? null : replay.lowestWinningPriceMicros);
+                replay.outbidCount == 0 ? null : replay.lowestWinningPriceMicros,
+                replay.listExclusions());
     }
 
     private void replayRequest(BidRequest request) {
-        for (int impressionIndex = 0; impressionIndex < request.impressions().size(); impressionIndex++) {
-            impressionCount++;
-            MatchCursor match = ownIndex.match(request, impressionIndex, nowMillis);
-            if (!match.next()) {
-                continue;
-            }
-            if (match.priceMicros() > maxPriceMicros) {
+        List<Decision> decisions = explainer.evaluateRequest(request);
+        impressionCount += decisions.size();
+        if (decisions.stream().anyMatch(decision -> decision.violation() == null)) {
+            getCatalogIndex().loadRequest(request, nowMillis);
+        }
+        for (int impressionIndex = 0; impressionIndex < decisions.size(); impressionIndex++) {
+            Decision decision = decisions.get(impressionIndex);
+            if (decision.violation() == null) {
+                countBid(decision.priceMicros(), findWinningPrice(impressionIndex));
+            } else if (decision.violation() == Rule.FLOOR) {
                 belowFloorCount++;
-                lowestFloorMicros = Math.min(lowestFloorMicros, match.priceMicros());
-                continue;
-            }
-            lowestPriceMicros = Math.min(lowestPriceMicros, match.priceMicros());
-            long winningPriceMicros = findWinningPrice(request, impressionIndex);
-            if (winningPriceMicros > match.priceMicros()) {
-                outbidCount++;
-                lowestWinningPriceMicros = Math.min(lowestWinningPriceMicros, winningPriceMicros);
+                lowestFloorMicros = Math.min(lowestFloorMicros, decision.priceMicros());
             } else {
-                winningCount++;
+                exclusionCounts.merge(decision.violation(), 1, Integer::sum);
             }
         }
     }
 
-    /** Returns the highest price that a campaign can fund, or 0 if there is none. */
-    private long findWinningPrice(BidRequest request, int impressionIndex) {
+    private void countBid(long priceMicros, long winningPriceMicros) {
+        lowestPriceMicros = Math.min(lowestPriceMicros, priceMicros);
+        if (winningPriceMicros > priceMicros) {
+            outbidCount++;
+            lowestWinningPriceMicros = Math.min(lowestWinningPriceMicros, winningPriceMicros);
+        } else {
+            winningCount++;
+        }
+    }
+
+    private List<Exclusion> listExclusions() {
+        return exclusionCounts.entrySet().stream()
+                .map(entry ->
+                        new Exclusion(entry.getKey().getCode(), entry.getKey().getDescription(), entry.getValue()))
+                .sorted(Comparator.comparingInt(Exclusion::impressions).reversed())
+                .toList();
+    }
+
+    private CampaignIndex getCatalogIndex() {
         if (catalogIndex == null) {
             catalogIndex = new CampaignIndex(0);
             for (int index = 0; index < campaigns.size(); index++) {
                 catalogIndex.put(index, campaigns.getCampaign(index));
             }
         }
+        return catalogIndex;
+    }
+
+    /** Returns the highest price that a campaign can fund, or 0 if there is none. */
+    private long findWinningPrice(int impressionIndex) {
         Accounts accounts = campaigns.getAccounts();
-        MatchCursor match = catalogIndex.match(request, impressionIndex, nowMillis);
+        MatchCursor match = getCatalogIndex().match(impressionIndex);
         while (match.next()) {
             int index = match.campaignIndex();
             if (accounts.getAvailableMicros(index) + accounts.get(index, Accounts.Field.LEASED)

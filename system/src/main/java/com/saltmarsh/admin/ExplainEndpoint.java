@@ -13,6 +13,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Collectors;
 
 /** Says why a campaign is not spending, from the ledger and from a replay of recent requests on this replica. */
 final class ExplainEndpoint {
@@ -101,9 +102,14 @@ final class ExplainEndpoint {
         if (sample.impressions() == 0) {
             reasons.add(new Reason("no_traffic", "The gateways have no recent billable request."));
         } else if (sample.matching() == 0) {
+            String rules = sample.exclusions().stream()
+                    .map(exclusion -> "In %d, %s (%s)."
+                            .formatted(exclusion.impressions(), exclusion.description(), exclusion.rule()))
+                    .collect(Collectors.joining(" "));
             reasons.add(new Reason(
                     "no_matching_requests",
-                    "None of %d recent impressions fits its targeting and creatives.".formatted(sample.impressions())));
+                    "None of %d recent impressions fits its targeting and creatives. %s"
+                            .formatted(sample.impressions(), rules)));
         }
         if (sample.winning() == 0 && sample.lowestFloorMicros() != null) {
             reasons.add(new Reason(

@@ -1,7 +1,6 @@
 package com.saltmarsh.auction;
 
 import com.saltmarsh.campaign.Campaign;
-import com.saltmarsh.campaign.Creative;
 import com.saltmarsh.campaign.Targeting;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Instant;
@@ -17,20 +16,14 @@ final class IndexedCampaign {
     /** A campaign may be in this many leaves for each of its terms, so the index grows linearly with its input. */
     private static final int MAX_LEAVES_PER_TERM = 16;
 
-    // Offsets within a creative's record. Its advertiser and category terms run from BLOCKABLE_TERMS to its end.
-    private static final int RECORD_END = 0;
-    private static final int FORMAT_TERM = 1;
-    private static final int DURATION_SECONDS = 2;
-    private static final int MIME_TERM = 3;
-    private static final int BLOCKABLE_TERMS = 4;
-
     final int campaignIndex;
     final long bidPriceMicros;
     final long maxPriceMicros;
     final long startMillis;
     final long endMillis;
+    final IndexedCreative[] creatives;
 
-    /** The offsets of each dimension and of the creatives, each dimension's sorted terms, and the creative records. */
+    /** The offset of each dimension and of the end, followed by each dimension's sorted terms. */
     private final long[] data;
 
     private final int indexedDimensionMask;
@@ -41,7 +34,9 @@ final class IndexedCampaign {
         maxPriceMicros = campaign.maxBidPriceMicros();
         startMillis = roundUpToMillis(campaign.startTime(), Long.MIN_VALUE);
         endMillis = roundUpToMillis(campaign.endTime(), Long.MAX_VALUE);
-        data = encodeData(campaign, terms);
+        creatives = new IndexedCreative[campaign.creatives().size()];
+        Arrays.setAll(creatives, index -> IndexedCreative.of(campaign, index, terms));
+        data = encodeData(campaign.targeting(), creatives, terms);
         indexedDimensionMask = selectIndexedDimensions();
     }
 
@@ -80,24 +75,18 @@ final class IndexedCampaign {
         return NO_MATCH;
     }
 
-    /** Returns the index of the first creative that fits and is not blocked, or {@link #NO_MATCH}. */
-    int findCreative(Query query) {
-        int offset = (int) data[Terms.DIMENSION_COUNT];
-        for (int creativeIndex = 0; offset < data.length; creativeIndex++) {
-            int endOffset = (int) data[offset + RECORD_END];
-            long format = data[offset + FORMAT_TERM];
-            boolean isAllowed = format == Terms.VIDEO
-                    ? query.allowsVideo((int) data[offset + DURATION_SECONDS], data[offset + MIME_TERM])
-                    : query.getTerms(Terms.FORMAT).contains(format);
-            for (int index = offset + BLOCKABLE_TERMS; isAllowed && index < endOffset; index++) {
-                isAllowed = !query.isBlocked(data[index]);
-            }
-            if (isAllowed) {
-                return creativeIndex;
-            }
-            offset = endOffset;
+    /** Returns whether the campaign targets everything in {@code dimension}, or one of {@code queryTerms}. */
+    boolean matchesDimension(int dimension, TermSet queryTerms) {
+        int termCount = getTermCount(dimension);
+        if (termCount > queryTerms.size()) {
+            return findFirstTerm(dimension, queryTerms) != NO_MATCH;
         }
-        return NO_MATCH;
+        for (int index = 0; index < termCount; index++) {
+            if (queryTerms.contains(getTerm(dimension, index))) {
+                return true;
+            }
+        }
+        return termCount == 0;
     }
 
     /** Selects each targeted dimension for which the cross product of terms stays within its limit. */
@@ -115,8 +104,7 @@ final class IndexedCampaign {
         return mask;
     }
 
-    private static long[] encodeData(Campaign campaign, Terms terms) {
-        Targeting targeting = campaign.targeting();
+    private static long[] encodeData(Targeting targeting, IndexedCreative[] creatives, Terms terms) {
         var data = new LongArrayList(64);
         data.size(Terms.DIMENSION_COUNT + 1);
         if (targeting.dealIds().isEmpty()) {
@@ -124,13 +112,12 @@ final class IndexedCampaign {
         } else {
             appendTerms(data, Terms.DEAL, targeting.dealIds(), terms::hashId);
         }
-        appendTerms(data, Terms.DOMAIN, targeting.domains(), terms::hashIgnoringCase);
+        appendTerms(data, Terms.DOMAIN, targeting.domains(), terms::hashDomain);
         appendTerms(data, Terms.SEGMENT, targeting.segments(), terms::hashId);
-        appendTerms(data, Terms.FORMAT, campaign.creatives(), creative -> hashFormat(creative, terms));
+        appendTerms(data, Terms.FORMAT, Arrays.asList(creatives), IndexedCreative::formatTerm);
         appendTerms(data, Terms.COUNTRY, targeting.countries(), terms::hashCountry);
         appendTerms(data, Terms.DEVICE_TYPE, targeting.deviceTypes(), type -> terms.hashNumber(type));
         data.set(Terms.DIMENSION_COUNT, data.size());
-        campaign.creatives().forEach(creative -> appendCreative(data, creative, terms));
         return data.toLongArray();
     }
 
@@ -144,28 +131,6 @@ final class IndexedCampaign {
                 data.add(sortedTerms[index]);
             }
         }
-    }
-
-    private static void appendCreative(LongArrayList data, Creative creative, Terms terms) {
-        int offset = data.size();
-        data.size(offset + BLOCKABLE_TERMS);
-        data.set(offset + FORMAT_TERM, hashFormat(creative, terms));
-        data.set(offset + DURATION_SECONDS, creative.durationSeconds());
-        data.set(offset + MIME_TERM, terms.hashIgnoringCase(creative.mimeType()));
-        data.add(terms.hashAdvertiser(creative.advertiserDomain()));
-        for (String category : creative.categories()) {
-            // IAB7-39 is also stored as IAB7, because a blocked category blocks its subcategories.
-            for (int end = category.length(); end > 0; end = category.lastIndexOf('-', end - 1)) {
-                data.add(terms.hashCategory(category.substring(0, end)));
-            }
-        }
-        data.set(offset + RECORD_END, data.size());
-    }
-
-    private static long hashFormat(Creative creative, Terms terms) {
-        return creative.format() == Creative.Format.VIDEO
-                ? Terms.VIDEO
-                : terms.hashBannerSize(creative.width(), creative.height());
     }
 
     private static long roundUpToMillis(@Nullable Instant time, long defaultMillis) {

@@ -1,17 +1,25 @@
 package com.saltmarsh.auction;
 
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
-/** A reusable set of terms in insertion order. A small set is searched linearly, behind a 64-bit Bloom filter. */
+/**
+ * A reusable set of terms in insertion order. A small set is searched linearly, behind a 64-bit Bloom filter. The cost
+ * of using a set follows its current size, whatever it held before.
+ */
 final class TermSet {
     static final int MAX_LINEAR_SIZE = 32;
+    static final int ABSENT = -1;
 
-    private long[] terms = new long[8];
+    private long[] terms = new long[MAX_LINEAR_SIZE];
     private int size;
     private long bloomFilter;
-    private @Nullable LongOpenHashSet largeSet;
+
+    /** A hash table of indexes into {@link #terms}, up to {@link #slotMask}. Unused while the set is small. */
+    private int[] slots = {};
+
+    private int slotMask;
 
     /** Searches without a data-dependent branch, which for a short range is faster than a binary search. */
     static boolean containsLinear(long[] values, int startIndex, int endIndex, long term) {
@@ -25,28 +33,78 @@ final class TermSet {
     void clear() {
         size = 0;
         bloomFilter = 0;
-        largeSet = null;
+        slotMask = 0;
     }
 
-    void add(long term) {
+    /** Returns false if the set already has {@code term}. */
+    boolean add(long term) {
         if (contains(term)) {
-            return;
+            return false;
         }
         if (size == terms.length) {
             terms = Arrays.copyOf(terms, size * 2);
         }
         terms[size++] = term;
         bloomFilter |= 1L << term;
-        if (largeSet != null) {
-            largeSet.add(term);
-        } else if (size > MAX_LINEAR_SIZE) {
-            largeSet = new LongOpenHashSet(terms, 0, size);
+        if (size > MAX_LINEAR_SIZE) {
+            if (2 * size > slotMask) {
+                rebuildTable();
+            } else {
+                slots[findSlot(term)] = size - 1;
+            }
         }
+        return true;
     }
 
     boolean contains(long term) {
-        return (bloomFilter & (1L << term)) != 0
-                && (largeSet == null ? containsLinear(terms, 0, size, term) : largeSet.contains(term));
+        return indexOf(term) != ABSENT;
+    }
+
+    boolean containsAny(LongList values) {
+        for (int index = 0; size > 0 && index < values.size(); index++) {
+            if (contains(values.getLong(index))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    boolean containsAll(LongList values) {
+        for (int index = 0; index < values.size(); index++) {
+            if (!contains(values.getLong(index))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Reads the set as an allow list, which restricts nothing while it is empty. */
+    boolean allows(long term) {
+        return size == 0 || contains(term);
+    }
+
+    boolean allowsAny(LongList values) {
+        return size == 0 || containsAny(values);
+    }
+
+    /** Returns the insertion index of {@code term}, or {@link #ABSENT}. */
+    int indexOf(long term) {
+        if ((bloomFilter & (1L << term)) == 0) {
+            return ABSENT;
+        }
+        if (size > MAX_LINEAR_SIZE) {
+            return slots[findSlot(term)];
+        }
+        for (int index = 0; index < size; index++) {
+            if (terms[index] == term) {
+                return index;
+            }
+        }
+        return ABSENT;
+    }
+
+    boolean isEmpty() {
+        return size == 0;
     }
 
     int size() {
@@ -55,5 +113,25 @@ final class TermSet {
 
     long get(int index) {
         return terms[index];
+    }
+
+    private void rebuildTable() {
+        int slotCount = 8 * Integer.highestOneBit(size);
+        if (slots.length < slotCount) {
+            slots = new int[slotCount];
+        }
+        Arrays.fill(slots, 0, slotCount, ABSENT);
+        slotMask = slotCount - 1;
+        for (int index = 0; index < size; index++) {
+            slots[findSlot(terms[index])] = index;
+        }
+    }
+
+    private int findSlot(long term) {
+        int slot = (int) HashCommon.mix(term) & slotMask;
+        while (slots[slot] != ABSENT && terms[slots[slot]] != term) {
+            slot = (slot + 1) & slotMask;
+        }
+        return slot;
     }
 }

@@ -1,355 +1,173 @@
 package com.saltmarsh.openrtb;
 
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.StreamReadConstraints;
-import com.saltmarsh.campaign.JsonErrors;
-import com.saltmarsh.openrtb.Impression.Deal;
-import com.saltmarsh.openrtb.Impression.Size;
-import com.saltmarsh.openrtb.Impression.Video;
-import java.io.IOException;
-import java.math.RoundingMode;
-import java.util.ArrayList;
-import java.util.List;
+import com.saltmarsh.openrtb.JsonCursor.ValueType;
 
 /**
- * Parses an OpenRTB 2.5 or 2.6 bid request in one streaming pass. A field that does not affect the auction is skipped
- * whatever its type, but the whole body must be well-formed JSON.
+ * Parses an OpenRTB 2.5 or 2.6 bid request in one pass without allocation. A field that does not affect the auction is
+ * skipped whatever its type, but the whole body must be well-formed JSON. Not thread-safe.
  */
 public final class BidRequestParser {
-    public static final int MAX_NESTING_DEPTH = 64;
     public static final int MAX_IMPRESSIONS = 128;
     public static final int MAX_ID_LENGTH = 256;
 
     /** The limit on the segments of a request, and on the deals, sizes and durations of an impression. */
     public static final int MAX_LIST_SIZE = 4096;
 
-    private static final String USD = "USD";
+    /** The limit on one {@code durfloors} array, which is searched for each candidate. */
+    public static final int MAX_DURATION_FLOORS = 64;
 
-    /** Shared, so that real requests find the table of field names for which the warm-up compiled the tokenizer. */
-    private static final JsonFactory FACTORY = JsonFactory.builder()
-            .streamReadConstraints(StreamReadConstraints.builder()
-                    .maxNestingDepth(MAX_NESTING_DEPTH)
-                    .build())
-            .build();
+    public static final int MAX_NON_ASCII_DOMAINS = 256;
 
-    private record Device(String country, int type) {}
+    private final JsonCursor json;
+    private final BidRequest request = new BidRequest();
+    private final ValueReader values;
+    private final ImpressionReader impressionReader;
 
-    /** Parses a request. The result holds no reference to {@code body}. */
+    public BidRequestParser() {
+        this(new InPlaceCursor());
+    }
+
+    /** Creates a parser on another JSON implementation, for comparisons. */
+    public BidRequestParser(JsonCursor json) {
+        this.json = json;
+        values = new ValueReader(json, request.elements);
+        impressionReader = new ImpressionReader(values, request);
+    }
+
+    /** Parses a request. The result does not depend on {@code body}, and is valid until the next call. */
     public BidRequest parse(byte[] body, int offset, int length) throws InvalidRequestException {
         if (length >= 2 && body[offset] == 0x1F && body[offset + 1] == (byte) 0x8B) {
-            throw new InvalidRequestException("request: body is gzip data, which needs Content-Encoding: gzip");
+            throw new InvalidRequestException("", "", "body is gzip data, which needs Content-Encoding: gzip");
         }
-        try (JsonParser parser = FACTORY.createParser(body, offset, length)) {
-            return readDocument(parser);
-        } catch (IOException e) {
-            throw new InvalidRequestException("request: malformed JSON: " + e.getMessage());
-        }
+        request.clear();
+        values.resetLimits();
+        json.openDocument(body, offset, length);
+        readRequest();
+        json.closeDocument();
+        request.text = json.getText();
+        return request;
     }
 
-    private static BidRequest readDocument(JsonParser parser) throws IOException, InvalidRequestException {
-        var json = new JsonCursor(parser);
-        try {
-            if (parser.nextToken() == null) {
-                throw json.createError("", "body is empty");
-            }
-            BidRequest request = readRequest(json);
-            if (parser.nextToken() != null) {
-                throw json.createError("", "malformed JSON: data follows the request object");
-            }
-            return request;
-        } catch (JsonProcessingException e) {
-            throw json.createError("", "malformed JSON: " + JsonErrors.describeError(e));
-        }
-    }
-
-    private static BidRequest readRequest(JsonCursor json) throws IOException, InvalidRequestException {
-        String id = "";
-        int tmaxMillis = 0;
-        boolean test = false;
-        boolean allowsUsd = true;
-        var device = new Device("", 0);
-        List<Impression> impressions = List.of();
-        List<String> domains = new ArrayList<>(1);
-        List<String> segments = new ArrayList<>();
-        List<String> blockedCategories = List.of();
-        List<String> blockedAdvertisers = List.of();
-        json.requireObject();
-        while (json.nextField()) {
-            switch (json.getFieldName()) {
-                case "id" -> id = json.readString();
-                case "tmax" -> tmaxMillis = readTmaxMillis(json);
-                case "test" -> test = json.readFlag();
-                case "cur" -> allowsUsd = allowsUsd(readStrings(json));
-                case "imp" -> impressions = readImpressions(json);
-                case "site" -> addIfPresent(readStringField(json, "domain"), domains);
-                case "app" -> addIfPresent(readStringField(json, "bundle"), domains);
-                case "device" -> device = readDevice(json);
-                case "user" -> readUser(json, segments);
-                case "bcat" -> blockedCategories = readStrings(json);
-                case "badv" -> blockedAdvertisers = readStrings(json);
+    private void readRequest() throws InvalidRequestException {
+        json.enterObject();
+        for (Field field; (field = json.nextField()) != null; ) {
+            switch (field) {
+                case ID -> request.id = json.readString();
+                case TMAX -> request.tmaxMillis = readTmaxMillis();
+                case TEST -> request.test = values.readFlag();
+                case CUR -> request.allowsUsd = allowsUsd(values.readStrings());
+                case IMP -> impressionReader.readImpressions();
+                case SITE -> readSite();
+                case APP -> request.appBundle = values.readStringField(Field.BUNDLE);
+                case DEVICE -> readDevice();
+                case USER -> readUser();
+                case REGS -> readRegulations(/* isExtension= */ false);
+                case WSEAT -> request.allowedSeats = values.readStrings();
+                case BSEAT -> request.blockedSeats = values.readStrings();
+                case WLANG -> request.allowedLanguages = values.readStrings();
+                case WLANGB -> request.allowedLanguageTags = values.readStrings();
+                case CATTAX -> request.categoryTaxonomy = values.readInt();
+                case ACAT -> request.allowedCategories = values.readStrings();
+                case BCAT -> request.blockedCategories = values.readStrings();
+                case BADV -> request.blockedAdvertisers = values.readDomains();
+                case BAPP -> request.blockedApps = values.readStrings();
                 default -> json.skipValue();
             }
         }
-        checkId(json, id);
-        if (impressions.isEmpty()) {
+        values.checkId(request.id);
+        if (request.impressions.isEmpty()) {
             throw json.createError("imp", "must have at least one impression");
         }
-        return new BidRequest(
-                id,
-                tmaxMillis,
-                test,
-                allowsUsd,
-                impressions,
-                domains,
-                device.country(),
-                device.type(),
-                segments,
-                blockedCategories,
-                blockedAdvertisers);
     }
 
     /** Truncates a fraction, except that a timeout below 1 ms must not become 0, which means none. */
-    private static int readTmaxMillis(JsonCursor json) throws IOException, InvalidRequestException {
-        long tmaxMicros = json.readThousandths(RoundingMode.DOWN);
+    private int readTmaxMillis() throws InvalidRequestException {
+        long tmaxMicros = json.readDecimal() / JsonCursor.DECIMAL_THOUSANDTH;
         if (tmaxMicros < 0) {
             throw json.createValueError("must not be negative");
         }
         return tmaxMicros == 0 ? 0 : Math.clamp(tmaxMicros / 1000, 1, Integer.MAX_VALUE);
     }
 
-    private static List<Impression> readImpressions(JsonCursor json) throws IOException, InvalidRequestException {
-        List<Impression> impressions = new ArrayList<>(1);
-        json.requireArray();
-        while (json.nextElement()) {
-            checkCapacity(json, impressions, MAX_IMPRESSIONS);
-            Impression impression = readImpression(json);
-            for (Impression previous : impressions) {
-                if (previous.id().equals(impression.id())) {
-                    throw json.createError(
-                            "id", "must be unique within the request, but repeats value=" + previous.id());
-                }
-            }
-            impressions.add(impression);
-        }
-        return impressions;
-    }
-
-    private static Impression readImpression(JsonCursor json) throws IOException, InvalidRequestException {
-        String id = "";
-        long floorMicros = 0;
-        String currency = USD;
-        List<Size> bannerSizes = List.of();
-        Video video = null;
-        boolean privateAuction = false;
-        List<Deal> deals = new ArrayList<>();
-        json.requireObject();
-        while (json.nextField()) {
-            switch (json.getFieldName()) {
-                case "id" -> id = json.readString();
-                case "bidfloor" -> floorMicros = json.readThousandths(RoundingMode.CEILING);
-                case "bidfloorcur" -> currency = json.readString();
-                case "banner" -> bannerSizes = readBanner(json);
-                case "video" -> video = readVideo(json);
-                case "pmp" -> privateAuction = readMarketplace(json, deals);
-                default -> json.skipValue();
-            }
-        }
-        checkId(json, id);
-        return new Impression(id, resolveFloor(floorMicros, currency), bannerSizes, video, privateAuction, deals);
-    }
-
-    private static List<Size> readBanner(JsonCursor json) throws IOException, InvalidRequestException {
-        int width = 0;
-        int height = 0;
-        List<Size> sizes = new ArrayList<>();
-        json.requireObject();
-        while (json.nextField()) {
-            switch (json.getFieldName()) {
-                case "w" -> width = json.readInt();
-                case "h" -> height = json.readInt();
-                case "format" -> readList(json, sizes, BidRequestParser::readSize);
-                default -> json.skipValue();
-            }
-        }
-        if (width > 0 && height > 0) {
-            sizes.add(new Size(width, height));
-        }
-        return sizes;
-    }
-
-    private static Size readSize(JsonCursor json) throws IOException, InvalidRequestException {
-        int width = 0;
-        int height = 0;
-        json.requireObject();
-        while (json.nextField()) {
-            switch (json.getFieldName()) {
-                case "w" -> width = json.readInt();
-                case "h" -> height = json.readInt();
-                default -> json.skipValue();
-            }
-        }
-        return new Size(width, height);
-    }
-
-    private static Video readVideo(JsonCursor json) throws IOException, InvalidRequestException {
-        int minDurationSeconds = 0;
-        int maxDurationSeconds = 0;
-        List<Integer> requiredDurationsSeconds = new ArrayList<>();
-        List<String> mimeTypes = List.of();
-        json.requireObject();
-        while (json.nextField()) {
-            switch (json.getFieldName()) {
-                case "minduration" -> minDurationSeconds = json.readInt();
-                case "maxduration" -> maxDurationSeconds = json.readInt();
-                case "rqddurs" -> readList(json, requiredDurationsSeconds, JsonCursor::readInt);
-                case "mimes" -> mimeTypes = readStrings(json);
-                default -> json.skipValue();
-            }
-        }
-        return new Video(minDurationSeconds, maxDurationSeconds, requiredDurationsSeconds, mimeTypes);
-    }
-
-    /** Appends {@code pmp.deals} to {@code deals}, and returns {@code pmp.private_auction}. */
-    private static boolean readMarketplace(JsonCursor json, List<Deal> deals)
-            throws IOException, InvalidRequestException {
-        boolean privateAuction = false;
-        json.requireObject();
-        while (json.nextField()) {
-            switch (json.getFieldName()) {
-                case "private_auction" -> privateAuction = json.readFlag();
-                case "deals" -> readList(json, deals, BidRequestParser::readDeal);
-                default -> json.skipValue();
-            }
-        }
-        return privateAuction;
-    }
-
-    private static Deal readDeal(JsonCursor json) throws IOException, InvalidRequestException {
-        String id = "";
-        long floorMicros = 0;
-        String currency = USD;
-        json.requireObject();
-        while (json.nextField()) {
-            switch (json.getFieldName()) {
-                case "id" -> id = json.readString();
-                case "bidfloor" -> floorMicros = json.readThousandths(RoundingMode.CEILING);
-                case "bidfloorcur" -> currency = json.readString();
-                default -> json.skipValue();
-            }
-        }
-        return new Deal(id, resolveFloor(floorMicros, currency));
-    }
-
-    private static Device readDevice(JsonCursor json) throws IOException, InvalidRequestException {
-        String country = "";
-        int type = 0;
-        json.requireObject();
-        while (json.nextField()) {
-            switch (json.getFieldName()) {
-                case "geo" -> country = readStringField(json, "country");
-                case "devicetype" -> type = json.readEnumCode();
-                default -> json.skipValue();
-            }
-        }
-        return new Device(country, type);
-    }
-
-    /** Appends every {@code user.data[].segment[].id} to {@code segments}. */
-    private static void readUser(JsonCursor json, List<String> segments) throws IOException, InvalidRequestException {
-        json.requireObject();
-        while (findField(json, "data")) {
-            json.requireArray();
-            while (json.nextElement()) {
-                json.requireObject();
-                while (findField(json, "segment")) {
-                    readList(json, segments, segment -> readStringField(segment, "id"));
-                }
-            }
-        }
-    }
-
-    /** Reads one field of an object, and skips the others. */
-    private static String readStringField(JsonCursor json, String name) throws IOException, InvalidRequestException {
-        String value = "";
-        json.requireObject();
-        while (findField(json, name)) {
-            value = json.readString();
-        }
-        return value;
-    }
-
-    private static boolean findField(JsonCursor json, String name) throws IOException {
-        while (json.nextField()) {
-            if (json.getFieldName().equals(name)) {
+    private boolean allowsUsd(long currencies) {
+        for (int index = Spans.getStart(currencies); index < Spans.getEnd(currencies); index++) {
+            if (values.isUsd(request.getElement(index))) {
                 return true;
             }
-            json.skipValue();
+        }
+        return currencies == Spans.EMPTY;
+    }
+
+    private void readSite() throws InvalidRequestException {
+        json.enterObject();
+        for (Field field; (field = json.nextField()) != null; ) {
+            switch (field) {
+                case DOMAIN -> request.siteDomain = json.readString();
+                case PAGE -> request.sitePage = values.readLenientString();
+                default -> json.skipValue();
+            }
+        }
+    }
+
+    private void readDevice() throws InvalidRequestException {
+        json.enterObject();
+        for (Field field; (field = json.nextField()) != null; ) {
+            switch (field) {
+                case GEO -> request.country = values.readStringField(Field.COUNTRY);
+                case DEVICETYPE -> request.deviceType = values.readEnumCode();
+                case JS -> request.supportsScripts = values.readLenientFlag();
+                case LMT, DNT -> request.allowsSegments &= !values.readLenientFlag();
+                default -> json.skipValue();
+            }
+        }
+    }
+
+    /** Reads every {@code user.data[].segment[].id}. */
+    private void readUser() throws InvalidRequestException {
+        int start = request.elements.size();
+        json.enterObject();
+        while (values.findField(Field.DATA)) {
+            json.enterArray();
+            while (json.nextElement()) {
+                json.enterObject();
+                while (values.findField(Field.SEGMENT)) {
+                    request.segments =
+                            values.extendList(start, MAX_LIST_SIZE, reader -> reader.readStringField(Field.ID));
+                }
+            }
+        }
+    }
+
+    /** Reads {@code regs}, or {@code regs.ext}, where OpenRTB 2.5 has the same signals. */
+    private void readRegulations(boolean isExtension) throws InvalidRequestException {
+        json.enterObject();
+        for (Field field; (field = json.nextField()) != null; ) {
+            switch (field) {
+                case COPPA, GDPR -> request.allowsSegments &= !values.readLenientFlag();
+                case US_PRIVACY -> request.allowsSegments &= !hasOptOut(values.readLenientString());
+                case GPP_SID -> request.allowsSegments &= !hasApplicableSection(values.readEnumCodes());
+                default -> {
+                    if (field == Field.EXT && !isExtension && json.peekType() == ValueType.OBJECT) {
+                        readRegulations(/* isExtension= */ true);
+                    } else {
+                        json.skipValue();
+                    }
+                }
+            }
+        }
+    }
+
+    /** The third character of a US Privacy string is Y if the user has opted out of the sale of personal data. */
+    private boolean hasOptOut(long usPrivacy) {
+        return Spans.getLength(usPrivacy) > 2 && (json.getText()[Spans.getStart(usPrivacy) + 2] | 0x20) == 'y';
+    }
+
+    private boolean hasApplicableSection(long sectionIds) {
+        for (int index = Spans.getStart(sectionIds); index < Spans.getEnd(sectionIds); index++) {
+            if (request.getElement(index) > 0) {
+                return true;
+            }
         }
         return false;
-    }
-
-    /** Reads an array of strings, or a single string that stands for one. */
-    private static List<String> readStrings(JsonCursor json) throws IOException, InvalidRequestException {
-        List<String> values = new ArrayList<>();
-        if (json.isArray()) {
-            while (json.nextElement()) {
-                addIfPresent(json.readString(), values);
-            }
-        } else {
-            addIfPresent(json.readString(), values);
-        }
-        return values;
-    }
-
-    private static <T> void readList(JsonCursor json, List<T> elements, ElementReader<T> reader)
-            throws IOException, InvalidRequestException {
-        json.requireArray();
-        while (json.nextElement()) {
-            checkCapacity(json, elements, MAX_LIST_SIZE);
-            elements.add(reader.readElement(json));
-        }
-    }
-
-    private static void addIfPresent(String value, List<String> values) {
-        if (!value.isEmpty()) {
-            values.add(value);
-        }
-    }
-
-    private static boolean allowsUsd(List<String> currencies) {
-        for (String currency : currencies) {
-            if (currency.equalsIgnoreCase(USD)) {
-                return true;
-            }
-        }
-        return currencies.isEmpty();
-    }
-
-    private static long resolveFloor(long floorMicros, String currency) {
-        if (floorMicros <= 0) {
-            return 0;
-        }
-        return currency.isEmpty() || currency.equalsIgnoreCase(USD) ? floorMicros : Impression.UNREACHABLE_FLOOR;
-    }
-
-    private static void checkId(JsonCursor json, String id) throws InvalidRequestException {
-        if (id.isEmpty()) {
-            throw json.createError("id", "is required");
-        }
-        if (id.length() > MAX_ID_LENGTH) {
-            throw json.createError("id", "length=%d must be at most %d".formatted(id.length(), MAX_ID_LENGTH));
-        }
-    }
-
-    private static void checkCapacity(JsonCursor json, List<?> elements, int maxSize) throws InvalidRequestException {
-        if (elements.size() >= maxSize) {
-            throw json.createError("", "exceeds the limit of %d elements".formatted(maxSize));
-        }
-    }
-
-    private interface ElementReader<T> {
-        T readElement(JsonCursor json) throws IOException, InvalidRequestException;
     }
 }

@@ -2,11 +2,15 @@ package com.saltmarsh.openrtb;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Renders OpenRTB bid responses into a reused buffer: {@link #begin}, {@link #addBid} for each bid, {@link #end}. */
 public final class BidResponseWriter {
     private static final byte[] RESPONSE_START = encodeText("{\"id\":");
-    private static final byte[] BIDS_START = encodeText(",\"cur\":\"USD\",\"seatbid\":[{\"bid\":[");
+    private static final byte[] SEATS_START = encodeText(",\"cur\":\"USD\",\"seatbid\":[{");
+    private static final byte[] SEAT = encodeText("\"seat\":");
+    private static final byte[] BIDS_START = encodeText("\"bid\":[");
+    private static final byte[] SEAT_SEPARATOR = encodeText("]},{");
     private static final byte[] BID_START = encodeText("{\"id\":");
     private static final byte[] IMPRESSION_ID = encodeText(",\"impid\":");
     private static final byte[] PRICE = encodeText(",\"price\":");
@@ -16,26 +20,29 @@ public final class BidResponseWriter {
 
     private byte[] buffer = new byte[2048];
     private int size;
-    private boolean hasBid;
+
+    /** Null before the first bid. */
+    private @Nullable String currentSeat;
 
     /** Discards the previous response, and starts one for {@code requestId}. */
     public void begin(String requestId) {
         size = 0;
-        hasBid = false;
+        currentSeat = null;
         writeBytes(RESPONSE_START);
         writeString(requestId);
-        writeBytes(BIDS_START);
+        writeBytes(SEATS_START);
     }
 
-    /** Adds one bid. {@code dealId} is empty for the open auction. */
+    /** Adds one bid. {@code dealId} is empty for the open auction. Consecutive bids of a seat share a {@code seatbid}. */
     public void addBid(String bidId, String impressionId, long priceMicros, String dealId, CreativeTemplate creative) {
         if (priceMicros < 0) {
             throw new IllegalArgumentException("priceMicros=%d must not be negative".formatted(priceMicros));
         }
-        if (hasBid) {
+        if (creative.getSeat().equals(currentSeat)) {
             writeByte(',');
+        } else {
+            startSeat(creative.getSeat());
         }
-        hasBid = true;
         writeBytes(BID_START);
         writeString(bidId);
         writeBytes(IMPRESSION_ID);
@@ -51,6 +58,9 @@ public final class BidResponseWriter {
     }
 
     public void end() {
+        if (currentSeat == null) {
+            startSeat("");
+        }
         writeBytes(RESPONSE_END);
     }
 
@@ -61,6 +71,19 @@ public final class BidResponseWriter {
 
     public int size() {
         return size;
+    }
+
+    private void startSeat(String seat) {
+        if (currentSeat != null) {
+            writeBytes(SEAT_SEPARATOR);
+        }
+        currentSeat = seat;
+        if (!seat.isEmpty()) {
+            writeBytes(SEAT);
+            writeString(seat);
+            writeByte(',');
+        }
+        writeBytes(BIDS_START);
     }
 
     private void writeCpm(long priceMicros) {

@@ -2,12 +2,16 @@ package com.saltmarsh.auction;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.saltmarsh.auction.BruteForceMatcher.Deal;
+import com.saltmarsh.auction.BruteForceMatcher.Impression;
 import com.saltmarsh.auction.BruteForceMatcher.Match;
+import com.saltmarsh.auction.BruteForceMatcher.Request;
+import com.saltmarsh.auction.BruteForceMatcher.Size;
+import com.saltmarsh.auction.BruteForceMatcher.Video;
 import com.saltmarsh.campaign.Campaign;
 import com.saltmarsh.campaign.Creative;
 import com.saltmarsh.campaign.Targeting;
-import com.saltmarsh.openrtb.BidRequest;
-import com.saltmarsh.openrtb.Impression;
+import com.saltmarsh.openrtb.TestRequests;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -61,7 +65,7 @@ class CampaignIndexPropertyTest {
     }
 
     private void checkRandomRequest(CampaignIndex index, Campaign[] campaigns, BitSet exhausted) {
-        BidRequest request = drawRequest();
+        Request request = drawRequest();
         Instant now = Instant.ofEpochMilli(random.nextInt(10));
         List<Match> eligible = new ArrayList<>();
         for (int campaignIndex = 0; campaignIndex < campaigns.length; campaignIndex++) {
@@ -72,7 +76,8 @@ class CampaignIndexPropertyTest {
                 .filter(match -> !exhausted.get(match.campaignIndex()))
                 .toList();
 
-        MatchCursor cursor = index.match(request, 0, now.toEpochMilli());
+        index.loadRequest(TestRequests.parseRequest(request.formatJson()), now.toEpochMilli());
+        MatchCursor cursor = index.match(0);
         List<Match> actual = new ArrayList<>();
         while (cursor.next()) {
             actual.add(
@@ -124,25 +129,21 @@ class CampaignIndexPropertyTest {
                 drawList(2, () -> drawElement(CATEGORIES)));
     }
 
-    private BidRequest drawRequest() {
-        var video = new Impression.Video(
+    private Request drawRequest() {
+        var video = new Video(
                 random.nextInt(3),
                 random.nextInt(5),
                 drawList(2, () -> drawElement(NUMBERS)),
                 drawList(2, () -> drawElement(MIME_TYPES)));
         var impression = new Impression(
-                "1",
                 drawFloorMicros(),
-                drawList(4, () -> new Impression.Size(drawElement(NUMBERS), 1)),
+                drawList(4, () -> new Size(drawElement(NUMBERS), 1)),
                 random.nextBoolean() ? video : null,
                 random.nextInt(4) == 0,
-                drawList(4, () -> new Impression.Deal(drawElement(DEALS), drawFloorMicros())));
-        return new BidRequest(
-                "request",
-                0,
-                false,
+                drawList(4, () -> new Deal(drawElement(DEALS), drawFloorMicros())));
+        return new Request(
                 random.nextInt(20) > 0,
-                List.of(impression),
+                impression,
                 drawList(2, () -> drawElement(DOMAINS)),
                 random.nextInt(5) == 0 ? "" : drawElement(COUNTRIES),
                 random.nextInt(5),
@@ -152,9 +153,7 @@ class CampaignIndexPropertyTest {
     }
 
     private long drawFloorMicros() {
-        return random.nextInt(20) == 0
-                ? Impression.UNREACHABLE_FLOOR
-                : Math.max(0, random.nextInt(-priceRange, 2 * priceRange + 1));
+        return random.nextInt(20) == 0 ? Long.MAX_VALUE : Math.max(0, random.nextInt(-priceRange, 2 * priceRange + 1));
     }
 
     private <T> List<T> drawTargets(List<T> values) {

@@ -19,6 +19,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ExchangeSamplesTest {
     private static final Path SAMPLE_DIRECTORY = Path.of("../../shared/openrtb-samples");
 
+    private static final String VAST_MARKUP =
+            "<VAST version='2.0'><Ad><InLine><Creatives><Creative><Linear/></Creative></Creatives></InLine></Ad></VAST>";
+
     private record Buyer(String id, long priceMicros, String targeting) {}
 
     private static final List<Buyer> BUYERS = List.of(
@@ -38,33 +41,33 @@ class ExchangeSamplesTest {
             iab-openrtb-2.6/6.2.2-expandable-creative.json  | any 300x250 100
             iab-openrtb-2.6/6.2.3-mobile.json               | any 728x90 500
             iab-openrtb-2.6/6.2.4-video.json                | segment video 300
-            iab-openrtb-2.6/6.2.5-pmp-direct-deal.json      | deal 300x250 2000
+            iab-openrtb-2.6/6.2.5-pmp-direct-deal.json      | no-match
             prebid-server/all-ext.json                      | any 300x250 100
             prebid-server/device-sua.json                   | any 300x250 100
             prebid-server/dooh.json                         | no-match
             prebid-server/interstitial-no-size.json         | no-match
             prebid-server/ortb-2.5-to-2.6-upconvert.json    | any 300x600 100
-            prebid-server/ortb-2.6-to-2.5-downconvert.json  | any 300x600 100
+            prebid-server/ortb-2.6-to-2.5-downconvert.json  | no-match
             prebid-server/preferred-media-type.json         | any 300x250 100
             prebid-server/simple.json                       | any 300x250 100
             prebid-server/skadn.json                        | any 300x600 100
             prebid-server/source-schain.json                | any 300x250 100
-            rtbkit/BidSwitchAdX.json                        | country 300x250 200
+            rtbkit/BidSwitchAdX.json                        | no-match
             rtbkit/BidSwitchPrivateDeal.json                | any 300x250 100
             rtbkit/BidSwitchVideoAd.json                    | any video 100
-            rtbkit/casale_bid_request.json                  | any 300x250 100
+            rtbkit/casale_bid_request.json                  | no-match
             rtbkit/gumgum_bid_request.json                  | any 728x90 130
             rtbkit/mopub_bid_request.json                   | any 300x250 650
             rtbkit/nexage_bid_request.json                  | any 300x250 100
             rtbkit/openrtb1_req.json                        | imp[0].id: is required
             rtbkit/openrtb_2_2_req_imp.json                 | any 100x123 151
             rtbkit/openrtb_2_2_req_video.json               | no-match
-            rtbkit/openrtb_wseat_req.json                   | any 100x123 151
+            rtbkit/openrtb_wseat_req.json                   | no-match
             rtbkit/rubicon_banner1.json                     | country 300x250 200
             rtbkit/rubicon_banner3.json                     | app 320x50 400
             rtbkit/rubicon_desktop.json                     | no-match
             rtbkit/rubicon_mobile_app.json                  | no-match
-            rtbkit/smaato_bid_request.json                  | any 320x50 100
+            rtbkit/smaato_bid_request.json                  | no-match
             """)
     void givesTheExpectedResult(String fileName, String expected) throws IOException {
         assumeTrue(Files.isDirectory(SAMPLE_DIRECTORY));
@@ -80,9 +83,11 @@ class ExchangeSamplesTest {
         } catch (InvalidRequestException e) {
             return e.getMessage();
         }
+        CampaignIndex campaignIndex = createIndex();
+        campaignIndex.loadRequest(request, 0);
         var results = new StringJoiner(", ");
         for (int index = 0; index < request.impressions().size(); index++) {
-            results.add(describeWinner(createIndex().match(request, index, 0)));
+            results.add(describeWinner(campaignIndex.match(index)));
         }
         return request.test() ? "test" : results.toString();
     }
@@ -110,9 +115,9 @@ class ExchangeSamplesTest {
                       {"id": "2", "markup": "m", "width": 728, "height": 90},
                       {"id": "3", "markup": "m", "width": 320, "height": 50},
                       {"id": "4", "markup": "m", "width": 100, "height": 123},
-                      {"id": "5", "markup": "m", "format": "video", "duration_seconds": 30, "mime_type": "video/mp4"}]}
+                      {"id": "5", "markup": "%s", "format": "video", "duration_seconds": 30, "mime_type": "video/mp4"}]}
                     """.formatted(
-                            buyer.id(), buyer.priceMicros(), buyer.targeting())));
+                            buyer.id(), buyer.priceMicros(), buyer.targeting(), VAST_MARKUP)));
         }
         return index;
     }

@@ -6,7 +6,7 @@ import com.saltmarsh.campaign.Campaign;
 import com.saltmarsh.campaign.Creative;
 import com.saltmarsh.campaign.Targeting;
 import com.saltmarsh.openrtb.BidRequest;
-import com.saltmarsh.openrtb.Impression;
+import com.saltmarsh.openrtb.TestRequests;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -59,13 +59,15 @@ class TieBreakingTest {
                             targeting,
                             List.of(creative)));
         }
-        var impression =
-                new Impression("1", tiedByFloor ? 1000 : 0, List.of(new Impression.Size(1, 1)), null, false, List.of());
-        var request = new BidRequest(
-                "r", 0, false, true, List.of(impression), List.of(), "", 0, segments, List.of("IAB0"), List.of());
+        BidRequest request = TestRequests.parseRequest("""
+                {'id': 'r', 'imp': [{'id': '1', 'bidfloor': %d, 'banner': {'w': 1, 'h': 1}}], 'bcat': ['IAB0'],
+                 'user': {'data': [{'segment': %s}]}}""".formatted(
+                        tiedByFloor ? 1 : 0,
+                        segments.stream().map("{'id': '%s'}"::formatted).toList()));
         List<Integer> winners = new ArrayList<>();
         for (int auction = 0; auction < auctionCount; auction++) {
-            MatchCursor cursor = index.match(request, 0, 0);
+            index.loadRequest(request, 0);
+            MatchCursor cursor = index.match(0);
             assertThat(cursor.next()).isTrue();
             winners.add(cursor.campaignIndex());
         }

@@ -37,7 +37,8 @@ public final class ReferenceAuction {
     public Result runAuction(byte[] json, long epochMillis, IntToLongFunction withheldMicros)
             throws InvalidRequestException {
         BidRequest request = parser.parse(json, 0, json.length);
-        MatchCursor cursor = index.match(request, 0, epochMillis);
+        index.loadRequest(request, epochMillis);
+        MatchCursor cursor = index.match(0);
         RequestOutcome outcome = RequestOutcome.NO_MATCH;
         while (cursor.next()) {
             int candidate = cursor.campaignIndex();

@@ -1,9 +1,12 @@
 package com.saltmarsh.openrtb;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -26,34 +29,77 @@ class BidRequestParserTest {
                           'video': {'mimes': ['video/mp4'], 'minduration': '5', 'maxduration': 30, 'rqddurs': ['15']},
                           'pmp': {'private_auction': true, 'deals': [{'id': 77, 'bidfloor': 2}]}}]}""");
 
-        var impression = new Impression(
-                "1",
-                500,
-                List.of(new Impression.Size(1, 2), new Impression.Size(300, 250)),
-                new Impression.Video(5, 30, List.of(15), List.of("video/mp4")),
-                true,
-                List.of(new Impression.Deal("77", 2000)));
-        assertThat(request)
-                .isEqualTo(new BidRequest(
-                        "12345678901234567890",
-                        120,
-                        true,
-                        true,
-                        List.of(impression),
-                        List.of("628677149"),
-                        "us",
-                        4,
-                        List.of("5", "x"),
-                        List.of("7"),
-                        List.of("a.com")));
+        assertThat(request.id()).isEqualTo("12345678901234567890");
+        assertThat(request.tmaxMillis()).isEqualTo(120);
+        assertThat(List.of(request.test(), request.allowsUsd)).containsOnly(true);
+        assertThat(request.decodeString(request.appBundle)).isEqualTo("628677149");
+        assertThat(request.decodeString(request.country)).isEqualTo("us");
+        assertThat(request.deviceType).isEqualTo(4);
+        assertThat(listStrings(request, request.segments)).containsExactly("5", "x");
+        assertThat(listStrings(request, request.blockedCategories)).containsExactly("7");
+        assertThat(listStrings(request, request.blockedAdvertisers)).containsExactly("a.com");
+        assertThat(request.impressions()).hasSize(1);
+        Impression impression = request.impressions().getFirst();
+        assertThat(impression.id()).isEqualTo("1");
+        assertThat(impression.floors.floorMicros).isEqualTo(500);
+        assertThat(List.of(impression.banner.width, impression.banner.height)).containsExactly(300, 250);
+        assertThat(listElements(request, impression.banner.formats)).containsExactly(Impression.Banner.packSize(1, 2));
+        assertThat(impression.video.minDurationSeconds).isEqualTo(5);
+        assertThat(impression.video.maxDurationSeconds).isEqualTo(30);
+        assertThat(listElements(request, impression.video.requiredDurationsSeconds))
+                .containsExactly(15L);
+        assertThat(listStrings(request, impression.video.mimeTypes)).containsExactly("video/mp4");
+        assertThat(impression.isPrivateAuction).isTrue();
+        assertThat(Spans.getLength(impression.deals)).isOne();
+        assertThat(request.decodeString(request.getDeal(0).id)).isEqualTo("77");
+        assertThat(request.getDeal(0).floors.floorMicros).isEqualTo(2000);
+    }
+
+    @Test
+    void decodesEscapesInNamesAndValues() throws Exception {
+        BidRequest request = parseRequest(createRequest("'\\u0069d': 'é\\/\\n\\u20ac\\ud83d\\ude00😀\\ud83d.'"));
+
+        assertThat(request.id()).isEqualTo("é/\n€😀😀?.");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"80, false", "ff, false", "c3, false", "e282, false", "c080, true", "eda0bd, true", "f4908080, true"})
+    void refusesInvalidUtf8InFieldsThatItReads(String hexBytes, boolean isAcceptedWhenSkipped) {
+        String text = new String(HexFormat.of().parseHex(hexBytes), ISO_8859_1);
+        byte[] readBody =
+                createRequest("'id': '" + text + "'").replace('\'', '"').getBytes(ISO_8859_1);
+        byte[] skippedBody =
+                createRequest("'ua': '" + text + "'").replace('\'', '"').getBytes(ISO_8859_1);
+
+        assertThatThrownBy(() -> parser.parse(readBody, 0, readBody.length))
+                .hasMessageStartingWith("id: malformed JSON: invalid UTF-8");
+        assertThat(catchThrowable(() -> parser.parse(skippedBody, 0, skippedBody.length)) == null)
+                .isEqualTo(isAcceptedWhenSkipped);
+    }
+
+    @Test
+    void usesTheLastValueOfRepeatedKeyButNeverDropsPrivacySignal() throws Exception {
+        BidRequest request = parseRequest(createRequest(
+                "'id': 'last', 'id': null, 'imp': [{'id': '2'}], 'regs': {'coppa': 1}, 'regs': {'coppa': 0}"));
+
+        assertThat(request.id()).isEqualTo("last");
+        assertThat(request.impressions()).extracting(Impression::id).containsExactly("2");
+        assertThat(request.allowsSegments).isFalse();
+    }
+
+    @Test
+    void locatesSyntaxError() {
+        assertRefused(
+                createRequest("'id': '\\'[',\n'ext': {'a': [1, {'b': tru}]}"),
+                "ext.a[1].b: malformed JSON: expected a value (line 2, column 24)");
     }
 
     @Test
     void ignoresNullsUnknownFieldsAndUnknownEnumValues() throws Exception {
-        assertThat(parseRequest("""
+        assertEquivalent(createRequest("'at': 1"), """
                 {'id': 'r', 'tmax': null, 'site': null, 'cur': [null], 'bcat': null, 'ext': {'id': 'x', 'imp': [1]},
                  'device': {'devicetype': 'phone', 'geo': null}, 'user': {'data': [null, {'segment': null}]},
-                 'imp': [null, {'id': '1', 'bidfloor': '', 'native': '{}', 'banner': {'w': null, 'battr': [999]}}]}""")).isEqualTo(parseRequest(createRequest("'at': 1")));
+                 'imp': [null, {'id': '1', 'bidfloor': '', 'native': '{}', 'banner': {'w': null, 'expdir': [999]}}]}""");
     }
 
     @ParameterizedTest
@@ -73,7 +119,7 @@ class BidRequestParserTest {
     void roundsFloorUpWithoutFloatingPoint(String floor, long expectedMicros) throws Exception {
         for (String value : List.of(floor, "'" + floor + "'")) {
             BidRequest request = parseRequest("{'id': 'r', 'imp': [{'id': '1', 'bidfloor': " + value + "}]}");
-            assertThat(request.impressions().getFirst().floorMicros()).isEqualTo(expectedMicros);
+            assertThat(request.impressions().getFirst().floors.floorMicros).isEqualTo(expectedMicros);
         }
     }
 
@@ -91,10 +137,10 @@ class BidRequestParserTest {
                   {'id': 'c', 'bidfloor': 0, 'bidfloorcur': 'EUR'}, {'id': 'd', 'bidfloor': 1, 'bidfloorcur': 'EUR'}]}}]}""");
 
         Impression impression = request.impressions().getFirst();
-        assertThat(request.allowsUsd()).isFalse();
-        assertThat(impression.floorMicros()).isEqualTo(Impression.UNREACHABLE_FLOOR);
-        assertThat(impression.deals())
-                .extracting(Impression.Deal::floorMicros)
+        assertThat(request.allowsUsd).isFalse();
+        assertThat(impression.floors.floorMicros).isEqualTo(Impression.UNREACHABLE_FLOOR);
+        assertThat(request.deals)
+                .extracting(deal -> deal.floors.floorMicros)
                 .containsExactly(1000L, 1000L, 0L, Impression.UNREACHABLE_FLOOR);
     }
 
@@ -130,9 +176,8 @@ class BidRequestParserTest {
     void readsEmptyArrayAsEmptyObject() throws Exception {
         String json =
                 "{'site': {}, 'device': {'geo': {}, 'devicetype': 4}, 'user': {'data': [{}]}, 'id': 'r', 'imp': [{'pmp': {}, 'banner': {}, 'id': '1'}]}";
-        assertThat(parseRequest(json.replace("{}", "[]"))).isEqualTo(parseRequest(json));
-        assertThat(parseRequest(createRequest("'device': [], 'tmax': 7")))
-                .isEqualTo(parseRequest(createRequest("'tmax': 7")));
+        assertEquivalent(json, json.replace("{}", "[]"));
+        assertEquivalent(createRequest("'tmax': 7"), createRequest("'device': [], 'tmax': 7"));
         assertRefused(createRequest("'device': [{}]"), "device: must be an object");
     }
 
@@ -144,6 +189,10 @@ class BidRequestParserTest {
         assertRefused(createRequest("'id': '" + "x".repeat(257) + "'"), "id: length=257 must be at most 256");
         assertRefused(
                 createRequest("'user': {'data': [{'segment': [" + "{},".repeat(4096) + "{}]}]}"), "limit of 4096");
+        assertRefused(
+                createRequest("'imp': [{'video': {'durfloors': [" + "{},".repeat(64) + "{}]}}]"),
+                "imp[0].video.durfloors[64]: exceeds the limit of 64");
+        assertRefused(createRequest("'badv': [" + "'é.fr',".repeat(256) + "'é.fr']"), "badv: exceeds the limit of 256");
     }
 
     @Test
@@ -160,6 +209,27 @@ class BidRequestParserTest {
         return IntStream.range(0, count)
                 .mapToObj("{'id': %d}"::formatted)
                 .collect(Collectors.joining(",", "{'id': 'r', 'imp': [", "]}"));
+    }
+
+    private static List<Long> listElements(BidRequest request, long list) {
+        return request.elements.subList(Spans.getStart(list), Spans.getEnd(list));
+    }
+
+    private static List<String> listStrings(BidRequest request, long list) {
+        return listElements(request, list).stream().map(request::decodeString).toList();
+    }
+
+    /** Compares two requests whose only strings are ids. */
+    private void assertEquivalent(String expectedJson, String json) throws InvalidRequestException {
+        BidRequest expected = TestRequests.parseRequest(expectedJson);
+        BidRequest actual = parseRequest(json);
+        assertThat(actual)
+                .usingRecursiveComparison()
+                .ignoringFields("text", "id", "impressions.id", "impressions.request")
+                .isEqualTo(expected);
+        assertThat(actual.id()).isEqualTo(expected.id());
+        assertThat(actual.impressions().getFirst().id())
+                .isEqualTo(expected.impressions().getFirst().id());
     }
 
     private void assertRefused(String json, String expectedMessage) {

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.saltmarsh.campaign.Campaign;
+import com.saltmarsh.campaign.CampaignJson;
 import com.saltmarsh.campaign.CampaignValidator;
 import com.saltmarsh.campaign.Creative;
 import com.saltmarsh.campaign.Targeting;
@@ -14,6 +15,7 @@ import java.math.BigDecimal;
 import java.util.List;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.Provide;
@@ -46,14 +48,46 @@ class BidResponseWriterTest {
         JsonNode response = MAPPER.readTree(writer.array(), 0, writer.size());
         JsonNode bid = response.at("/seatbid/0/bid/0");
         assertThat(response.get("id").textValue()).isEqualTo(text);
-        for (String pointer : List.of("/id", "/impid", "/dealid", "/cid", "/crid", "/adomain/0", "/cat/0")) {
+        for (String pointer : List.of("/id", "/impid", "/dealid", "/cid", "/crid", "/cat/0")) {
             assertThat(bid.at(pointer).textValue()).as(pointer).isEqualTo(text);
         }
+        assertThat(bid.at("/adomain/0").asText()).isEqualTo(creative.getAdvertiserHost());
         assertThat(bid.get("adm").textValue()).isEqualTo(creative.markup());
         assertThat(bid.get("price").decimalValue()).isEqualByComparingTo(BigDecimal.valueOf(priceMicros, 3));
         assertThat(response.at("/seatbid/0/bid/1").toString())
                 .contains("\"price\":2.5,")
                 .doesNotContain("dealid");
+    }
+
+    @Example
+    void writesDeclaredFieldsAndOneSeatBidPerSeat() throws IOException {
+        String json = """
+                {"id": "c", "advertiser_id": "acme", "budget_micros": 1, "bid_price_micros": 1, "seat": "%s",
+                 "creatives": [
+                  {"id": "b", "width": 1, "height": 2, "markup": "m", "advertiser_domain": "https://Acme.example/sale",
+                   "categories": ["483"], "category_taxonomy": 6, "attributes": [1, 2], "api_frameworks": [5],
+                   "language": "en", "app_bundle": "com.acme"},
+                  {"id": "v", "format": "video", "duration_seconds": 15, "mime_type": "video/mp4", "language": "pt-BR",
+                   "markup": "<VAST version='3.0'><Ad><InLine><Linear skipoffset='00:00:05'/></InLine></Ad></VAST>"}]}""";
+        Campaign seated = CampaignJson.parse(json.formatted("agency"));
+
+        writer.begin("r");
+        writer.addBid("a", "1", 1, "", CreativeTemplate.of(seated, 0));
+        writer.addBid("b", "2", 1, "", CreativeTemplate.of(seated, 1));
+        writer.addBid("c", "3", 1, "", CreativeTemplate.of(CampaignJson.parse(json.formatted("")), 0));
+        writer.end();
+
+        JsonNode seatBids = MAPPER.readTree(writer.array(), 0, writer.size()).get("seatbid");
+        assertThat(seatBids)
+                .extracting(seatBid -> seatBid.path("seat").textValue())
+                .containsExactly("agency", null);
+        assertThat(seatBids.at("/0/bid/0")).isEqualTo(MAPPER.readTree("""
+                {"id": "a", "impid": "1", "price": 0.001, "cid": "c", "crid": "b", "adm": "m",
+                 "adomain": ["acme.example"], "cat": ["483"], "cattax": 6, "attr": [1, 2], "apis": [5], "api": 5,
+                 "language": "en", "bundle": "com.acme", "mtype": 1, "w": 1, "h": 2}"""));
+        assertThat(seatBids.at("/0/bid/1").toString())
+                .contains("\"attr\":[16]", "\"langb\":\"pt-BR\"", "\"protocol\":3", "\"dur\":15");
+        assertThat(seatBids.at("/1/bid/0/id").textValue()).isEqualTo("c");
     }
 
     @Provide

@@ -12,6 +12,7 @@ import com.saltmarsh.load.workload.WorkloadSpec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.IntStream;
 
 /** Fuzz target: a body is refused with a header-safe message, or gets well-formed bids within their price limits. */
 public final class RequestFuzzer {
@@ -38,16 +39,24 @@ public final class RequestFuzzer {
         }
     }
 
+    private static boolean hasFixedPriceDeal(BidRequest request, int impressionIndex) {
+        long deals = request.impressions().get(impressionIndex).deals;
+        return IntStream.range(Spans.getStart(deals), Spans.getEnd(deals))
+                .anyMatch(index -> request.getDeal(index).isFixedPrice);
+    }
+
     private static void checkResponse(BidRequest request) throws IOException {
         var writer = new BidResponseWriter();
         int bidCount = 0;
+        INDEX.loadRequest(request, 0);
         writer.begin(request.id());
         for (int index = 0; index < request.impressions().size(); index++) {
-            MatchCursor cursor = INDEX.match(request, index, 0);
+            MatchCursor cursor = INDEX.match(index);
             if (cursor.next()) {
                 Campaign campaign = WORKLOAD.getCampaigns().get(cursor.campaignIndex());
                 long priceMicros = cursor.priceMicros();
-                assertTrue(priceMicros >= campaign.bidPriceMicros() && priceMicros <= campaign.maxBidPriceMicros());
+                assertTrue(priceMicros > 0 && priceMicros <= campaign.maxBidPriceMicros());
+                assertTrue(priceMicros >= campaign.bidPriceMicros() || hasFixedPriceDeal(request, index));
                 writer.addBid(
                         "bid",
                         request.impressions().get(index).id(),

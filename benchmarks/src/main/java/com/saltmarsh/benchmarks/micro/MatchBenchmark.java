@@ -106,7 +106,8 @@ public class MatchBenchmark {
     }
 
     private long sumPrices(BidRequest request, int maxCandidateCount) {
-        MatchCursor cursor = index.match(request, 0, EPOCH_MILLIS);
+        index.loadRequest(request, EPOCH_MILLIS);
+        MatchCursor cursor = index.match(0);
         long totalMicros = 0;
         for (int count = 0; count < maxCandidateCount && cursor.next(); count++) {
             totalMicros += cursor.priceMicros();

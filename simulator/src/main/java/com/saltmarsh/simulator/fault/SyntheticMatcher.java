@@ -5,20 +5,20 @@ import com.saltmarsh.campaign.Creative;
 import com.saltmarsh.campaign.Targeting;
 import com.saltmarsh.openrtb.BidRequest;
 import com.saltmarsh.openrtb.BidRequestParser;
-import com.saltmarsh.openrtb.Impression;
 import com.saltmarsh.openrtb.InvalidRequestException;
 import com.saltmarsh.protocol.bidder.Matcher;
 import com.saltmarsh.protocol.model.CampaignDefinition;
 import com.saltmarsh.protocol.model.Candidate;
 import com.saltmarsh.protocol.model.CatalogEntry;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A cheap matcher for up to 32 campaigns, whose requests list the campaigns that they match. */
@@ -30,6 +30,10 @@ public final class SyntheticMatcher implements Matcher {
     private final BitSet exhaustedCampaigns = new BitSet();
     private final PriorityQueue<Candidate> candidates =
             new PriorityQueue<>(Comparator.comparingLong(Candidate::priceMicros).reversed());
+
+    /** By impression count and {@code tmax}, as {@link #createRequest} encodes them. */
+    private final Map<Long, BidRequest> requestsByShape = new TreeMap<>();
+
     private int campaignMask;
     private int pricePercent;
     private boolean exhaustedMatch;
@@ -83,10 +87,23 @@ public final class SyntheticMatcher implements Matcher {
         ByteBuffer input = ByteBuffer.wrap(body);
         campaignMask = input.getInt();
         pricePercent = input.getInt();
-        List<Impression> impressions =
-                Collections.nCopies(input.getInt(), new Impression("1", 0, List.of(), null, false, List.of()));
-        return new BidRequest(
-                "request", input.getInt(), false, true, impressions, List.of(), "", 0, List.of(), List.of(), List.of());
+        long shape = input.getLong();
+        BidRequest request = requestsByShape.get(shape);
+        if (request == null) {
+            request = createParsedRequest((int) (shape >>> Integer.SIZE), (int) shape);
+            requestsByShape.put(shape, request);
+        }
+        return request;
+    }
+
+    private static BidRequest createParsedRequest(int impressionCount, int tmaxMillis) throws InvalidRequestException {
+        List<String> impressions = IntStream.rangeClosed(1, impressionCount)
+                .mapToObj("{\"id\": %d}"::formatted)
+                .toList();
+        byte[] json = "{\"id\": \"request\", \"tmax\": %d, \"imp\": %s}"
+                .formatted(tmaxMillis, impressions)
+                .getBytes(StandardCharsets.UTF_8);
+        return new BidRequestParser().parse(json, 0, json.length);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package com.saltmarsh.simulator.slice;
 
 import com.saltmarsh.openrtb.BidRequest;
+import com.saltmarsh.openrtb.BidRequestParser;
 import com.saltmarsh.openrtb.InvalidRequestException;
 import com.saltmarsh.protocol.bidder.IndexMatcher;
 import com.saltmarsh.protocol.bidder.Matcher;
@@ -40,7 +41,7 @@ final class SharedIndex {
     /** Parses a valid {@code body}, and keeps the result for the bidders until {@link #removeRequest}. */
     BidRequest addRequest(byte[] body) {
         try {
-            BidRequest request = index.parseRequest(body);
+            BidRequest request = new BidRequestParser().parse(body, 0, body.length);
             parsedRequests.put(body, request);
             return request;
         } catch (InvalidRequestException exception) {

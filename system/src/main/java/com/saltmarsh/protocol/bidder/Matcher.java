@@ -13,9 +13,10 @@ public interface Matcher {
     /** Excludes or includes a campaign, which may not have been put yet. */
     void setExhausted(int campaignIndex, boolean exhausted);
 
+    /** The result is valid until the next call. */
     BidRequest parseRequest(byte[] body) throws InvalidRequestException;
 
-    /** Starts the iteration of {@link #nextCandidate} for one impression. */
+    /** Starts the iteration of {@link #nextCandidate} for one impression. Impressions are matched in order, from 0. */
     void startMatch(BidRequest request, int impressionIndex, long epochMillis);
 
     /** Returns the next eligible campaign that is not exhausted, in descending price. */

@@ -1,0 +1,68 @@
+package com.saltmarsh.auction;
+
+import com.saltmarsh.campaign.Creative;
+import com.saltmarsh.campaign.MarkupFacts;
+import com.saltmarsh.openrtb.AdCom;
+import it.unimi.dsi.fastutil.longs.LongImmutableList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The markup of a banner.
+ *
+ * @param typeTerms the {@code btype} codes that describe the markup
+ * @param mraidTerms the frameworks of which the markup needs one; empty unless it uses MRAID
+ */
+record BannerClass(Common common, LongList typeTerms, boolean hasScript, LongList mimeTerms, LongList mraidTerms)
+        implements MarkupClass {
+    private static final int TEXT_TYPE = 1;
+    private static final int IMAGE_TYPE = 2;
+    private static final int SCRIPT_TYPE = 3;
+    private static final int IFRAME_TYPE = 4;
+
+    static BannerClass of(Creative creative, Terms terms) {
+        MarkupFacts facts = creative.facts();
+        List<String> mimeTypes = creative.metadata().mimeTypes();
+        return new BannerClass(
+                Common.of(creative, terms),
+                MarkupClass.hashCodes(listTypes(facts), terms),
+                facts.hasScript(),
+                new LongImmutableList(
+                        mimeTypes.stream().mapToLong(terms::hashIgnoringCase).toArray()),
+                MarkupClass.hashCodes(facts.usesMraid() ? AdCom.MRAID_FRAMEWORKS : List.of(), terms));
+    }
+
+    @Override
+    public @Nullable Rule findViolation(Query query) {
+        Rule violation = common.findViolation(query, query.banner);
+        if (violation != null) {
+            return violation;
+        }
+        if (query.blockedBannerTypes.containsAny(typeTerms)) {
+            return Rule.BTYPE;
+        }
+        if (hasScript && !query.getRequest().supportsScripts) {
+            return Rule.JS;
+        }
+        if (!query.banner.mimeTypes.isEmpty() && !query.banner.mimeTypes.containsAll(mimeTerms)) {
+            return Rule.MIMES;
+        }
+        return mraidTerms.isEmpty() || query.banner.apiFrameworks.containsAny(mraidTerms) ? null : Rule.API;
+    }
+
+    private static List<Integer> listTypes(MarkupFacts facts) {
+        List<Integer> types = new ArrayList<>();
+        if (facts.hasImage()) {
+            types.add(IMAGE_TYPE);
+        }
+        if (facts.hasScript()) {
+            types.add(SCRIPT_TYPE);
+        }
+        if (facts.hasIframe()) {
+            types.add(IFRAME_TYPE);
+        }
+        return types.isEmpty() ? List.of(TEXT_TYPE) : types;
+    }
+}

@@ -1,0 +1,44 @@
+package com.saltmarsh.auction;
+
+import com.saltmarsh.campaign.Campaign;
+import com.saltmarsh.openrtb.BidRequest;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Applies the bidders' rules to one campaign, whatever its status, schedule and budget. */
+public final class CampaignExplainer {
+    /**
+     * The result for one impression.
+     *
+     * @param violation null if the campaign may bid
+     * @param priceMicros the price of the bid, the lowest floor for {@link Rule#FLOOR}, and otherwise 0
+     */
+    public record Decision(@Nullable Rule violation, long priceMicros) {}
+
+    private final Terms terms = new Terms(0);
+    private final Query query = new Query(terms);
+    private final Evaluator evaluator = new Evaluator(query);
+    private final IndexedCampaign campaign;
+
+    public CampaignExplainer(Campaign campaign) {
+        this.campaign = new IndexedCampaign(0, campaign, terms);
+    }
+
+    /** Returns a decision for each impression, as if no other campaign took part. */
+    public List<Decision> evaluateRequest(BidRequest request) {
+        List<Decision> decisions = new ArrayList<>();
+        query.loadRequest(request);
+        for (int index = 0; index < request.impressions().size(); index++) {
+            query.selectImpression(index);
+            Rule violation = evaluator.evaluate(campaign);
+            if (violation == null) {
+                query.reserveCreative(campaign.creatives[evaluator.creativeIndex()]);
+                decisions.add(new Decision(null, evaluator.priceMicros()));
+            } else {
+                decisions.add(new Decision(violation, violation == Rule.FLOOR ? evaluator.lowestFloorMicros() : 0));
+            }
+        }
+        return decisions;
+    }
+}

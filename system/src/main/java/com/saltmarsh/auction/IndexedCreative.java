@@ -1,0 +1,47 @@
+package com.saltmarsh.auction;
+
+import com.saltmarsh.campaign.Campaign;
+import com.saltmarsh.campaign.Creative;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The part of a creative that decides its eligibility. */
+record IndexedCreative(
+        long formatTerm,
+        AdvertiserClass advertiser,
+        ContentClass content,
+        MarkupClass markup,
+        List<Pods.DeduplicationKey> podKeys) {
+
+    static IndexedCreative of(Campaign campaign, int creativeIndex, Terms terms) {
+        Creative creative = campaign.creatives().get(creativeIndex);
+        boolean isVideo = creative.format() == Creative.Format.VIDEO;
+        return new IndexedCreative(
+                isVideo ? Terms.VIDEO : terms.hashBannerSize(creative.width(), creative.height()),
+                terms.internClass(AdvertiserClass.of(campaign.seat(), creative, terms)),
+                terms.internClass(ContentClass.of(creative, terms)),
+                terms.internClass(MarkupClass.of(creative, terms)),
+                isVideo ? Pods.listKeys(creative, terms) : List.of());
+    }
+
+    /** Returns the duration of a video, or 0 for a banner. */
+    int getDurationSeconds() {
+        return markup instanceof VideoClass video ? video.durationSeconds() : 0;
+    }
+
+    /** Returns the first rule that excludes the creative from the selected impression on every deal, or null. */
+    @Nullable
+    Rule findViolation(Query query) {
+        if (!query.getTerms(Terms.FORMAT).contains(formatTerm)) {
+            return Rule.FORMAT;
+        }
+        Rule violation = advertiser.findViolation(query);
+        if (violation == null) {
+            violation = content.findViolation(query);
+        }
+        if (violation == null) {
+            violation = markup.findViolation(query);
+        }
+        return violation == null && query.isDuplicateInPod(this) ? Rule.PODDEDUPE : violation;
+    }
+}

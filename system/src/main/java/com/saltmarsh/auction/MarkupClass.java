@@ -1,0 +1,47 @@
+package com.saltmarsh.auction;
+
+import com.saltmarsh.campaign.Creative;
+import com.saltmarsh.openrtb.AdCom;
+import it.unimi.dsi.fastutil.longs.LongImmutableList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a creative needs from the page or player, apart from its size. Its rules have one result per impression. */
+sealed interface MarkupClass extends CreativeClass permits BannerClass, VideoClass {
+
+    /** The properties that banners and videos have in common. */
+    record Common(boolean hasInsecureResource, LongList attributeTerms, LongList requiredApiTerms) {
+        static Common of(Creative creative, Terms terms) {
+            return new Common(
+                    creative.facts().hasInsecureResource(),
+                    hashCodes(AdCom.listAttributes(creative), terms),
+                    hashCodes(creative.metadata().apiFrameworks(), terms));
+        }
+
+        @Nullable
+        Rule findViolation(Query query, Query.MediaTerms media) {
+            if (hasInsecureResource && query.getImpression().isSecure) {
+                return Rule.SECURE;
+            }
+            if (media.blockedAttributes.containsAny(attributeTerms)) {
+                return Rule.BATTR;
+            }
+            return media.apiFrameworks.containsAll(requiredApiTerms) ? null : Rule.API;
+        }
+    }
+
+    static MarkupClass of(Creative creative, Terms terms) {
+        return switch (creative.format()) {
+            case BANNER -> BannerClass.of(creative, terms);
+            case VIDEO -> VideoClass.of(creative, terms);
+        };
+    }
+
+    static LongList hashCodes(List<Integer> codes, Terms terms) {
+        long[] codeTerms = new long[codes.size()];
+        Arrays.setAll(codeTerms, index -> terms.hashNumber(codes.get(index)));
+        return new LongImmutableList(codeTerms);
+    }
+}

@@ -1,0 +1,178 @@
+package com.saltmarsh.auction;
+
+import static com.saltmarsh.openrtb.BidRequestParser.MAX_IMPRESSIONS;
+
+import com.saltmarsh.campaign.Creative;
+import com.saltmarsh.openrtb.AdCom;
+import com.saltmarsh.openrtb.BidRequest;
+import com.saltmarsh.openrtb.Impression.Video;
+import com.saltmarsh.openrtb.Spans;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rules across the impressions that share a {@code podid}. The gateway may fund any candidate of each offer, so
+ * every candidate is reserved, and a later one must be compatible with all reservations of the other impressions.
+ *
+ * <p>{@code poddur} and {@code maxseq} limit the dynamic part of a pod, which is the impressions that state one of
+ * them. Where impressions of one pod disagree, the strictest value applies.
+ */
+final class Pods {
+    private static final int NO_POD = -1;
+
+    /** A value that two ads of a pod must not share if its {@code poddedupe} lists {@code setting}. */
+    record DeduplicationKey(int setting, long term) {}
+
+    private static final class Pod {
+        int impressionCount;
+        int settingMask;
+        int maxSeconds;
+        int maxAdCount;
+        long reservedSeconds;
+        int reservedAdCount;
+
+        void clear() {
+            impressionCount = settingMask = reservedAdCount = 0;
+            reservedSeconds = 0;
+            maxSeconds = maxAdCount = Integer.MAX_VALUE;
+        }
+
+        boolean deduplicates(DeduplicationKey key) {
+            return (settingMask & (1 << key.setting())) != 0;
+        }
+    }
+
+    private final Terms terms;
+    private final TermSet podIds = new TermSet();
+    private final Pod[] pods = new Pod[MAX_IMPRESSIONS];
+
+    // By impression index.
+    private final int[] podIndexes = new int[MAX_IMPRESSIONS];
+    private final boolean[] isDynamic = new boolean[MAX_IMPRESSIONS];
+    private final int[] longestReservedSeconds = new int[MAX_IMPRESSIONS];
+
+    /** The reserved keys of all pods, and in the same order the impression that reserved each one. */
+    private final TermSet reservedKeys = new TermSet();
+
+    private final IntArrayList keyOwners = new IntArrayList();
+
+    Pods(Terms terms) {
+        this.terms = terms;
+        Arrays.setAll(pods, _ -> new Pod());
+    }
+
+    static List<DeduplicationKey> listKeys(Creative creative, Terms terms) {
+        List<DeduplicationKey> keys = new ArrayList<>();
+        if (!creative.advertiserDomain().isEmpty()) {
+            keys.add(new DeduplicationKey(AdCom.DEDUPLICATE_DOMAIN, terms.hashDomain(creative.advertiserDomain())));
+        }
+        for (String category : creative.categories()) {
+            long term = terms.hashIgnoringCase(creative.metadata().categoryTaxonomy() + ":" + category);
+            keys.add(new DeduplicationKey(AdCom.DEDUPLICATE_CATEGORY, term));
+        }
+        keys.add(new DeduplicationKey(AdCom.DEDUPLICATE_CREATIVE_ID, terms.hashId(creative.id())));
+        for (long urlHash : creative.facts().mediaUrlHashes()) {
+            keys.add(new DeduplicationKey(AdCom.DEDUPLICATE_MEDIA_URL, terms.hashNumber(urlHash)));
+        }
+        return List.copyOf(keys);
+    }
+
+    /** Groups the impressions of {@code request}, and drops all reservations. */
+    void loadRequest(BidRequest request) {
+        podIds.clear();
+        reservedKeys.clear();
+        keyOwners.clear();
+        for (int index = 0; index < request.impressions().size(); index++) {
+            Video video = request.impressions().get(index).video;
+            podIndexes[index] = video.podId == Spans.EMPTY ? NO_POD : addToPod(request, video);
+            isDynamic[index] = video.podDurationSeconds > 0 || video.maxPodAdCount > 0;
+            longestReservedSeconds[index] = 0;
+        }
+    }
+
+    /** Returns whether the impression shares its pod with another one. */
+    boolean isInPod(int impressionIndex) {
+        return podIndexes[impressionIndex] != NO_POD && pods[podIndexes[impressionIndex]].impressionCount > 1;
+    }
+
+    /** Returns the rule by which the other impressions' reservations exclude every video of this duration, or null. */
+    @Nullable
+    Rule findCapacityViolation(int impressionIndex, int durationSeconds) {
+        if (!isInPod(impressionIndex) || !isDynamic[impressionIndex]) {
+            return null;
+        }
+        Pod pod = pods[podIndexes[impressionIndex]];
+        int ownSeconds = longestReservedSeconds[impressionIndex];
+        if (pod.reservedSeconds - ownSeconds + durationSeconds > pod.maxSeconds) {
+            return Rule.PODDUR;
+        }
+        return ownSeconds == 0 && pod.reservedAdCount >= pod.maxAdCount ? Rule.MAXSEQ : null;
+    }
+
+    boolean isDuplicate(int impressionIndex, IndexedCreative creative) {
+        if (!isInPod(impressionIndex)) {
+            return false;
+        }
+        int podIndex = podIndexes[impressionIndex];
+        for (int index = 0; index < creative.podKeys().size(); index++) {
+            int keyIndex =
+                    reservedKeys.indexOf(qualifyKey(podIndex, creative.podKeys().get(index)));
+            if (keyIndex != TermSet.ABSENT && keyOwners.getInt(keyIndex) != impressionIndex) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    void reserveCreative(int impressionIndex, IndexedCreative creative) {
+        if (!isInPod(impressionIndex) || creative.formatTerm() != Terms.VIDEO) {
+            return;
+        }
+        int podIndex = podIndexes[impressionIndex];
+        Pod pod = pods[podIndex];
+        int ownSeconds = longestReservedSeconds[impressionIndex];
+        if (isDynamic[impressionIndex] && creative.getDurationSeconds() > ownSeconds) {
+            pod.reservedAdCount += ownSeconds == 0 ? 1 : 0;
+            pod.reservedSeconds += creative.getDurationSeconds() - ownSeconds;
+            longestReservedSeconds[impressionIndex] = creative.getDurationSeconds();
+        }
+        for (int index = 0; index < creative.podKeys().size(); index++) {
+            DeduplicationKey key = creative.podKeys().get(index);
+            if (pod.deduplicates(key) && reservedKeys.add(qualifyKey(podIndex, key))) {
+                keyOwners.add(impressionIndex);
+            }
+        }
+    }
+
+    private int addToPod(BidRequest request, Video video) {
+        long idTerm = terms.hashSpan(request.getText(), video.podId, Terms.Normalization.NONE);
+        if (podIds.add(idTerm)) {
+            pods[podIds.size() - 1].clear();
+        }
+        int podIndex = podIds.indexOf(idTerm);
+        Pod pod = pods[podIndex];
+        pod.impressionCount++;
+        if (video.podDurationSeconds > 0) {
+            pod.maxSeconds = Math.min(pod.maxSeconds, video.podDurationSeconds);
+        }
+        if (video.maxPodAdCount > 0) {
+            pod.maxAdCount = Math.min(pod.maxAdCount, video.maxPodAdCount);
+        }
+        long settings = video.podDeduplicationSettings;
+        for (int index = Spans.getStart(settings); index < Spans.getEnd(settings); index++) {
+            long setting = request.getElement(index);
+            if (setting > 0 && setting < Integer.SIZE) {
+                pod.settingMask |= 1 << setting;
+            }
+        }
+        return podIndex;
+    }
+
+    /** Returns a term that differs for each pod and setting. */
+    private static long qualifyKey(int podIndex, DeduplicationKey key) {
+        return key.term() + (long) key.setting() * MAX_IMPRESSIONS + podIndex;
+    }
+}

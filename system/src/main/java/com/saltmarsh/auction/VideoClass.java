@@ -1,0 +1,142 @@
+package com.saltmarsh.auction;
+
+import com.saltmarsh.campaign.Creative;
+import com.saltmarsh.campaign.MarkupFacts;
+import com.saltmarsh.campaign.MarkupFacts.MediaFile;
+import com.saltmarsh.openrtb.AdCom;
+import com.saltmarsh.openrtb.Impression.Video;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The markup of a video. The player must support the declared MIME type, and one of the encodings if any is known. */
+record VideoClass(
+        Common common,
+        int durationSeconds,
+        long durationTerm,
+        long protocolTerm,
+        boolean hasLinear,
+        boolean hasNonLinear,
+        boolean isSkippable,
+        long mimeTerm,
+        List<Encoding> encodings)
+        implements MarkupClass {
+
+    /** Outside the range of a request's codes, so that no {@code protocols} list admits an unknown protocol. */
+    private static final long UNKNOWN_PROTOCOL_CODE = Long.MAX_VALUE;
+
+    /** A media file. It needs one of {@code apiTerms} if there are any, and one of {@code deliveryTerms}. */
+    record Encoding(long mimeTerm, LongList apiTerms, int minBitrateKbps, int maxBitrateKbps, LongList deliveryTerms) {
+        static Encoding of(MediaFile file, String mimeType, Terms terms) {
+            List<Integer> frameworks = switch (file.apiFramework()) {
+                case "VPAID" -> AdCom.VPAID_FRAMEWORKS;
+                case "SIMID" -> AdCom.SIMID_FRAMEWORKS;
+                case "MRAID" -> AdCom.MRAID_FRAMEWORKS;
+                default -> List.of();
+            };
+            List<Integer> deliveryMethods = switch (file.delivery()) {
+                case STREAMING -> List.of(AdCom.DELIVERY_STREAMING);
+                case PROGRESSIVE -> List.of(AdCom.DELIVERY_PROGRESSIVE, AdCom.DELIVERY_DOWNLOAD);
+                case UNKNOWN -> List.of();
+            };
+            return new Encoding(
+                    terms.hashIgnoringCase(mimeType),
+                    MarkupClass.hashCodes(frameworks, terms),
+                    file.minBitrateKbps(),
+                    file.maxBitrateKbps(),
+                    MarkupClass.hashCodes(deliveryMethods, terms));
+        }
+
+        @Nullable
+        Rule findViolation(Query query) {
+            Video video = query.getImpression().video;
+            if (!query.video.mimeTypes.allows(mimeTerm)) {
+                return Rule.MIMES;
+            }
+            if (!apiTerms.isEmpty() && !query.video.apiFrameworks.containsAny(apiTerms)) {
+                return Rule.API;
+            }
+            if (exceedsLimit(minBitrateKbps, video.maxBitrateKbps)
+                    || exceedsLimit(video.minBitrateKbps, maxBitrateKbps)) {
+                return Rule.BITRATE;
+            }
+            return deliveryTerms.isEmpty() || query.deliveryMethods.allowsAny(deliveryTerms) ? null : Rule.DELIVERY;
+        }
+    }
+
+    static VideoClass of(Creative creative, Terms terms) {
+        MarkupFacts facts = creative.facts();
+        String declaredType = creative.mimeType();
+        // Where no media file has the declared type, the declaration overrides the markup.
+        boolean hasDeclaredType =
+                facts.mediaFiles().stream().anyMatch(file -> declaredType.equalsIgnoreCase(file.mimeType()));
+        int protocol = facts.vastProtocol();
+        return new VideoClass(
+                Common.of(creative, terms),
+                creative.durationSeconds(),
+                terms.hashNumber(creative.durationSeconds()),
+                terms.hashNumber(protocol == MarkupFacts.UNKNOWN_PROTOCOL ? UNKNOWN_PROTOCOL_CODE : protocol),
+                facts.hasLinear(),
+                facts.hasNonLinear(),
+                facts.isSkippable(),
+                terms.hashIgnoringCase(declaredType),
+                facts.mediaFiles().stream()
+                        .map(file -> Encoding.of(file, hasDeclaredType ? file.mimeType() : declaredType, terms))
+                        .toList());
+    }
+
+    @Override
+    public @Nullable Rule findViolation(Query query) {
+        Rule violation = common.findViolation(query, query.video);
+        if (violation != null) {
+            return violation;
+        }
+        Video video = query.getImpression().video;
+        if (durationSeconds < video.minDurationSeconds
+                || exceedsLimit(durationSeconds, video.maxDurationSeconds)
+                || !query.requiredDurations.allows(durationTerm)) {
+            return Rule.DURATION;
+        }
+        if (!query.protocols.allows(protocolTerm)) {
+            return Rule.PROTOCOLS;
+        }
+        if (!hasLinearity(video.linearity)) {
+            return Rule.LINEARITY;
+        }
+        if (isSkippable && !video.allowsSkipping) {
+            return Rule.SKIP;
+        }
+        violation = query.video.mimeTypes.allows(mimeTerm) ? findEncodingViolation(query) : Rule.MIMES;
+        if (violation != null) {
+            return violation;
+        }
+        return exceedsLimit(durationSeconds, video.podDurationSeconds)
+                ? Rule.PODDUR
+                : query.findPodCapacityViolation(durationSeconds);
+    }
+
+    private boolean hasLinearity(int linearity) {
+        return switch (linearity) {
+            case AdCom.LINEAR -> hasLinear;
+            case AdCom.NON_LINEAR -> hasNonLinear;
+            default -> linearity <= 0;
+        };
+    }
+
+    private @Nullable Rule findEncodingViolation(Query query) {
+        Rule latestViolation = null;
+        for (int index = 0; index < encodings.size(); index++) {
+            Rule violation = encodings.get(index).findViolation(query);
+            if (violation == null) {
+                return null;
+            }
+            latestViolation = latestViolation == null ? violation : Rule.selectLater(latestViolation, violation);
+        }
+        return latestViolation;
+    }
+
+    /** A limit that is not positive is absent. */
+    private static boolean exceedsLimit(int value, int limit) {
+        return limit > 0 && value > limit;
+    }
+}

@@ -1,0 +1,205 @@
+package com.saltmarsh.openrtb;
+
+import static com.saltmarsh.openrtb.JsonCursor.DECIMAL_ONE;
+import static com.saltmarsh.openrtb.JsonCursor.NOT_A_NUMBER;
+
+import com.saltmarsh.openrtb.JsonCursor.ValueType;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+
+/** Reads the value types of OpenRTB. A list is appended to the request's elements, and returned as a span of them. */
+final class ValueReader {
+    private static final int UNLIMITED = Integer.MAX_VALUE;
+    private static final long USD_BYTES = 'u' | ('s' << 8) | ('d' << 16);
+    private static final int MAX_DOMAIN_BYTES = 253;
+
+    interface ElementReader {
+        long readElement(ValueReader reader) throws InvalidRequestException;
+    }
+
+    final JsonCursor json;
+    private final LongArrayList elements;
+    private int nonAsciiDomainCount;
+
+    ValueReader(JsonCursor json, LongArrayList elements) {
+        this.json = json;
+        this.elements = elements;
+    }
+
+    void resetLimits() {
+        nonAsciiDomainCount = 0;
+    }
+
+    /** Reads a number, truncates its fraction, and clamps it to 32 bits. */
+    int readInt() throws InvalidRequestException {
+        return truncateDecimal(json.readDecimal());
+    }
+
+    /** Reads the code of an enumerated value, or returns 0 for a value that is no number. */
+    int readEnumCode() throws InvalidRequestException {
+        long decimal = json.tryReadDecimal();
+        return decimal == NOT_A_NUMBER ? 0 : truncateDecimal(decimal);
+    }
+
+    boolean readFlag() throws InvalidRequestException {
+        ValueType type = json.peekType();
+        if (type != ValueType.TRUE && type != ValueType.FALSE) {
+            return readInt() != 0;
+        }
+        json.skipValue();
+        return type == ValueType.TRUE;
+    }
+
+    /** Reads a flag that is set by every value except 0 and false. */
+    boolean readLenientFlag() throws InvalidRequestException {
+        boolean isFalse = json.peekType() == ValueType.FALSE;
+        return json.tryReadDecimal() != 0 && !isFalse;
+    }
+
+    /** Reads a CPM as the micros of one impression, rounded up. */
+    long readFloorMicros() throws InvalidRequestException {
+        return readFloor(JsonCursor.DECIMAL_THOUSANDTH);
+    }
+
+    /** Reads a CPM as the thousandths of a micro of one impression, rounded up. */
+    long readFloorNanos() throws InvalidRequestException {
+        return readFloor(JsonCursor.DECIMAL_THOUSANDTH / Impression.Floors.NANOS_PER_MICRO);
+    }
+
+    /** Reads a string, or returns an empty span for a value of another type. */
+    long readLenientString() throws InvalidRequestException {
+        if (json.peekType() == ValueType.STRING) {
+            return json.readString();
+        }
+        json.skipValue();
+        return Spans.EMPTY;
+    }
+
+    /** Reads one field of an object, and skips the others. */
+    long readStringField(Field field) throws InvalidRequestException {
+        long value = Spans.EMPTY;
+        json.enterObject();
+        while (findField(field)) {
+            value = json.readString();
+        }
+        return value;
+    }
+
+    /** Moves to the next value of {@code expected}, or leaves the object and returns false. */
+    boolean findField(Field expected) throws InvalidRequestException {
+        for (Field field; (field = json.nextField()) != null; ) {
+            if (field == expected) {
+                return true;
+            }
+            json.skipValue();
+        }
+        return false;
+    }
+
+    /** Reads an array of strings, or a single string that stands for one. Omits empty strings. */
+    long readStrings() throws InvalidRequestException {
+        int start = elements.size();
+        if (json.peekType() == ValueType.ARRAY) {
+            json.enterArray();
+            while (json.nextElement()) {
+                appendString();
+            }
+        } else {
+            appendString();
+        }
+        return Spans.createSpan(start, elements.size());
+    }
+
+    /** Reads as {@link #readStrings} does, and limits the entries that need the slow conversion to Punycode. */
+    long readDomains() throws InvalidRequestException {
+        long domains = readStrings();
+        for (int index = Spans.getStart(domains); index < Spans.getEnd(domains); index++) {
+            long domain = elements.getLong(index);
+            if (!Words.isAscii(json.getText(), domain)
+                    && (++nonAsciiDomainCount > BidRequestParser.MAX_NON_ASCII_DOMAINS
+                            || Spans.getLength(domain) > MAX_DOMAIN_BYTES)) {
+                throw json.createError(
+                        "",
+                        "exceeds the limit of " + BidRequestParser.MAX_NON_ASCII_DOMAINS + " non-ASCII domains of "
+                                + MAX_DOMAIN_BYTES + " bytes in a request; send them in Punycode");
+            }
+        }
+        return domains;
+    }
+
+    /** Reads an array of numbers, or a single number that stands for one. */
+    long readInts() throws InvalidRequestException {
+        return readOneOrMany(ValueReader::readInt);
+    }
+
+    /** Reads the codes of an allow list, in which a value that is no number allows nothing. */
+    long readEnumCodes() throws InvalidRequestException {
+        return readOneOrMany(ValueReader::readEnumCode);
+    }
+
+    long readList(int maxSize, ElementReader reader) throws InvalidRequestException {
+        return extendList(elements.size(), maxSize, reader);
+    }
+
+    /** Appends an array to the list that runs from {@code start} to the last element, and returns the whole list. */
+    long extendList(int start, int maxSize, ElementReader reader) throws InvalidRequestException {
+        json.enterArray();
+        while (json.nextElement()) {
+            checkCapacity(elements.size() - start, maxSize);
+            elements.add(reader.readElement(this));
+        }
+        return Spans.createSpan(start, elements.size());
+    }
+
+    boolean isUsd(long currency) {
+        return Spans.getLength(currency) == 3
+                && (Words.readPrefix(json.getText(), Spans.getStart(currency), 3) | 0x202020) == USD_BYTES;
+    }
+
+    String decodeString(long span) {
+        return Spans.decodeString(json.getText(), span);
+    }
+
+    void checkId(long id) throws InvalidRequestException {
+        if (id == Spans.EMPTY) {
+            throw json.createError("id", "is required");
+        }
+        int maxLength = BidRequestParser.MAX_ID_LENGTH;
+        if (Spans.getLength(id) > maxLength && decodeString(id).length() > maxLength) {
+            throw json.createError("id", "length=" + decodeString(id).length() + " must be at most " + maxLength);
+        }
+    }
+
+    void checkCapacity(int size, int maxSize) throws InvalidRequestException {
+        if (size >= maxSize) {
+            throw json.createError("", "exceeds the limit of " + maxSize + " elements");
+        }
+    }
+
+    private long readFloor(long unit) throws InvalidRequestException {
+        long decimal = json.readDecimal();
+        return decimal == Long.MAX_VALUE ? Impression.UNREACHABLE_FLOOR : Math.max(0, Math.ceilDiv(decimal, unit));
+    }
+
+    private long readOneOrMany(ElementReader reader) throws InvalidRequestException {
+        if (json.peekType() == ValueType.ARRAY) {
+            return readList(UNLIMITED, reader);
+        }
+        int start = elements.size();
+        long value = reader.readElement(this);
+        if (value != 0) {
+            elements.add(value);
+        }
+        return Spans.createSpan(start, elements.size());
+    }
+
+    private void appendString() throws InvalidRequestException {
+        long value = json.readString();
+        if (value != Spans.EMPTY) {
+            elements.add(value);
+        }
+    }
+
+    private static int truncateDecimal(long decimal) {
+        return Math.clamp(decimal / DECIMAL_ONE, Integer.MIN_VALUE, Integer.MAX_VALUE);
+    }
+}
