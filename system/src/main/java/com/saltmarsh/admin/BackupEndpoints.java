@@ -61,7 +61,7 @@ final class BackupEndpoints {
             }
             AdminCommand.FinishRestore command = planner.createCommand(exchange.getTokenName(), clock.getEpochMillis());
             if (!isDryRun) {
-                ledgerClient.proposeCommand(command);
+                ledgerClient.proposeCommand(exchange, command);
                 LOG.warn("Finished the restore: problems={} token_name={}", problems, exchange.getTokenName());
             }
             ObjectNode result = describeCommand(command).put("dry_run", isDryRun);

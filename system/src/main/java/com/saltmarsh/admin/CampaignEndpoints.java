@@ -14,6 +14,7 @@ import com.saltmarsh.protocol.ledger.Accounts.Field;
 import com.saltmarsh.protocol.ledger.AdminCommand.CampaignChange;
 import com.saltmarsh.protocol.ledger.AuditEntry;
 import com.saltmarsh.protocol.ledger.CampaignTable;
+import com.saltmarsh.protocol.ledger.CommandResult.CampaignsPut;
 import com.saltmarsh.protocol.model.CampaignDefinition;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +22,6 @@ import java.util.function.Predicate;
 
 /** The endpoints of single campaigns and their list. A campaign's entity tag is its version in the audit log. */
 final class CampaignEndpoints {
-    private static final int MAX_STATUS_ATTEMPTS = 10;
 
     private record StoredCampaign(CampaignDefinition definition, long budgetMicros, long version) {
         Campaign decodeCampaign() {
@@ -98,25 +98,19 @@ final class CampaignEndpoints {
     /** Uses compare-and-set, so that a concurrent change of another field is not overwritten. */
     private void setStatus(HttpExchange exchange, Campaign.Status status) throws InterruptedException {
         int index = ledgerClient.requireCampaignIndex(exchange.getPathParameter("id"));
-        for (int attempt = 1; ; attempt++) {
+        CampaignWriter.retryOnVersionMismatch(() -> {
             StoredCampaign stored = readCampaign(index);
             checkPreconditions(exchange, stored.version());
-            try {
-                writeCampaign(exchange, stored.decodeCampaign().withStatus(status), stored.version());
-                return;
-            } catch (HttpProblem problem) {
-                if (problem.getStatus() != 412 || attempt == MAX_STATUS_ATTEMPTS) {
-                    throw problem;
-                }
-            }
-        }
+            writeCampaign(exchange, stored.decodeCampaign().withStatus(status), stored.version());
+        });
     }
 
     private void writeCampaign(HttpExchange exchange, Campaign campaign, long expectedVersion)
             throws InterruptedException {
         List<CampaignChange> changes = List.of(CampaignChange.of(campaign, expectedVersion));
-        List<AuditEntry> entries = writer.commitChanges(changes, exchange.getTokenName());
-        writer.awaitBinding(changes, entries);
+        CampaignsPut result = writer.commitChanges(exchange, changes);
+        writer.awaitBinding(changes, result);
+        List<AuditEntry> entries = result.changes();
         if (entries.isEmpty()) {
             StoredCampaign stored = readCampaign(ledgerClient.requireLocalCampaignIndex(campaign.id()));
             sendCampaign(exchange, 200, stored.decodeCampaign(), stored.version());

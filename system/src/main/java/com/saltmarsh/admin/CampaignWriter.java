@@ -1,13 +1,14 @@
 package com.saltmarsh.admin;
 
+import com.saltmarsh.http.HttpExchange;
 import com.saltmarsh.http.HttpProblem;
 import com.saltmarsh.protocol.Clock;
 import com.saltmarsh.protocol.ledger.Accounts.Field;
 import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.AdminCommand.CampaignChange;
-import com.saltmarsh.protocol.ledger.AuditEntry;
 import com.saltmarsh.protocol.ledger.CampaignTable;
 import com.saltmarsh.protocol.ledger.CommandResult;
+import com.saltmarsh.protocol.ledger.CommandResult.CampaignsPut;
 import com.saltmarsh.protocol.ledger.Ledger;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -31,6 +32,13 @@ final class CampaignWriter {
     /** The changes examined in one task on the wallet's event loop. */
     private static final int READ_BATCH_SIZE = 1000;
 
+    private static final int MAX_ATTEMPTS = 10;
+
+    /** Reads campaigns, and commits changes that expect what it read. */
+    interface Edit {
+        void applyEdit() throws InterruptedException;
+    }
+
     private final LedgerClient ledgerClient;
     private final Clock clock;
 
@@ -39,11 +47,29 @@ final class CampaignWriter {
         this.clock = clock;
     }
 
+    static void retryOnVersionMismatch(Edit edit) throws InterruptedException {
+        for (int attempt = 1; ; attempt++) {
+            try {
+                edit.applyEdit();
+                return;
+            } catch (HttpProblem problem) {
+                if (problem.getStatus() != 412 || attempt == MAX_ATTEMPTS) {
+                    throw problem;
+                }
+            }
+        }
+    }
+
     /**
      * Commits {@code changes}, and returns an audit entry for each campaign that they modified. Call {@link
      * #awaitBinding} before acknowledging them.
      */
-    List<AuditEntry> commitChanges(List<CampaignChange> changes, String tokenName) {
+    CampaignsPut commitChanges(HttpExchange exchange, List<CampaignChange> changes) {
+        return (CampaignsPut) ledgerClient.proposeCommand(exchange, stageChanges(changes, exchange.getTokenName()));
+    }
+
+    /** Stages all but the last part of {@code changes}, and returns the command that applies them. */
+    private AdminCommand stageChanges(List<CampaignChange> changes, String tokenName) {
         long importId = ThreadLocalRandom.current().nextLong(Long.MAX_VALUE);
         Queue<CompletableFuture<CommandResult>> stages = new ArrayDeque<>();
         int stagedCount = 0;
@@ -62,19 +88,18 @@ final class CampaignWriter {
             byteCount += definition.matchingBytes().length + definition.markupBytes().length;
         }
         stages.forEach(LedgerClient::awaitProposal);
-        var command = new AdminCommand.PutCampaigns(
+        return new AdminCommand.PutCampaigns(
                 importId, stagedCount, changes.subList(stagedCount, changes.size()), tokenName, clock.getEpochMillis());
-        return ((CommandResult.CampaignsPut) ledgerClient.proposeCommand(command)).changes();
     }
 
     /**
      * Waits until no cell can break {@code requestedChanges}. They include those that modified nothing, because such a
      * change may repeat one that is still pending.
      */
-    void awaitBinding(List<CampaignChange> requestedChanges, List<AuditEntry> entries) throws InterruptedException {
+    void awaitBinding(List<CampaignChange> requestedChanges, CampaignsPut result) throws InterruptedException {
         long deadlineNanos = clock.getNanos() + BIND_TIMEOUT.toNanos();
         // No cell has older values of a new campaign.
-        Set<String> createdIds = entries.stream()
+        Set<String> createdIds = result.changes().stream()
                 .filter(entry -> entry.previousVersion() == 0)
                 .map(entry -> entry.definition().id())
                 .collect(Collectors.toSet());
@@ -88,7 +113,7 @@ final class CampaignWriter {
         }
         List<String> refusedIds = listIds(filterChanges(updates, CampaignWriter::isBudgetRefused));
         if (!refusedIds.isEmpty()) {
-            revertChanges(entries, new HashSet<>(refusedIds));
+            revertChanges(result, new HashSet<>(refusedIds));
         }
         if (!pendingChanges.isEmpty()) {
             throw createProblem(
@@ -106,21 +131,27 @@ final class CampaignWriter {
         }
     }
 
-    /** Restores the previous values of those campaigns that have not been changed again. */
-    private void revertChanges(List<AuditEntry> entries, Set<String> campaignIds) {
-        CampaignTable campaigns = ledgerClient.copyLedger().getCampaigns();
-        List<CampaignChange> reversals = new ArrayList<>();
-        for (AuditEntry entry : entries) {
-            if (campaignIds.contains(entry.definition().id())
-                    && campaigns.getAccounts().get(entry.campaignIndex(), Field.VERSION) == entry.version()) {
-                AuditEntry previous = campaigns.getAuditLog().get(Math.toIntExact(entry.previousVersion() - 1));
-                reversals.add(new CampaignChange(previous.definition(), previous.budgetMicros(), entry.version()));
+    /** Restores the previous values of those campaigns that have not been written again. */
+    private void revertChanges(CampaignsPut result, Set<String> campaignIds) {
+        CompletableFuture<CommandResult> proposal;
+        do {
+            Ledger ledger = ledgerClient.copyLedger();
+            List<CampaignChange> reversals = result.changes().stream()
+                    .filter(entry -> campaignIds.contains(entry.definition().id())
+                            && ledger.getWriteOrder()
+                                            .getLastWrite(entry.definition().id())
+                                    == result.writeNumber())
+                    .map(ledger.getCampaigns()::createReversal)
+                    .filter(reversal -> ledger.getCampaigns().checkChange(reversal) == null)
+                    .toList();
+            if (reversals.isEmpty()) {
+                return;
             }
-        }
-        reversals.removeIf(reversal -> campaigns.checkChange(reversal) != null);
-        if (!reversals.isEmpty()) {
-            commitChanges(reversals, entries.getFirst().tokenName());
-        }
+            proposal = ledgerClient.startProposal(new AdminCommand.Conditional(
+                    result.writeNumber(),
+                    stageChanges(reversals, result.changes().getFirst().tokenName())));
+        } while (LedgerClient.isRefused(proposal, CommandResult.Reason.SUPERSEDED));
+        LedgerClient.awaitProposal(proposal);
     }
 
     private List<CampaignChange> filterChanges(List<CampaignChange> changes, BiPredicate<Ledger, CampaignChange> test) {

@@ -79,7 +79,7 @@ final class ClusterEndpoints {
     }
 
     private void applyCommand(HttpExchange exchange, AdminCommand command) {
-        ledgerClient.proposeCommand(command);
+        ledgerClient.proposeCommand(exchange, command);
         LOG.warn("Applied operator command={} token_name={}", command, exchange.getTokenName());
         getCluster(exchange);
     }

@@ -19,8 +19,8 @@ import com.saltmarsh.http.HttpExchange;
 import com.saltmarsh.http.HttpProblem;
 import com.saltmarsh.protocol.ledger.Accounts.Field;
 import com.saltmarsh.protocol.ledger.AdminCommand.CampaignChange;
-import com.saltmarsh.protocol.ledger.AuditEntry;
 import com.saltmarsh.protocol.ledger.CampaignTable;
+import com.saltmarsh.protocol.ledger.CommandResult.CampaignsPut;
 import com.saltmarsh.protocol.ledger.CommandResult.Refused;
 import io.netty.handler.codec.http.HttpUtil;
 import java.io.BufferedWriter;
@@ -53,7 +53,12 @@ final class ImportEndpoints {
         this.writer = writer;
     }
 
+    /** Reads the file again if a campaign that it relies on changes before the commit. */
     void importCampaigns(HttpExchange exchange) throws InterruptedException {
+        CampaignWriter.retryOnVersionMismatch(() -> applyImport(exchange));
+    }
+
+    private void applyImport(HttpExchange exchange) throws InterruptedException {
         boolean isDryRun = Exchanges.getBoolean(exchange, "dry_run");
         CampaignTable campaigns = ledgerClient.copyLedger().getCampaigns();
         ImportFile file = readFile(exchange, campaigns);
@@ -73,8 +78,11 @@ final class ImportEndpoints {
             ArrayNode differences = body.putArray("differences");
             modifications.forEach(change -> describeChange(change, campaigns, differences.addObject()));
         } else {
-            List<AuditEntry> entries = writer.commitChanges(modifications, exchange.getTokenName());
-            writer.awaitBinding(requestedChanges, entries);
+            // Unchanged campaigns are written too, which supersedes delayed edits of them.
+            CampaignsPut result = writer.commitChanges(
+                    exchange,
+                    requestedChanges.stream().map(campaigns::compactChange).toList());
+            writer.awaitBinding(requestedChanges, result);
         }
         Exchanges.sendJson(exchange, 200, body);
     }

@@ -1,5 +1,6 @@
 package com.saltmarsh.admin;
 
+import com.saltmarsh.http.HttpExchange;
 import com.saltmarsh.http.HttpProblem;
 import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.CommandResult;
@@ -7,11 +8,14 @@ import com.saltmarsh.protocol.ledger.Ledger;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 
 /** Blocking access to the ledger for HTTP handlers. A refusal or a missing quorum is an {@link HttpProblem}. */
 public final class LedgerClient {
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
+    private static final long MAX_RETRY_DELAY_NANOS = 10_000_000;
 
     private final WalletAccess wallet;
 
@@ -30,9 +34,30 @@ public final class LedgerClient {
         return new Ledger(readLedger(Ledger::captureSnapshot));
     }
 
-    /** Returns the result of a command that took effect. */
-    public CommandResult proposeCommand(AdminCommand command) {
-        return awaitProposal(startProposal(command));
+    /**
+     * Commits a write so that it can never overwrite one that was requested after the caller stopped waiting, and returns
+     * its result. While the caller waits, other writes are concurrent with it, so it is repeated if one supersedes it.
+     */
+    public CommandResult proposeCommand(HttpExchange exchange, AdminCommand command) {
+        long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+        while (true) {
+            long writeCount = readLedger(ledger -> ledger.getWriteOrder().getWriteCount());
+            if (!exchange.isCallerConnected()) {
+                throw new HttpProblem(503, "the caller has disconnected, so the change is not in effect");
+            }
+            var proposal = startProposal(new AdminCommand.Conditional(writeCount, command));
+            if (!isRefused(proposal, CommandResult.Reason.SUPERSEDED) || System.nanoTime() - deadlineNanos > 0) {
+                return awaitProposal(proposal);
+            }
+            LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(MAX_RETRY_DELAY_NANOS));
+        }
+    }
+
+    /** Waits for {@code proposal}, and returns whether the ledger refused it for {@code reason}. */
+    static boolean isRefused(CompletableFuture<CommandResult> proposal, CommandResult.Reason reason) {
+        return proposal.handle(
+                        (result, _) -> result instanceof CommandResult.Refused refusal && refusal.reason() == reason)
+                .join();
     }
 
     void awaitReadBarrier(Duration timeout) {
@@ -52,8 +77,8 @@ public final class LedgerClient {
         if (result instanceof CommandResult.Refused(var reason, var detail)) {
             int status = switch (reason) {
                 case NOT_FOUND -> 404;
-                case VERSION_MISMATCH -> 412;
-                case IMPORT_INCOMPLETE -> 503;
+                case VERSION_MISMATCH, DEFINITION_CHANGED -> 412;
+                case IMPORT_INCOMPLETE, SUPERSEDED -> 503;
                 default -> 409;
             };
             throw new HttpProblem(status, detail);

@@ -122,7 +122,7 @@ final class ReceiptEndpoints {
                     .put("dry_run", isDryRun)
                     .put("pruned_count", plan.receiptCount());
             if (!isDryRun) {
-                ledgerClient.proposeCommand(plan.command());
+                ledgerClient.proposeCommand(exchange, plan.command());
                 LOG.warn("Pruned receipts: result={} token_name={}", result, exchange.getTokenName());
             }
             return result;

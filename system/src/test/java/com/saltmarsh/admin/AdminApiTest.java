@@ -15,6 +15,7 @@ import com.saltmarsh.http.HttpServer;
 import com.saltmarsh.http.Router;
 import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.ledger.AdminCommand.CampaignChange;
+import com.saltmarsh.protocol.ledger.AdminCommand.Conditional;
 import com.saltmarsh.protocol.ledger.AdminCommand.PutCampaigns;
 import com.saltmarsh.protocol.ledger.LeaderCommand;
 import com.saltmarsh.security.Scope;
@@ -27,6 +28,7 @@ import io.netty.channel.EventLoopGroup;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -146,6 +148,35 @@ class AdminApiTest {
         recallSlice(0, 30_000);
         putBudget(20_000).expectStatus(200);
         assertThat(getSpend("available_micros")).isEqualTo(10_000);
+    }
+
+    @Test
+    void refusesDelayedRaiseAfterAcknowledgedWriteThatChangedNothing() {
+        List<Supplier<Reply>> writes = List.of(
+                () -> putBudget(1_000_000),
+                () -> admin.sendRequest("POST", "/v1/campaigns/sale:resume", ""),
+                () -> importFile("", "id,budget_usd\nsale,1", "text/csv"));
+        var raise = CampaignChange.of(
+                CampaignJson.parse(formatCampaign("sale", DOMAIN, 3_000_000, 2_500)), CampaignChange.ANY_VERSION);
+        for (Supplier<Reply> write : writes) {
+            long writeCount = wallet.readLedger(ledger -> ledger.getWriteOrder().getWriteCount())
+                    .join();
+            write.get().expectStatus(200);
+            wallet.applyCommand(new Conditional(writeCount, new PutCampaigns(1, 0, List.of(raise), "other", 0)));
+            assertThat(getSpend("budget_micros")).isEqualTo(1_000_000);
+        }
+    }
+
+    @Test
+    void reportsBudgetInForceUntilDecreaseIsDecided() {
+        wallet.openCell(40_000);
+        putBudget(20_000).expectStatus(503);
+        recallSlice(0, 0);
+        assertThat(getSpend("budget_micros")).isEqualTo(1_000_000);
+        assertThat(getSpend("available_micros")).isEqualTo(960_000);
+
+        recallSlice(0, 40_000);
+        assertThat(getSpend("budget_micros")).isEqualTo(20_000);
     }
 
     @Test

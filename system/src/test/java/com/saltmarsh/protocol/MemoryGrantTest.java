@@ -3,6 +3,7 @@ package com.saltmarsh.protocol;
 import static com.saltmarsh.protocol.WalletFixture.PRICE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.saltmarsh.protocol.ledger.Accounts;
 import com.saltmarsh.protocol.ledger.AdminCommand.CampaignChange;
 import com.saltmarsh.protocol.ledger.AdminCommand.PutCampaigns;
 import com.saltmarsh.protocol.ledger.LeaderCommand.ApplyReport;
@@ -170,7 +171,8 @@ class MemoryGrantTest {
         wallet.runFor(Duration.ofMillis(20));
         wallet.commitAll();
 
-        assertThat(wallet.getSpend().budgetMicros()).isEqualTo(256 * PRICE);
+        assertThat(wallet.replica.getLedger().getCampaigns().getAccounts().get(0, Accounts.Field.BUDGET))
+                .isEqualTo(256 * PRICE);
         assertThat(wallet.replica.getLedger().isChangeBound(0)).isFalse();
     }
 

@@ -1,6 +1,7 @@
 package com.saltmarsh.protocol;
 
 import com.saltmarsh.protocol.ledger.Accounts;
+import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.message.Message.CatalogDelta;
 import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.CampaignDefinition;
@@ -68,6 +69,7 @@ final class ValueGenerator {
                 yield amounts;
             }
             case "CatalogDelta" -> new CatalogDelta(((DeltaContent) createValue(DeltaContent.class, seed)).entries());
+            case "AdminCommand" -> createRecord(AdminCommand.ConfirmLog.class, seed);
             case "LongColumn" -> createColumn(random);
             case "Accounts" ->
                 Accounts.read(

@@ -35,6 +35,7 @@ final class RandomWorkload {
     private final Scheduler scheduler;
     private final RandomGenerator random;
     private final CampaignTable campaigns;
+    private final AdminCaller adminCaller;
     private long meanIntervalNanos = 25_000_000;
     private boolean stopped;
 
@@ -43,6 +44,12 @@ final class RandomWorkload {
         this.scheduler = cluster.getScheduler();
         this.random = scheduler.getRandom();
         this.campaigns = cluster.getLedger().getCampaigns();
+        this.adminCaller = new AdminCaller(cluster);
+        cluster.addObserver(adminCaller);
+    }
+
+    AdminCaller getAdminCaller() {
+        return adminCaller;
     }
 
     void createCampaigns() {
@@ -80,13 +87,17 @@ final class RandomWorkload {
         int index = random.nextInt(campaigns.size());
         Campaign campaign = campaigns.getCampaign(index);
         long nearSpendMicros = Math.max(1, getSpentMicros(index) + random.nextLong(-2000, 40_000));
-        cluster.putCampaigns(List.of(
+        adminCaller.putCampaign(
                 switch (random.nextInt(5)) {
                     case 0 -> campaign.withStatus(Campaign.Status.PAUSED);
                     case 1 -> campaign.withStatus(Campaign.Status.ACTIVE);
                     case 2 -> createCampaign(random.nextInt(Math.min(campaigns.size() + 1, MAX_CAMPAIGN_COUNT)));
                     default -> campaign.withBudgetMicros(nearSpendMicros);
-                }));
+                });
+        if (random.nextInt(4) == 0) {
+            // This changes nothing if the first call is delayed, and must supersede it all the same.
+            adminCaller.putCampaign(campaign);
+        }
     }
 
     /** Resumes every campaign, and lowers each budget that would take long to spend. */

@@ -17,6 +17,7 @@ import com.saltmarsh.node.WalletConnection;
 import com.saltmarsh.node.warmup.WalletWarmUp;
 import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.ledger.AdminCommand;
+import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.LedgerSnapshot;
 import com.saltmarsh.protocol.ledger.PendingRestore;
@@ -141,9 +142,14 @@ public final class WalletNode {
 
     /** Publishes this replica's addresses. Applying that entry also proves that the replica has caught up. */
     private void registerNode(NodeInfo nodeInfo) {
-        var _ = wallet.proposeCommand(new AdminCommand.RegisterNode(nodeInfo), REGISTRATION_TIMEOUT)
-                .whenComplete((_, failure) -> {
-                    if (failure == null) {
+        var _ = wallet.requestReadBarrier(REGISTRATION_TIMEOUT)
+                .thenCompose(
+                        _ -> wallet.readLedger(ledger -> ledger.getWriteOrder().getWriteCount()))
+                .thenCompose(writeCount -> wallet.proposeCommand(
+                        new AdminCommand.Conditional(writeCount, new AdminCommand.RegisterNode(nodeInfo)),
+                        REGISTRATION_TIMEOUT))
+                .whenComplete((result, _) -> {
+                    if (result instanceof CommandResult.Applied) {
                         LOG.info("This replica has caught up and is ready");
                         isRegistered = true;
                     } else {

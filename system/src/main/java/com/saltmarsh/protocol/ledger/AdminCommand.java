@@ -5,6 +5,10 @@ import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.CampaignDefinition;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.Receipt;
+import com.saltmarsh.wire.Since;
+import com.saltmarsh.wire.WireReader;
+import com.saltmarsh.wire.WireWriter;
+import com.saltmarsh.wire.Writable;
 import java.util.List;
 
 /** A command that any replica may propose. None of them takes money that the leader may have promised to a cell. */
@@ -13,12 +17,38 @@ public sealed interface AdminCommand extends Command {
      * A new state for one campaign.
      *
      * @param expectedVersion the version that the campaign must have (0 if it must not exist), or {@link #ANY_VERSION}
+     * @param keptRevision if not 0, the catalog revision that the campaign must have and keeps; {@code definition} then has only an id
      */
-    record CampaignChange(CampaignDefinition definition, long budgetMicros, long expectedVersion) {
+    record CampaignChange(
+            CampaignDefinition definition,
+            long budgetMicros,
+            long expectedVersion,
+            @Since(2) int keptRevision) {
         public static final long ANY_VERSION = -1;
+
+        public CampaignChange(CampaignDefinition definition, long budgetMicros, long expectedVersion) {
+            this(definition, budgetMicros, expectedVersion, 0);
+        }
 
         public static CampaignChange of(Campaign campaign, long expectedVersion) {
             return new CampaignChange(CampaignDefinition.of(campaign), campaign.budgetMicros(), expectedVersion);
+        }
+    }
+
+    /**
+     * The form in which every write is proposed. See {@link WriteOrder}.
+     *
+     * @param readWriteCount the ledger's write count, read linearizably while the caller was waiting for its reply
+     */
+    record Conditional(long readWriteCount, AdminCommand command) implements AdminCommand, Writable {
+        @Override
+        public void write(WireWriter output) {
+            output.writeLong(readWriteCount);
+            CommandCodec.INSTANCE.write(command, output);
+        }
+
+        public static Conditional read(WireReader input) {
+            return new Conditional(input.readLong(), (AdminCommand) CommandCodec.INSTANCE.read(input));
         }
     }
 

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The part of the ledger that advertisers change: definitions, budgets and their audit log. */
@@ -28,6 +29,7 @@ public final class CampaignTable {
 
     private final Catalog catalog;
     private final Accounts accounts;
+    private final BudgetChanges budgetChanges;
     private final PagedList<AuditEntry> auditLog;
     private final LinkedHashMap<Long, PagedList<CampaignChange>> stagedImports = new LinkedHashMap<>();
     private final Map<String, Integer> indexById = new HashMap<>();
@@ -36,6 +38,7 @@ public final class CampaignTable {
     CampaignTable(LedgerSnapshot.Campaigns snapshot, IntConsumer changeListener) {
         this.catalog = snapshot.catalog().copy();
         this.accounts = snapshot.accounts().copy();
+        this.budgetChanges = new BudgetChanges(accounts, snapshot.budgetDecreases());
         this.auditLog = PagedList.copyOf(snapshot.auditLog());
         this.changeListener = changeListener;
         snapshot.stagedImports()
@@ -87,6 +90,11 @@ public final class CampaignTable {
                     "campaign %s has version=%d, not expected version=%d"
                             .formatted(campaignId, version, change.expectedVersion()));
         }
+        if (change.keptRevision() != 0 && (index < 0 || catalog.getEntry(index).revision() != change.keptRevision())) {
+            return new Refused(
+                    Reason.DEFINITION_CHANGED,
+                    "campaign %s no longer has revision=%d".formatted(campaignId, change.keptRevision()));
+        }
         long minimumMicros = index < 0 ? 0 : accounts.get(index, Field.SPENT) + accounts.get(index, Field.IN_DOUBT);
         if (change.budgetMicros() < minimumMicros
                 && change.budgetMicros() != accounts.get(index, Field.REQUESTED_BUDGET)) {
@@ -100,6 +108,35 @@ public final class CampaignTable {
                                     minimumMicros));
         }
         return null;
+    }
+
+    /** Returns an equivalent of {@code change} that omits the definition if the campaign has it already. */
+    public CampaignChange compactChange(CampaignChange change) {
+        int index = findIndex(change.definition().id());
+        if (index < 0 || !getDefinition(index).hasSameContent(change.definition())) {
+            return change;
+        }
+        var emptyDefinition = new CampaignDefinition(change.definition().id(), 0, 0, 0, new byte[0], new byte[0]);
+        return new CampaignChange(
+                emptyDefinition,
+                change.budgetMicros(),
+                change.expectedVersion(),
+                catalog.getEntry(index).revision());
+    }
+
+    /** Returns the change that undoes {@code entry}, if that is still the campaign's latest. */
+    public CampaignChange createReversal(AuditEntry entry) {
+        AuditEntry previous = auditLog.get(Math.toIntExact(entry.previousVersion() - 1));
+        return new CampaignChange(previous.definition(), previous.budgetMicros(), entry.version());
+    }
+
+    /** Returns the ids of the campaigns that {@code command} writes, the staged ones included. */
+    List<String> listIds(AdminCommand.PutCampaigns command) {
+        return Stream.concat(
+                        stagedImports.getOrDefault(command.importId(), new PagedList<>()).stream(),
+                        command.changes().stream())
+                .map(change -> change.definition().id())
+                .toList();
     }
 
     CommandResult stageCampaigns(AdminCommand.StageCampaigns command) {
@@ -138,16 +175,17 @@ public final class CampaignTable {
         CampaignDefinition definition = change.definition();
         int existingIndex = findIndex(definition.id());
         int index = existingIndex < 0 ? catalog.size() : existingIndex;
-        if (existingIndex < 0 || !getDefinition(index).hasSameContent(definition)) {
+        if (existingIndex < 0
+                || (change.keptRevision() == 0 && !getDefinition(index).hasSameContent(definition))) {
             catalog.putEntry(new CatalogEntry(index, Math.incrementExact(catalog.getVersion()), definition));
         } else if (change.budgetMicros() == accounts.get(index, Field.REQUESTED_BUDGET)) {
             return;
         }
-        // A decrease binds later, through lowerBudgets, when the leader knows that no cell can spend the difference.
-        accounts.set(index, Field.BUDGET, Math.max(change.budgetMicros(), accounts.get(index, Field.BUDGET)));
-        accounts.set(index, Field.REQUESTED_BUDGET, change.budgetMicros());
+        budgetChanges.requestBudget(index, change.budgetMicros(), command.timeMillis());
         accounts.set(
-                index, Field.PEAK_PRICE, Math.max(definition.maxPriceMicros(), accounts.get(index, Field.PEAK_PRICE)));
+                index,
+                Field.PEAK_PRICE,
+                Math.max(getDefinition(index).maxPriceMicros(), accounts.get(index, Field.PEAK_PRICE)));
         auditLog.add(new AuditEntry(
                 auditLog.size() + 1L,
                 accounts.get(index, Field.VERSION),
@@ -160,15 +198,13 @@ public final class CampaignTable {
         changeListener.accept(index);
     }
 
-    /** If spend passed a requested budget while the decrease was pending, the budget binds at that spend. */
+    long getBudgetInForceMicros(int campaignIndex, long nowMillis) {
+        return budgetChanges.getBudgetInForceMicros(campaignIndex, nowMillis);
+    }
+
     CommandResult lowerBudgets(Amounts decreases) {
         decreases.forEach((index, micros) -> {
-            long possibleMicros =
-                    Math.min(accounts.getPendingDecreaseMicros(index), accounts.getAvailableMicros(index));
-            accounts.add(index, Field.BUDGET, -Math.min(micros, possibleMicros));
-            if (accounts.get(index, Field.BUDGET) == accounts.get(index, Field.SPENT)) {
-                accounts.set(index, Field.REQUESTED_BUDGET, accounts.get(index, Field.BUDGET));
-            }
+            budgetChanges.lowerBudget(index, micros);
             changeListener.accept(index);
         });
         return new CommandResult.Applied();
@@ -178,6 +214,7 @@ public final class CampaignTable {
         List<AdminCommand.StageCampaigns> staged = new ArrayList<>();
         stagedImports.forEach((importId, changes) ->
                 staged.add(new AdminCommand.StageCampaigns(importId, PagedList.copyOf(changes))));
-        return new LedgerSnapshot.Campaigns(catalog.copy(), accounts.copy(), PagedList.copyOf(auditLog), staged);
+        return new LedgerSnapshot.Campaigns(
+                catalog.copy(), accounts.copy(), budgetChanges.captureSnapshot(), PagedList.copyOf(auditLog), staged);
     }
 }

@@ -24,7 +24,8 @@ public final class CommandCodec {
             AdminCommand.RegisterNode.class,
             AdminCommand.RemoveNode.class,
             AdminCommand.PruneReceipts.class,
-            AdminCommand.FinishRestore.class));
+            AdminCommand.FinishRestore.class,
+            AdminCommand.Conditional.class));
 
     private CommandCodec() {}
 }

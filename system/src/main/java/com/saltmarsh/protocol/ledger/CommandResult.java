@@ -11,6 +11,8 @@ public sealed interface CommandResult {
         NOT_FOUND,
         WRONG_STATE,
         VERSION_MISMATCH,
+        SUPERSEDED,
+        DEFINITION_CHANGED,
         BUDGET_BELOW_SPEND,
         IMPORT_INCOMPLETE,
         LOG_NOT_TRUSTED
@@ -31,6 +33,6 @@ public sealed interface CommandResult {
     /** The on-demand grants that were accepted. */
     record Granted(List<Grant> grants) implements CommandResult {}
 
-    /** One audit entry for each campaign that changed. */
-    record CampaignsPut(List<AuditEntry> changes, int unchangedCount) implements CommandResult {}
+    /** One audit entry for each campaign that changed, and the number that {@link WriteOrder} gave the write, if any. */
+    record CampaignsPut(List<AuditEntry> changes, long writeNumber) implements CommandResult {}
 }

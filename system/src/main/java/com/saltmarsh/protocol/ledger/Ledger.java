@@ -25,6 +25,7 @@ public final class Ledger {
     private static final List<LeaseState> ANY_STATE = List.of(LeaseState.values());
 
     private final CampaignTable campaigns;
+    private final WriteOrder writeOrder;
     private final LeaseTable leases;
     private final PagedList<RecoveredReceipt> recoveredReceipts;
     private final Map<String, NodeInfo> nodes = new TreeMap<>();
@@ -43,6 +44,7 @@ public final class Ledger {
     public Ledger(LedgerSnapshot snapshot, EventListener listener, IntConsumer campaignListener) {
         appliedIndex = snapshot.appliedIndex();
         campaigns = new CampaignTable(snapshot.campaigns(), campaignListener);
+        writeOrder = new WriteOrder(snapshot.writes(), campaigns);
         recoveredReceipts = PagedList.copyOf(snapshot.recoveredReceipts());
         var escrow = new Escrow(campaigns.getAccounts(), recoveredReceipts, campaignListener);
         leases = new LeaseTable(snapshot.leases(), escrow, listener);
@@ -82,6 +84,8 @@ public final class Ledger {
             case LeaderCommand.RecoverLog(var report) ->
                 applyToLease(report.leaseId(), RECOVERING, lease -> recoveryRules.recoverLog(lease, report));
             case LeaderCommand.LowerBudgets(var decreases) -> campaigns.lowerBudgets(decreases);
+            case AdminCommand.Conditional write ->
+                writeOrder.applyWrite(write, () -> applyCommand(index, term, formatVersion, write.command()));
             case AdminCommand.StageCampaigns stage -> campaigns.stageCampaigns(stage);
             case AdminCommand.PutCampaigns put ->
                 campaigns.putCampaigns(put, !getPendingRestore().isPending());
@@ -140,6 +144,10 @@ public final class Ledger {
         return campaigns;
     }
 
+    public WriteOrder getWriteOrder() {
+        return writeOrder;
+    }
+
     public LeaseTable getLeaseTable() {
         return leases;
     }
@@ -171,13 +179,14 @@ public final class Ledger {
             }
         }
         Accounts accounts = campaigns.getAccounts();
+        long budgetMicros = campaigns.getBudgetInForceMicros(campaignIndex, readStartMillis);
         return new SpendReport(
                 campaigns.getDefinition(campaignIndex).id(),
-                accounts.get(campaignIndex, Field.BUDGET),
+                budgetMicros,
                 accounts.get(campaignIndex, Field.SPENT),
                 accounts.get(campaignIndex, Field.LEASED),
                 accounts.get(campaignIndex, Field.IN_DOUBT),
-                accounts.getAvailableMicros(campaignIndex),
+                accounts.getAvailableMicros(campaignIndex) + (budgetMicros - accounts.get(campaignIndex, Field.BUDGET)),
                 accounts.get(campaignIndex, Field.PRESUMED),
                 asOfMillis);
     }
@@ -199,6 +208,7 @@ public final class Ledger {
         return new LedgerSnapshot(
                 appliedIndex,
                 campaigns.captureSnapshot(),
+                writeOrder.captureSnapshot(),
                 leases.captureSnapshot(),
                 PagedList.copyOf(recoveredReceipts),
                 List.copyOf(nodes.values()),

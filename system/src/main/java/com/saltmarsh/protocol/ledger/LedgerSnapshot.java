@@ -12,12 +12,14 @@ import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
 import com.saltmarsh.wire.Codec;
 import com.saltmarsh.wire.Codecs;
+import com.saltmarsh.wire.Since;
 import java.util.List;
 
 /** The whole state of a {@link Ledger} at one log index. It never changes, so another thread can encode it. */
 public record LedgerSnapshot(
         long appliedIndex,
         Campaigns campaigns,
+        @Since(2) Writes writes,
         Leases leases,
         List<RecoveredReceipt> recoveredReceipts,
         List<NodeInfo> nodes,
@@ -32,8 +34,12 @@ public record LedgerSnapshot(
     public record Campaigns(
             Catalog catalog,
             Accounts accounts,
+            @Since(2) LongColumn budgetDecreases,
             List<AuditEntry> auditLog,
             List<AdminCommand.StageCampaigns> stagedImports) {}
+
+    /** The state of a {@link WriteOrder}. */
+    public record Writes(long writeCount, LongColumn lastWrites) {}
 
     /** The state of a {@link LeaseTable}. */
     public record Leases(long lastId, List<Lease> leases, List<ClosedStream> closedStreams) {}
@@ -58,7 +64,8 @@ public record LedgerSnapshot(
     public static LedgerSnapshot createEmpty() {
         return new LedgerSnapshot(
                 0,
-                new Campaigns(new Catalog(), new Accounts(new LongColumn()), List.of(), List.of()),
+                new Campaigns(new Catalog(), new Accounts(new LongColumn()), new LongColumn(), List.of(), List.of()),
+                new Writes(0, new LongColumn()),
                 new Leases(0, List.of(), List.of()),
                 List.of(),
                 List.of(),

@@ -35,7 +35,9 @@ public record PendingRestore(long asOfMillis, long lastId, List<LedgerSnapshot.L
                 .reduce(backupMillis, Math::min);
         return new LedgerSnapshot(
                 backup.appliedIndex(),
-                new LedgerSnapshot.Campaigns(campaigns.catalog(), accounts, campaigns.auditLog(), List.of()),
+                new LedgerSnapshot.Campaigns(
+                        campaigns.catalog(), accounts, campaigns.budgetDecreases(), campaigns.auditLog(), List.of()),
+                backup.writes(),
                 new LedgerSnapshot.Leases(leases.lastId(), List.of(), leases.closedStreams()),
                 backup.recoveredReceipts(),
                 backup.nodes().stream()

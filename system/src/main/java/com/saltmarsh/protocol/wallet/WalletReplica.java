@@ -67,8 +67,9 @@ public final class WalletReplica implements ProtocolNode {
         return applyCommand(index, term, LedgerSnapshot.FORMAT_VERSION, command);
     }
 
-    public CommandResult applyCommand(long index, long term, int formatVersion, Command command) {
-        CommandResult result = ledger.applyCommand(index, term, formatVersion, command);
+    public CommandResult applyCommand(long index, long term, int formatVersion, Command entry) {
+        CommandResult result = ledger.applyCommand(index, term, formatVersion, entry);
+        Command command = entry.unwrapCommand();
         if (leader != null) {
             leader.onApplied(term, command, result);
         }

@@ -1,0 +1,91 @@
+package com.saltmarsh.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.saltmarsh.protocol.ledger.AdminCommand;
+import com.saltmarsh.protocol.ledger.AdminCommand.CampaignChange;
+import com.saltmarsh.protocol.ledger.AdminCommand.Conditional;
+import com.saltmarsh.protocol.ledger.Command;
+import com.saltmarsh.protocol.ledger.CommandResult;
+import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerSnapshot;
+import com.saltmarsh.protocol.model.CampaignDefinition;
+import com.saltmarsh.protocol.model.NodeInfo;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class WriteOrderTest {
+    private static final NodeInfo NODE = (NodeInfo) ValueGenerator.createValue(NodeInfo.class, 1);
+
+    private Ledger ledger = new Ledger(LedgerSnapshot.createEmpty());
+
+    @Test
+    void refusesDelayedImportWhoseStagedCampaignWasWritten() {
+        applyCommand(preparePut("a", 2));
+        applyCommand(new AdminCommand.StageCampaigns(7, List.of(createChange("a", 3))));
+        Conditional delayed =
+                prepareWrite(new AdminCommand.PutCampaigns(7, 1, List.of(createChange("b", 3)), "test", 0));
+        applyCommand(preparePut("a", 2));
+
+        assertSuperseded(delayed);
+        assertThat(ledger.getCampaigns().size()).isEqualTo(1);
+        assertThat(applyCommand(prepareWrite(delayed.command()))).isInstanceOf(CommandResult.CampaignsPut.class);
+    }
+
+    @Test
+    void refusesDelayedCreation() {
+        Conditional delayed = preparePut("a", 3);
+        applyCommand(preparePut("a", 2));
+
+        assertSuperseded(delayed);
+    }
+
+    @Test
+    void appliesConcurrentWritesToDifferentCampaigns() {
+        Conditional delayed = preparePut("a", 3);
+        applyCommand(preparePut("b", 2));
+
+        assertThat(applyCommand(delayed)).isInstanceOf(CommandResult.CampaignsPut.class);
+    }
+
+    @Test
+    void refusesDelayedRegistrationAfterRemovalFoundNoNode() {
+        Conditional delayed = prepareWrite(new AdminCommand.RegisterNode(NODE));
+        applyCommand(prepareWrite(new AdminCommand.RemoveNode(NODE.name())));
+
+        assertSuperseded(delayed);
+        assertThat(ledger.getNodes()).isEmpty();
+    }
+
+    @Test
+    void refusesDuplicate() {
+        Conditional write = prepareWrite(new AdminCommand.RegisterNode(NODE));
+        applyCommand(write);
+
+        assertSuperseded(write);
+    }
+
+    private void assertSuperseded(Conditional write) {
+        assertThat(applyCommand(write)).hasFieldOrPropertyWithValue("reason", CommandResult.Reason.SUPERSEDED);
+    }
+
+    /** Restarts the ledger from a snapshot first, so that every test also covers the stored state. */
+    private CommandResult applyCommand(Command command) {
+        ledger = new Ledger(LedgerSnapshot.CODEC.decode(LedgerSnapshot.CODEC.encode(ledger.captureSnapshot())));
+        return ledger.applyCommand(ledger.getAppliedIndex() + 1, 1, command);
+    }
+
+    private Conditional preparePut(String campaignId, long budgetMicros) {
+        return prepareWrite(
+                new AdminCommand.PutCampaigns(0, 0, List.of(createChange(campaignId, budgetMicros)), "test", 0));
+    }
+
+    private Conditional prepareWrite(AdminCommand command) {
+        return new Conditional(ledger.getWriteOrder().getWriteCount(), command);
+    }
+
+    private static CampaignChange createChange(String campaignId, long budgetMicros) {
+        var definition = new CampaignDefinition(campaignId, 1, 1, Long.MAX_VALUE, new byte[0], new byte[0]);
+        return new CampaignChange(definition, budgetMicros, CampaignChange.ANY_VERSION);
+    }
+}
