@@ -8,6 +8,7 @@ import com.saltmarsh.http.HttpExchange;
 import com.saltmarsh.http.HttpProblem;
 import com.saltmarsh.protocol.Clock;
 import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.PrunedReceipts;
 import com.saltmarsh.receipt.finance.ChargedReceipts;
 import com.saltmarsh.receipt.finance.PrunePlanner;
 import com.saltmarsh.receipt.finance.Reconciliation;
@@ -54,6 +55,9 @@ final class ReceiptEndpoints {
         int campaignIndex =
                 campaignId == null ? ReceiptFilter.ANY_CAMPAIGN : ledgerClient.requireCampaignIndex(campaignId);
         Ledger ledger = copyCompleteLedger();
+        if (!allowIncomplete) {
+            requireUnpruned(timeRange, ledger.getPrunedReceipts());
+        }
         List<String> campaignIds = IntStream.range(0, ledger.getCampaigns().size())
                 .mapToObj(index -> ledger.getCampaigns().getDefinition(index).id())
                 .toList();
@@ -77,6 +81,19 @@ final class ReceiptEndpoints {
                     return writer;
                 })
                 .flush();
+    }
+
+    /** A range without a start begins at the first receipt that is kept. */
+    private static void requireUnpruned(TimeRange range, PrunedReceipts pruned) {
+        long requiredMillis = range.fromMillis() == Long.MIN_VALUE ? range.toMillis() - 1 : range.fromMillis();
+        if (pruned.pruneCount() > 0 && requiredMillis < pruned.beforeMillis()) {
+            String cutoff = Instant.ofEpochMilli(pruned.beforeMillis()).toString();
+            throw new HttpProblem(
+                    410,
+                    "the receipts before %s were pruned; export from that time on, or set allow_incomplete"
+                            .formatted(cutoff),
+                    Map.of("pruned_before", cutoff));
+        }
     }
 
     void getReplicationStatus(HttpExchange exchange) throws IOException {
@@ -106,9 +123,7 @@ final class ReceiptEndpoints {
         scans.sendResult(exchange, context -> {
             PrunePlanner.Plan plan = PrunePlanner.createPlan(ledger, context, beforeMillis);
             Reconciliation reconciliation = plan.reconciliation();
-            if (!allowIncomplete
-                    && !(reconciliation.isReconciled()
-                            && reconciliation.missingExtents().isEmpty())) {
+            if (!allowIncomplete && !reconciliation.isReconciled()) {
                 throw new HttpProblem(
                         409,
                         "nothing was pruned, because %d campaigns do not reconcile and %d parts of logs are unreachable; start the stopped nodes, or set allow_incomplete to make that loss permanent"

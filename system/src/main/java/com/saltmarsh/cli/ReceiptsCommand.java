@@ -59,7 +59,7 @@ final class ReceiptsCommand {
 
         @Option(
                 names = "--allow-incomplete",
-                description = "Skip receipts that no reachable node has, instead of failing.")
+                description = "Skip receipts that are pruned or on no reachable node, instead of failing.")
         private boolean allowIncomplete;
 
         @Override
@@ -81,8 +81,11 @@ final class ReceiptsCommand {
         void runCommand(AdminClient client) throws IOException {
             JsonNode result = runScan(client, "GET", "/v1/receipts:reconcile", "");
             if (!result.path("reconciled").asBoolean()) {
-                throw new IOException("campaigns whose receipts differ from the ledger: "
-                        + result.path("mismatches").size());
+                throw new IOException(
+                        "%d campaigns differ from their receipts, and %d parts of logs are missing or damaged"
+                                .formatted(
+                                        result.path("mismatches").size(),
+                                        result.path("missing_extents").size()));
             }
         }
 

@@ -107,10 +107,17 @@ final class DiskReceiptLog implements ReceiptLog, AutoCloseable {
     @Override
     public void closeLog() {
         if (isOpen) {
+            LogRecord.writeClosing(records);
+            advancePosition();
             isOpen = false;
             requestSync();
             writer.closeLog();
         }
+    }
+
+    @Override
+    public boolean hasFailed() {
+        return writer.hasFailed();
     }
 
     @Override

@@ -12,6 +12,6 @@ public interface LogListener {
 
     void onLogRead(LogReport report);
 
-    /** The disk failed or is full. No later record will be synced by this process. */
+    /** The disk failed or is full. No later record of the current log will be synced. */
     void onLogFailed();
 }

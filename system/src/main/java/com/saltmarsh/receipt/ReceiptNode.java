@@ -7,6 +7,7 @@ import com.saltmarsh.receipt.replication.StoreClients;
 import com.saltmarsh.receipt.replication.StoreMessage;
 import com.saltmarsh.receipt.replication.StoreServer;
 import com.saltmarsh.receipt.storage.ReceiptStore;
+import com.saltmarsh.receipt.storage.SegmentScrubber;
 import com.saltmarsh.security.ClusterTls;
 import com.saltmarsh.transport.ConnectionListener;
 import com.saltmarsh.transport.EventLoops;
@@ -40,6 +41,16 @@ public final class ReceiptNode implements AutoCloseable {
         metrics.addGauge("stored_bytes", "Size of this node's receipt logs and copies", store::getStoredBytes);
         metrics.addGauge(
                 "disk_free_bytes", "Usable space on the file system of the data directory", store::getFreeBytes);
+        var scrubber = SegmentScrubber.start(store);
+        closeActions.add(scrubber::close);
+        metrics.addGauge(
+                "last_scrub_timestamp_seconds",
+                "When this process last finished verifying all segments, or 0",
+                () -> scrubber.getLastPassMillis() / 1000);
+        metrics.addGauge(
+                "last_damage_timestamp_seconds",
+                "When a damaged segment was last found on this disk, or 0",
+                () -> store.getLastDamageMillis() / 1000);
     }
 
     public static ReceiptNode open(Path dataDirectory, ClusterTls tls, PrometheusRegistry registry) throws IOException {

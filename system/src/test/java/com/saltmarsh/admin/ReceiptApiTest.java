@@ -149,7 +149,7 @@ class ReceiptApiTest {
 
     private static List<String> listConfirmedBids(long fromSequence, long toSequence) {
         return LongStream.range(fromSequence, toSequence)
-                .mapToObj(sequence -> "2-" + sequence + " confirmed")
+                .mapToObj(sequence -> "bid-2-" + sequence + " confirmed")
                 .toList();
     }
 
@@ -224,7 +224,8 @@ class ReceiptApiTest {
         recoverStream(
                 List.of(new RecoveredReceipt(Kind.PRESUMED, new Receipt(STREAM_ID, 10, 0, 1000, 0, "=1+1", "@x"))));
         assertThat(admin.sendGet("/v1/receipts?format=csv").getBody())
-                .contains("\"'2-10\",\"sale\",\"'=1+1\",\"'@x\",\"0.001\",\"1970-01-01T00:00:00Z\",\"presumed\"\r\n");
+                .contains(
+                        "\"bid-2-10\",\"sale\",\"'=1+1\",\"'@x\",\"0.001\",\"1970-01-01T00:00:00Z\",\"presumed\"\r\n");
     }
 
     @Test
@@ -253,7 +254,8 @@ class ReceiptApiTest {
                 new RecoveredReceipt(Kind.CONFIRMED, createReceipt(STREAM_ID, 11)),
                 new RecoveredReceipt(Kind.PRESUMED, createReceipt(STREAM_ID, 12))));
         assertThat(exportBids("from=" + getBidTime(8)))
-                .containsExactlyInAnyOrder("2-8 confirmed", "2-9 confirmed", "2-11 confirmed", "2-12 presumed");
+                .containsExactlyInAnyOrder(
+                        "bid-2-8 confirmed", "bid-2-9 confirmed", "bid-2-11 confirmed", "bid-2-12 presumed");
         assertReconciled(12_000, 0);
         backup.close();
         admin.sendGet("/v1/receipts").expectStatus(503);
@@ -275,7 +277,7 @@ class ReceiptApiTest {
         recoverStream(List.of(
                 new RecoveredReceipt(Kind.CONFIRMED, createReceipt(STREAM_ID, 3)),
                 new RecoveredReceipt(Kind.PRESUMED, new Receipt(STREAM_ID, 10, 0, 25_000, 0, "r", "1"))));
-        assertThat(exportBids("")).contains(" adjustment").doesNotContain("2-3 confirmed");
+        assertThat(exportBids("")).contains(" adjustment").doesNotContain("bid-2-3 confirmed");
         assertReconciled(26_000, 4000);
         sendPost("/v1/receipts:prune?before=" + getBidTime(1000), 200);
         assertThat(exportBids("")).isEmpty();

@@ -8,6 +8,7 @@ import com.saltmarsh.protocol.model.CampaignDefinition;
 import com.saltmarsh.protocol.model.Catalog;
 import com.saltmarsh.protocol.model.CatalogEntry;
 import com.saltmarsh.protocol.model.LongColumn;
+import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.wire.Codecs;
 import com.saltmarsh.wire.WireReader;
 import java.lang.reflect.ParameterizedType;
@@ -49,7 +50,11 @@ final class ValueGenerator {
             return valueClass.getEnumConstants()[random.nextInt(valueClass.getEnumConstants().length)];
         }
         if (valueClass.isRecord()) {
-            return createRecord(valueClass, random.nextLong());
+            Object value = createRecord(valueClass, random.nextLong());
+            // No stream has the id 0.
+            return value instanceof Receipt receipt && receipt.streamId() == 0
+                    ? createValue(type, random.nextLong())
+                    : value;
         }
         return switch (valueClass.getSimpleName()) {
             case "long", "Long" -> createLong(random);

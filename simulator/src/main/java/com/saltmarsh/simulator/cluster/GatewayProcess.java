@@ -65,6 +65,11 @@ public final class GatewayProcess extends SimulatedProcess {
         log.failWrites();
     }
 
+    /** Lets the syncs of new logs succeed again. */
+    public void repairDisk() {
+        log.resumeWrites();
+    }
+
     @Override
     void exit(boolean drained, boolean closesConnections) {
         if (drained && unansweredCount > 0) {

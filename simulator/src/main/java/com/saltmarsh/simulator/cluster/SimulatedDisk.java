@@ -1,10 +1,16 @@
 package com.saltmarsh.simulator.cluster;
 
+import com.saltmarsh.receipt.storage.Block;
+import com.saltmarsh.receipt.storage.LogEnd;
+import com.saltmarsh.receipt.storage.LogRecord;
+import com.saltmarsh.wire.WireWriter;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** A node's durable state: receipt logs, backups of other nodes' logs, and a ledger snapshot. */
@@ -13,6 +19,8 @@ public final class SimulatedDisk {
     public record Image(Map<Long, LogFile> logs, byte @Nullable [] ledgerSnapshot) {
         public static final Image EMPTY = new Image(Map.of(), null);
     }
+
+    private static final int PADDING_BYTES = 4096;
 
     private final Map<Long, LogFile> logs = new TreeMap<>();
     private final Map<Long, Long> highestPositions = new HashMap<>();
@@ -54,6 +62,33 @@ public final class SimulatedDisk {
     public void truncateLog(long leaseId, long position) {
         logs.computeIfPresent(
                 leaseId, (_, log) -> new LogFile(log.records(), Math.min(position, log.position()), log.original()));
+    }
+
+    /** Flips one bit in the log's last block. The production decoder decides whether the rest is still a valid log. */
+    public void damageLastBlock(long leaseId, RandomGenerator random) {
+        LogFile log = getLog(leaseId);
+        if (log.position() < 2) {
+            return;
+        }
+        long intactPosition = Math.max(1, log.position() - random.nextLong(1, 20));
+        var payload = new WireWriter();
+        for (LogFile.Entry entry : log.listRecordsAfter(intactPosition)) {
+            if (entry.type() == LogFile.EntryType.RECEIPT) {
+                LogRecord.writeReceipt(entry.receipt(), payload);
+            } else {
+                LogRecord.writeOutcome(
+                        entry.receipt().streamId(),
+                        entry.receipt().sequence(),
+                        entry.type() == LogFile.EntryType.SENT,
+                        payload);
+            }
+        }
+        Block block = Block.encode(leaseId, intactPosition + 1, log.position(), payload);
+        ByteBuffer file =
+                ByteBuffer.allocate(block.getByteCount() + PADDING_BYTES).put(LogEnd.appendMarker(block.bytes()));
+        int offset = random.nextInt(block.getByteCount());
+        file.put(offset, (byte) (file.get(offset) ^ (1 << random.nextInt(Byte.SIZE))));
+        truncateLog(leaseId, LogEnd.isProven(file, 0, block.firstPosition(), true) ? intactPosition : 0);
     }
 
     void writeLog(long leaseId, LogFile log) {

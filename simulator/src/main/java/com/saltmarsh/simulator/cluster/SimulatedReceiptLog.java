@@ -29,6 +29,7 @@ final class SimulatedReceiptLog implements ReceiptLog {
         long backedUpPosition;
         boolean syncing;
         boolean shipping;
+        boolean failed;
 
         Writer(long leaseId) {
             this.leaseId = leaseId;
@@ -58,6 +59,7 @@ final class SimulatedReceiptLog implements ReceiptLog {
     @Override
     public void openLog(long leaseId) {
         writers.add(new Writer(leaseId));
+        writers.getLast().failed = failed;
     }
 
     @Override
@@ -120,8 +122,18 @@ final class SimulatedReceiptLog implements ReceiptLog {
                 () -> gateway.submitInput(() -> gateway.getProtocol().onLogRead(report)));
     }
 
+    @Override
+    public boolean hasFailed() {
+        return failed;
+    }
+
+    void resumeWrites() {
+        failed = false;
+    }
+
     void failWrites() {
         failed = true;
+        writers.forEach(writer -> writer.failed = true);
         gateway.submitInput(gateway.getProtocol()::onLogFailed);
     }
 
@@ -145,7 +157,7 @@ final class SimulatedReceiptLog implements ReceiptLog {
         scheduler.scheduleAfter(
                 sampleSyncNanos(disk),
                 () -> gateway.submitInput(() -> {
-                    if (!failed) {
+                    if (!writer.failed) {
                         disk.writeLog(writer.leaseId, new LogFile(writer.records, position, true));
                         writer.syncing = false;
                         writer.syncedPosition = position;

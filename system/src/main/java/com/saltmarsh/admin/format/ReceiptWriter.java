@@ -106,7 +106,7 @@ public abstract class ReceiptWriter implements Flushable {
 
         @Override
         void writeRow(Receipt receipt, String bidId, String time, String status) throws IOException {
-            printer.print(bidId.isEmpty() ? "" : "'" + bidId); // It would be read as a date.
+            printer.print(bidId);
             printer.print(campaignCells.computeIfAbsent(receipt.campaignIndex(), campaignCellEncoder));
             printer.print(CsvText.encodeText(receipt.requestId()));
             printer.print(CsvText.encodeText(receipt.impressionId()));

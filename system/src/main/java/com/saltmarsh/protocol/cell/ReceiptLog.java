@@ -25,9 +25,14 @@ public interface ReceiptLog {
     /** Syncs and ends the current log. */
     void closeLog();
 
+    /** Returns true from before {@link Cell#onLogFailed} until the disk can take a new log. */
+    default boolean hasFailed() {
+        return false;
+    }
+
     /** Sets the nodes that may hold the backup. The log uses the first that answers, and replaces a silent one. */
     void assignBackups(List<NodeInfo> stores);
 
-    /** Reads the records after {@code replayPosition} in the log that an earlier process wrote for {@code leaseId}. */
+    /** Reads the records after {@code replayPosition} in the log of the earlier lease {@code leaseId}. */
     void readLog(long leaseId, long replayPosition);
 }

@@ -43,6 +43,10 @@ public final class LeaseTable {
         return Collections.unmodifiableCollection(leases.values());
     }
 
+    public long getLastId() {
+        return lastId;
+    }
+
     public Collection<ClosedStream> getClosedStreams() {
         return Collections.unmodifiableCollection(closedStreams.values());
     }

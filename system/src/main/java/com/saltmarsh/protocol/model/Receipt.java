@@ -5,7 +5,11 @@ import com.saltmarsh.wire.WireWriter;
 import com.saltmarsh.wire.Writable;
 import java.util.function.Predicate;
 
-/** The record of one funded offer. {@code streamId} and {@code sequence} identify it across nodes and restarts. */
+/**
+ * The record of one funded offer. {@code streamId} and {@code sequence} identify it across nodes and restarts.
+ *
+ * @param hasIdPrefix false if release 0.1.0 sent the bid
+ */
 public record Receipt(
         long streamId,
         long sequence,
@@ -13,14 +17,33 @@ public record Receipt(
         long priceMicros,
         long timeMillis,
         String requestId,
-        String impressionId)
+        String impressionId,
+        boolean hasIdPrefix)
         implements Writable {
+    /** Starts an encoding with {@code hasIdPrefix}. Log blocks are copied without a version, and no stream has this id. */
+    private static final long ID_PREFIX_TAG = 0;
+
+    public Receipt(
+            long streamId,
+            long sequence,
+            int campaignIndex,
+            long priceMicros,
+            long timeMillis,
+            String requestId,
+            String impressionId) {
+        this(streamId, sequence, campaignIndex, priceMicros, timeMillis, requestId, impressionId, true);
+    }
+
+    /** Returns the id that the caller received. Without the prefix, a spreadsheet can read it as a date. */
     public String formatBidId() {
-        return streamId + "-" + sequence;
+        return (hasIdPrefix ? "bid-" : "") + streamId + "-" + sequence;
     }
 
     @Override
     public void write(WireWriter output) {
+        if (hasIdPrefix) {
+            output.writeLong(ID_PREFIX_TAG);
+        }
         output.writeLong(streamId);
         output.writeLong(sequence);
         output.writeInt(campaignIndex);
@@ -36,8 +59,11 @@ public record Receipt(
 
     /** Leaves the request and impression ids empty, which is faster, unless {@code needsIds} accepts that result. */
     public static Receipt read(WireReader input, Predicate<Receipt> needsIds) {
+        long firstValue = input.readLong();
+        boolean hasIdPrefix = firstValue == ID_PREFIX_TAG;
+        long streamId = hasIdPrefix ? input.readLong() : firstValue;
         var receipt = new Receipt(
-                input.readLong(), input.readLong(), input.readInt(), input.readLong(), input.readLong(), "", "");
+                streamId, input.readLong(), input.readInt(), input.readLong(), input.readLong(), "", "", hasIdPrefix);
         if (needsIds.test(receipt)) {
             return receipt.withIds(input.readString(), input.readString());
         }
@@ -47,6 +73,7 @@ public record Receipt(
     }
 
     private Receipt withIds(String newRequestId, String newImpressionId) {
-        return new Receipt(streamId, sequence, campaignIndex, priceMicros, timeMillis, newRequestId, newImpressionId);
+        return new Receipt(
+                streamId, sequence, campaignIndex, priceMicros, timeMillis, newRequestId, newImpressionId, hasIdPrefix);
     }
 }

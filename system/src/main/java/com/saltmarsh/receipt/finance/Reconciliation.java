@@ -81,6 +81,6 @@ public record Reconciliation(
     }
 
     public boolean isReconciled() {
-        return mismatches.isEmpty();
+        return mismatches.isEmpty() && missingExtents.isEmpty();
     }
 }

@@ -15,17 +15,20 @@ import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;
 import com.saltmarsh.receipt.replication.Inventory;
 import com.saltmarsh.receipt.replication.Inventory.Part;
 import com.saltmarsh.receipt.replication.StoreMessage;
+import com.saltmarsh.receipt.storage.Membership;
 import com.saltmarsh.receipt.storage.ReceiptFilter;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -43,6 +46,10 @@ public final class RestorePlanner {
     private final Map<Long, Long> replayPositions = new TreeMap<>();
 
     private final Map<NodeInfo, StoreMessage.Logs> logsByStore;
+
+    /** The highest position of each log on any store or in the backup. */
+    private final Map<Long, Long> knownPositions;
+
     private final List<Part> parts;
     private final Map<Long, Long> chargedSequences = new HashMap<>();
     private final NavigableMap<Long, ClosedStream> streams = new TreeMap<>();
@@ -55,10 +62,12 @@ public final class RestorePlanner {
         this.ledger = ledger;
         this.context = context;
         restore = ledger.getPendingRestore();
+        long firstLeaseId =
+                restore.leases().stream().mapToLong(LedgerSnapshot.Lease::id).reduce(restore.lastId() + 1, Math::min);
         logsByStore = context.clients()
                 .sendRequests(
                         ledger.getNodes(),
-                        _ -> new StoreMessage.ListLogs(),
+                        _ -> new StoreMessage.ListLogs(firstLeaseId),
                         StoreMessage.Logs.class,
                         ChargedReceipts.INVENTORY_TIMEOUT);
         Inventory inventory = context.clients().fetchInventory(logsByStore.keySet(), ChargedReceipts.INVENTORY_TIMEOUT);
@@ -67,7 +76,9 @@ public final class RestorePlanner {
                 .flatMap(logs -> logs.leaseIds().stream())
                 .filter(leaseId -> leaseId > restore.lastId())
                 .forEach(leaseId -> replayPositions.put(leaseId, 0L));
+        knownPositions = inventory.findLastPositions();
         for (LedgerSnapshot.Lease lease : restore.leases()) {
+            knownPositions.merge(lease.id(), lease.progress().logPosition(), Math::max);
             replayPositions.put(lease.id(), lease.progress().replayPosition());
             lease.streams().forEach(stream -> chargedSequences.put(stream.id(), stream.reportedSequence()));
         }
@@ -83,22 +94,40 @@ public final class RestorePlanner {
     /** Returns each reason to doubt that the reachable logs hold every bid that was or can still be sent. */
     public List<String> listProblems() {
         List<String> problems = new ArrayList<>();
-        Set<Long> originalLeaseIds = new HashSet<>();
-        for (NodeInfo node : ledger.getNodes()) {
-            StoreMessage.Logs logs = logsByStore.get(node);
-            if (logs == null) {
-                problems.add("node=%s is unreachable at address=%s".formatted(node.name(), node.peerAddress()));
-            } else {
-                originalLeaseIds.addAll(logs.originalLeaseIds());
-            }
-        }
+        Set<String> unreachableNames = listRequiredNodes();
+        logsByStore.keySet().forEach(node -> unreachableNames.remove(node.name()));
+        unreachableNames.forEach(name -> problems.add("node=%s is unreachable".formatted(name)));
+        Map<Long, Long> endPositions = new HashMap<>();
+        logsByStore.values().stream()
+                .flatMap(logs -> logs.wholeLogs().stream())
+                .forEach(log -> endPositions.merge(log.leaseId(), log.lastPosition(), Math::max));
         replayPositions.keySet().stream()
-                .filter(leaseId -> !originalLeaseIds.contains(leaseId))
-                .forEach(leaseId -> problems.add("no reachable gateway has the original log of lease_id=" + leaseId));
+                .filter(leaseId -> endPositions.getOrDefault(leaseId, -1L) < knownPositions.getOrDefault(leaseId, 0L))
+                .forEach(leaseId -> problems.add(
+                        "no reachable node has the undamaged original log of lease_id=%d, or a copy with its closing record"
+                                .formatted(leaseId)));
         parts.stream()
                 .filter(part -> part.holders().isEmpty())
                 .forEach(part -> problems.add("no reachable store has " + part.extent()));
         return problems;
+    }
+
+    /** Returns the names of the ledger's nodes, corrected by the latest membership since the backup on any store. */
+    private Set<String> listRequiredNodes() {
+        long lastId = logsByStore.values().stream()
+                .mapToLong(logs -> logs.membership().lastId())
+                .reduce(restore.lastId(), Math::max);
+        // Only removals happen between two ids, so the shortest list is the latest.
+        Optional<Membership> latest = logsByStore.values().stream()
+                .map(StoreMessage.Logs::membership)
+                .filter(membership -> membership.lastId() == lastId)
+                .min(Comparator.comparingInt(
+                        membership -> membership.gatewayNames().size()));
+        Set<String> names = new TreeSet<>(latest.map(Membership::gatewayNames).orElse(List.of()));
+        ledger.getNodes().stream()
+                .filter(node -> latest.isEmpty() || node.role() != NodeInfo.Role.GATEWAY)
+                .forEach(node -> names.add(node.name()));
+        return names;
     }
 
     /** Returns the gateways that have run since before the restore. They may still bid, and their catalog is invalid. */

@@ -7,9 +7,11 @@ import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.receipt.storage.Extent;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** What each reachable receipt store held when it was asked. */
@@ -42,14 +44,24 @@ public record Inventory(Map<NodeInfo, StoreMessage.Extents> extentsByStore) {
             }
         });
         Map<Long, Long> lastPositions = findLastPositions();
+        Set<Long> neededLeaseIds = new HashSet<>();
         for (CellLease lease : ledger.getLeaseTable().getLeases()) {
             lastPositions.merge(lease.getId(), lease.getProgress().logPosition(), Math::max);
+            neededLeaseIds.add(lease.getId());
         }
         for (ClosedStream stream : ledger.getLeaseTable().getClosedStreams()) {
-            // The bidder of a replicated stream has reported whatever the backup had not acknowledged.
-            lastPositions.merge(
-                    stream.leaseId(), stream.replicated() ? stream.backupPosition() : stream.logPosition(), Math::max);
+            // The ledger has whatever the backup had not acknowledged, from the bidder or as pending receipts.
+            if (stream.replicated() || stream.closer() == ClosedStream.Closer.QUORUM_FENCE) {
+                lastPositions.merge(stream.leaseId(), stream.backupPosition(), Math::max);
+            } else {
+                lastPositions.merge(stream.leaseId(), stream.logPosition(), Math::max);
+                neededLeaseIds.add(stream.leaseId());
+            }
         }
+        extentsByStore.values().stream()
+                .flatMap(extents -> extents.damagedLogs().stream())
+                .filter(log -> neededLeaseIds.contains(log.leaseId()))
+                .forEach(log -> lastPositions.merge(log.leaseId(), log.lastPosition(), Math::max));
         Map<Long, Long> prunedPositions = ledger.getPrunedReceipts().mapPositionsByLease();
         List<Part> parts = new ArrayList<>();
         lastPositions.forEach((leaseId, lastPosition) -> {

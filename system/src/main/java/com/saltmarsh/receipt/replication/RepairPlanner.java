@@ -22,9 +22,12 @@ final class RepairPlanner {
     /** What one store fetches in one round. */
     record Transfer(NodeInfo source, List<Extent> extents) {}
 
-    /** Returns whether one disk holds all copies of {@code part}, or one host does although there are others. */
+    /** Returns whether one disk holds all copies of {@code part}, or one host or zone does although there are others. */
     static boolean isUnderReplicated(Part part, Collection<NodeInfo> stores) {
-        return part.holders().size() == 1 || (countHosts(part.holders()) == 1 && countHosts(stores) > 1);
+        List<NodeInfo> holders = part.holders();
+        return holders.size() == 1
+                || (holders.size() > 1
+                        && findLowestRank(holders.getFirst(), holders) > findLowestRank(holders.getFirst(), stores));
     }
 
     /**
@@ -35,12 +38,13 @@ final class RepairPlanner {
             List<Part> parts, Collection<NodeInfo> stores, Set<String> failedAddresses) {
         Map<NodeInfo, Transfer> transfers = new LinkedHashMap<>();
         Set<NodeInfo> busySources = new HashSet<>();
-        boolean hasOneHost = countHosts(stores) == 1;
         for (Part part : parts) {
             NodeInfo source = part.holders().getFirst();
+            int currentRank = findLowestRank(source, part.holders());
+            boolean canLowerRank = findLowestRank(source, stores) < currentRank;
             Optional<NodeInfo> target = stores.stream()
                     .filter(store -> !part.holders().contains(store))
-                    .filter(store -> hasOneHost || !store.hostId().equals(source.hostId()))
+                    .filter(store -> !canLowerRank || source.rankSharedFailure(store) < currentRank)
                     .min(Comparator.comparing((NodeInfo store) -> failedAddresses.contains(store.peerAddress()))
                             .thenComparing(store -> store.role() == NodeInfo.Role.WALLET)
                             .thenComparingInt(source::rankSharedFailure)
@@ -61,7 +65,7 @@ final class RepairPlanner {
         return transfers;
     }
 
-    private static long countHosts(Collection<NodeInfo> stores) {
-        return stores.stream().map(NodeInfo::hostId).distinct().count();
+    private static int findLowestRank(NodeInfo source, Collection<NodeInfo> stores) {
+        return stores.stream().mapToInt(source::rankSharedFailure).min().orElseThrow();
     }
 }

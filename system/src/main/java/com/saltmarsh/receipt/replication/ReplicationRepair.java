@@ -5,6 +5,7 @@ import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.receipt.replication.Inventory.Part;
 import com.saltmarsh.receipt.replication.RepairPlanner.Transfer;
 import com.saltmarsh.receipt.storage.Extent;
+import com.saltmarsh.receipt.storage.Membership;
 import com.saltmarsh.transport.Transport;
 import java.time.Duration;
 import java.util.Collection;
@@ -19,7 +20,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * On the wallet leader, keeps every record on two hosts, and has the stores delete pruned records. Each round starts
+ * On the wallet leader, keeps every record on two hosts and in two zones, and has the stores delete pruned records. Each round starts
  * from what the stores say that they hold, so it also repairs a wiped disk, and a new leader needs no state.
  */
 public final class ReplicationRepair implements AutoCloseable {
@@ -52,10 +53,20 @@ public final class ReplicationRepair implements AutoCloseable {
                 .map(log -> new Extent(
                         log.leaseId(), ledger.getLeaseTable().findLease(log.leaseId()) == null ? 1 : 2, log.position()))
                 .toList();
-        if (!extents.isEmpty() && !ledger.getPendingRestore().isPending()) {
+        if (!extents.isEmpty()) {
             clients.sendRequests(
                     stores, _ -> new StoreMessage.DeleteExtents(extents), StoreMessage.Done.class, REQUEST_TIMEOUT);
         }
+    }
+
+    private void storeMembership(Ledger ledger, Collection<NodeInfo> stores) {
+        List<String> gatewayNames = ledger.getNodes().stream()
+                .filter(node -> node.role() == NodeInfo.Role.GATEWAY)
+                .map(NodeInfo::name)
+                .toList();
+        var request = new StoreMessage.StoreMembership(
+                new Membership(ledger.getLeaseTable().getLastId(), gatewayNames));
+        clients.sendRequests(stores, _ -> request, StoreMessage.Done.class, REQUEST_TIMEOUT);
     }
 
     public long getUnderReplicatedCount() {
@@ -88,7 +99,10 @@ public final class ReplicationRepair implements AutoCloseable {
     void runRound(Ledger ledger) {
         Inventory inventory = clients.fetchInventory(ledger.getNodes(), REQUEST_TIMEOUT);
         Set<NodeInfo> stores = inventory.extentsByStore().keySet();
-        deletePrunedRecords(ledger, stores);
+        if (!ledger.getPendingRestore().isPending()) {
+            deletePrunedRecords(ledger, stores);
+            storeMembership(ledger, stores);
+        }
 
         List<Part> allParts = inventory.listParts(ledger);
         List<Part> parts = allParts.stream()

@@ -2,6 +2,7 @@ package com.saltmarsh.receipt.replication;
 
 import com.saltmarsh.receipt.storage.Extent;
 import com.saltmarsh.receipt.storage.LogScanner;
+import com.saltmarsh.receipt.storage.Membership;
 import com.saltmarsh.transport.Service;
 import com.saltmarsh.wire.Codec;
 import com.saltmarsh.wire.Codecs;
@@ -9,7 +10,7 @@ import java.util.List;
 
 /** The protocol of a receipt store. A connection carries one request at a time, and each request gets one reply. */
 public sealed interface StoreMessage {
-    Service SERVICE = new Service("receipt-store", 1);
+    Service SERVICE = new Service("receipt-store", 2);
 
     Codec<StoreMessage> CODEC = Codecs.deriveUnionCodec(List.of(
             Done.class,
@@ -23,7 +24,8 @@ public sealed interface StoreMessage {
             ListLogs.class,
             Logs.class,
             ScanLog.class,
-            ScannedPage.class));
+            ScannedPage.class,
+            StoreMembership.class));
 
     /** The request succeeded, and its effect is durable. */
     record Done() implements StoreMessage {}
@@ -34,8 +36,8 @@ public sealed interface StoreMessage {
     /** Asks for {@link Extents}. */
     record ListExtents() implements StoreMessage {}
 
-    /** Everything that a store holds. */
-    record Extents(List<Extent> stored) implements StoreMessage {}
+    /** Everything that a store holds, and how far the logs of its damaged files are known to have reached. */
+    record Extents(List<Extent> stored, List<Extent> damagedLogs) implements StoreMessage {}
 
     /** Asks for {@link Blocks}, starting with the block that contains {@code position}. */
     record ReadBlocks(long leaseId, long position) implements StoreMessage {}
@@ -50,21 +52,25 @@ public sealed interface StoreMessage {
     /** Asks the store to delete records whose pruning the ledger has committed. */
     record DeleteExtents(List<Extent> extents) implements StoreMessage {}
 
-    /** Asks for {@link Logs}. */
-    record ListLogs() implements StoreMessage {}
+    /** Asks for {@link Logs} from {@code firstLeaseId} on. */
+    record ListLogs(long firstLeaseId) implements StoreMessage {}
 
     /**
      * What a restored ledger must know about a node.
      *
      * @param leaseIds the logs of which it has ever held records
-     * @param originalLeaseIds the logs whose original files it holds
+     * @param wholeLogs the whole extent of each log whose end it can prove
      * @param hasOpenedLog its present process has had a lease
      */
-    record Logs(List<Long> leaseIds, List<Long> originalLeaseIds, boolean hasOpenedLog) implements StoreMessage {}
+    record Logs(List<Long> leaseIds, List<Extent> wholeLogs, boolean hasOpenedLog, Membership membership)
+            implements StoreMessage {}
 
     /** Asks for a {@link ScannedPage}. */
     record ScanLog(LogScanner.Query query) implements StoreMessage {}
 
     /** The result of a part of a scan. */
     record ScannedPage(LogScanner.Page page) implements StoreMessage {}
+
+    /** Asks the store to keep {@code membership} for a restore. */
+    record StoreMembership(Membership membership) implements StoreMessage {}
 }

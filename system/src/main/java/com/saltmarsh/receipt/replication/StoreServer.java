@@ -70,7 +70,7 @@ public final class StoreServer implements ConnectionListener {
 
     private StoreMessage handleRequest(StoreMessage request) throws IOException {
         return switch (request) {
-            case StoreMessage.ListExtents _ -> new StoreMessage.Extents(store.listExtents());
+            case StoreMessage.ListExtents _ -> new StoreMessage.Extents(store.listExtents(), store.listDamagedLogs());
             case StoreMessage.ScanLog(LogScanner.Query query) ->
                 new StoreMessage.ScannedPage(LogScanner.scanPage(store, query, PAGE_TIME_LIMIT));
             case StoreMessage.ReadBlocks(long leaseId, long position) ->
@@ -89,12 +89,18 @@ public final class StoreServer implements ConnectionListener {
                 }
                 yield new StoreMessage.Done();
             }
-            case StoreMessage.ListLogs _ -> {
-                List<Long> leaseIds = store.listLeaseIds();
-                List<Long> originalLeaseIds = leaseIds.stream()
-                        .filter(leaseId -> LogRecovery.isOriginalLog(store, leaseId))
+            case StoreMessage.ListLogs(long firstLeaseId) -> {
+                List<Long> leaseIds = store.listLeaseIds().stream()
+                        .filter(leaseId -> leaseId >= firstLeaseId)
                         .toList();
-                yield new StoreMessage.Logs(leaseIds, originalLeaseIds, store.hasOpenedLog());
+                List<Extent> wholeLogs = leaseIds.stream()
+                        .flatMap(leaseId -> LogRecovery.findLogExtent(store, leaseId).stream())
+                        .toList();
+                yield new StoreMessage.Logs(leaseIds, wholeLogs, store.hasOpenedLog(), store.readMembership());
+            }
+            case StoreMessage.StoreMembership(var membership) -> {
+                store.writeMembership(membership);
+                yield new StoreMessage.Done();
             }
             default ->
                 throw new IOException("message=%s is not a request"

@@ -10,4 +10,8 @@ final class CorruptSegmentException extends IOException {
     CorruptSegmentException(Path file, long offset, String detail) {
         super("receipt segment file=%s is corrupt at offset=%d: %s".formatted(file, offset, detail));
     }
+
+    CorruptSegmentException(Path file, String detail) {
+        super("receipt segment file=%s is corrupt: %s".formatted(file, detail));
+    }
 }

@@ -53,12 +53,12 @@ public final class LogAppender implements AutoCloseable {
             throw new IOException("segment file=%s was damaged or deleted while in use".formatted(file.path()));
         }
         Block block = Block.encode(leaseId, segment.getLastPosition() + 1, lastPosition, records);
-        boolean isFull = segment.getByteCount() + block.getByteCount() > file.byteCount();
+        boolean isFull = segment.getByteCount() + block.getByteCount() + LogEnd.MARKER_BYTES > file.byteCount();
         // If the next file is late, this one grows: a slower sync costs less than waiting.
         if (isFull && nextFile != null && nextFile.isDone()) {
             startSegment(awaitFile(nextFile), block);
         } else {
-            FileAccess.writeBytes(file.channel(), segment.getByteCount(), block.bytes());
+            FileAccess.writeBytes(file.channel(), segment.getByteCount(), LogEnd.appendMarker(block.bytes()));
             file.channel().force(false);
         }
         segment.publishBlock(block);
@@ -72,7 +72,7 @@ public final class LogAppender implements AutoCloseable {
     }
 
     private void startSegment(PreparedFile next, Block block) throws IOException {
-        FileAccess.writeBytes(next.channel(), SegmentHeader.BYTE_COUNT, block.bytes());
+        FileAccess.writeBytes(next.channel(), SegmentHeader.BYTE_COUNT, LogEnd.appendMarker(block.bytes()));
         next.channel().force(false);
         new SegmentHeader(leaseId, file.identity(), true).write(file.channel());
         file.channel().force(false);
@@ -96,6 +96,7 @@ public final class LogAppender implements AutoCloseable {
             }
             var identity = SegmentHeader.FileIdentity.read(path);
             new SegmentHeader(leaseId, identity, false).write(channel);
+            FileAccess.writeBytes(channel, SegmentHeader.BYTE_COUNT, LogEnd.appendMarker(ByteBuffer.allocate(0)));
             channel.force(true);
             return new PreparedFile(path, channel, identity, byteCount);
         } catch (IOException exception) {

@@ -12,7 +12,8 @@ public final class LogRecord {
         OPENING,
         RECEIPT,
         SENT,
-        VOID
+        VOID,
+        CLOSING
     }
 
     private static final Type[] TYPES = Type.values();
@@ -22,6 +23,9 @@ public final class LogRecord {
         void onReceipt(long position, Receipt receipt) throws IOException;
 
         default void onOutcome(BidId bidId, boolean sent) throws IOException {}
+
+        /** The log has no later record. */
+        default void onClosing() {}
 
         /** Returns whether to decode the request and impression ids of {@code receipt}, which otherwise stay empty. */
         default boolean needsIds(Receipt receipt) {
@@ -33,6 +37,10 @@ public final class LogRecord {
 
     public static void writeOpening(WireWriter output) {
         output.writeEnum(Type.OPENING);
+    }
+
+    public static void writeClosing(WireWriter output) {
+        output.writeEnum(Type.CLOSING);
     }
 
     public static void writeReceipt(Receipt receipt, WireWriter output) {
@@ -54,6 +62,7 @@ public final class LogRecord {
             Type type = input.readEnum(TYPES);
             switch (type) {
                 case OPENING -> {}
+                case CLOSING -> visitor.onClosing();
                 case RECEIPT -> {
                     Receipt receipt = Receipt.read(input, needsIds);
                     if (position >= fromPosition) {

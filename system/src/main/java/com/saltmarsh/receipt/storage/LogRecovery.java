@@ -10,8 +10,7 @@ import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,15 +19,19 @@ public final class LogRecovery implements LogRecord.Visitor {
     private static final Logger LOG = LoggerFactory.getLogger(LogRecovery.class);
 
     private final Map<BidId, RecoveredReceipt> receipts = new LinkedHashMap<>();
+    private boolean isClosed;
 
     private LogRecovery() {}
 
     /** Reports the receipts after {@code replayPosition}. A log with any defect is reported as unusable. */
     public static LogReport createReport(ReceiptStore store, long leaseId, long replayPosition, long backupPosition) {
         try {
-            NavigableMap<Long, Segment> segments = new TreeMap<>(store.getSegments(leaseId));
-            LogOrigin origin = checkOrigin(segments, replayPosition);
-            long lastPosition = segments.lastEntry().getValue().getLastPosition();
+            if (!store.getSegments(leaseId).containsKey(1L)) {
+                throw new IOException("the opening record is missing or damaged");
+            }
+            Segment last = requireLastSegment(store, leaseId);
+            LogOrigin origin = last.isOriginal() ? LogOrigin.ORIGINAL : LogOrigin.COPY;
+            long lastPosition = last.getLastPosition();
             var recovery = new LogRecovery();
             long position = replayPosition + 1;
             while (position <= lastPosition) {
@@ -49,32 +52,40 @@ public final class LogRecovery implements LogRecord.Visitor {
         }
     }
 
-    /** Returns whether {@code store} holds the start and the end of the log as the gateway wrote them. */
-    public static boolean isOriginalLog(ReceiptStore store, long leaseId) {
+    /** Returns the whole log's extent if {@code store} has its end: the original last segment, or the closing record. */
+    public static Optional<Extent> findLogExtent(ReceiptStore store, long leaseId) {
         try {
-            return checkOrigin(new TreeMap<>(store.getSegments(leaseId)), Long.MAX_VALUE) == LogOrigin.ORIGINAL;
-        } catch (IOException _) {
-            return false;
+            Segment last = requireLastSegment(store, leaseId);
+            long lastPosition = last.getLastPosition();
+            var recovery = new LogRecovery();
+            LogRecord.visitRecords(store.readBlocks(last, lastPosition).getFirst(), lastPosition, recovery);
+            return recovery.isClosed || last.isOriginal()
+                    ? Optional.of(new Extent(leaseId, 1, lastPosition))
+                    : Optional.empty();
+        } catch (IOException | WireFormatException _) {
+            return Optional.empty();
         }
     }
 
-    private static LogOrigin checkOrigin(NavigableMap<Long, Segment> segments, long replayPosition) throws IOException {
-        Segment first = segments.get(1L);
-        if (first == null) {
-            throw new IOException("the opening record is missing or in a corrupt segment");
+    /** Throws if the log is known to be longer. Earlier segments may be copies, because a block never changes. */
+    private static Segment requireLastSegment(ReceiptStore store, long leaseId) throws IOException {
+        Map.Entry<Long, Segment> entry = store.getSegments(leaseId).lastEntry();
+        if (entry == null) {
+            throw new IOException("the log has no readable segment");
         }
-        Segment last = segments.lastEntry().getValue();
-        if (last.readHeader().hasSuccessor()) {
+        Segment last = entry.getValue();
+        if (last.readHeader().hasSuccessor()
+                || store.listDamagedFiles(leaseId).stream()
+                        .anyMatch(file -> !file.isEndKnown() || file.position() > last.getLastPosition())) {
             throw new IOException(
-                    "the segment after position=%d is missing or corrupt".formatted(last.getLastPosition()));
+                    "the records after position=%d are missing or damaged".formatted(last.getLastPosition()));
         }
-        boolean isOriginal = first.isOriginal() && last.isOriginal();
-        for (Segment segment : segments.values()) {
-            if (segment.getLastPosition() >= replayPosition) {
-                isOriginal &= segment.isOriginal();
-            }
-        }
-        return isOriginal ? LogOrigin.ORIGINAL : LogOrigin.COPY;
+        return last;
+    }
+
+    @Override
+    public void onClosing() {
+        isClosed = true;
     }
 
     @Override

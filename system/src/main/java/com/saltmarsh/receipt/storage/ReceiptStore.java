@@ -9,11 +9,13 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +24,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The receipt segments on one node's disk, in one directory per lease: the logs that the node wrote, and its copies of
- * parts of other logs. Any thread may call any method. Only the methods that throw {@link IOException} block.
+ * parts of other logs. Any thread may call any method.
  */
 public final class ReceiptStore {
     /** Copies are refused below this much free space, which is left to the node's own log. */
@@ -35,6 +37,7 @@ public final class ReceiptStore {
     private static final class LogSegments {
         final NavigableMap<Long, Segment> segments = new ConcurrentSkipListMap<>();
         final Set<Segment> openCopies = new HashSet<>();
+        final List<DamagedFile> damagedFiles = new CopyOnWriteArrayList<>();
     }
 
     private final Path directory;
@@ -50,21 +53,34 @@ public final class ReceiptStore {
         FileAccess.createDirectory(directory);
         var store = new ReceiptStore(directory);
         for (long leaseId : store.listLeaseIds()) {
-            for (Path file : FileAccess.listFiles(store.getLeaseDirectory(leaseId))) {
-                store.loadSegment(file, leaseId);
-            }
+            store.loadLog(leaseId);
         }
         return store;
     }
 
-    private void loadSegment(Path file, long leaseId) throws IOException {
-        try {
-            Segment segment = Segment.load(file, leaseId);
-            if (segment != null) {
-                addSegment(segment);
+    private void loadLog(long leaseId) throws IOException {
+        Map<Path, IOException> failures = new LinkedHashMap<>();
+        for (Path file : FileAccess.listFiles(getLeaseDirectory(leaseId))) {
+            DamagedFile.parseName(file).ifPresent(getLog(leaseId).damagedFiles::add);
+            try {
+                Segment segment = Segment.load(file, leaseId);
+                if (segment != null) {
+                    addSegment(segment);
+                }
+            } catch (CorruptSegmentException exception) {
+                failures.put(file, exception);
             }
-        } catch (CorruptSegmentException exception) {
-            quarantineFile(file, exception);
+        }
+        for (Map.Entry<Path, IOException> failure : failures.entrySet()) {
+            SegmentContents contents = SegmentContents.read(failure.getKey(), leaseId);
+            Map.Entry<Long, Segment> last = getSegments(leaseId).lastEntry();
+            long position = last == null ? 0 : last.getValue().getLastPosition();
+            if (!contents.blocks().isEmpty()) {
+                position = contents.blocks().getLast().lastPosition();
+            }
+            var damage = new DamagedFile(
+                    System.currentTimeMillis(), contents.isEndKnown() ? position : position + 1, contents.isEndKnown());
+            quarantineFile(failure.getKey(), leaseId, damage, failure.getValue());
         }
     }
 
@@ -97,36 +113,71 @@ public final class ReceiptStore {
             throw new IOException(
                     "directory=%s has no record of leaseId=%d at position=%d".formatted(directory, leaseId, position));
         }
+        return readBlocks(segment, position);
+    }
+
+    /** Quarantines {@code segment} if the read finds it damaged. */
+    List<Block> readBlocks(Segment segment, long position) throws IOException {
         try {
             return segment.readBlocks(position);
         } catch (CorruptSegmentException | NoSuchFileException exception) {
-            if (getSegments(leaseId).remove(segment.firstPosition, segment)) {
-                quarantineFile(segment.markRemoved(), exception);
+            LogSegments log = getLog(segment.leaseId);
+            synchronized (log) {
+                if (segment.equals(log.segments.get(segment.firstPosition))) {
+                    Path file = segment.markRemoved();
+                    log.segments.remove(segment.firstPosition);
+                    log.openCopies.remove(segment);
+                    var damage = new DamagedFile(System.currentTimeMillis(), segment.getLastPosition(), true);
+                    quarantineFile(file, segment.leaseId, damage, exception);
+                }
             }
             throw exception;
         }
     }
 
-    /** Stores consecutive {@code blocks} of another node's log durably. Blocks that are already here are skipped. */
+    /** Stores {@code blocks} of another node's log durably. Throws if one differs from what is stored at its position. */
     public void storeBlocks(long leaseId, List<Block> blocks) throws IOException {
         long freeBytes = getFreeBytes();
         if (freeBytes < RESERVED_BYTES) {
             throw new IOException("directory=%s has freeBytes=%d, below the reservedBytes=%d that copies may not use"
                     .formatted(directory, freeBytes, RESERVED_BYTES));
         }
+        mergeBlocks(leaseId, blocks);
+    }
+
+    /** {@code blocks} are in log order, and may have gaps. */
+    private void mergeBlocks(long leaseId, List<Block> blocks) throws IOException {
         LogSegments log = getLog(leaseId);
         synchronized (log) {
-            List<Block> newBlocks = new ArrayList<>();
-            for (Block block : blocks) {
-                if (findSegment(leaseId, block.firstPosition()) == null) {
-                    newBlocks.add(block);
-                } else {
-                    appendCopy(log, leaseId, newBlocks);
-                    newBlocks.clear();
+            List<Block> consecutiveBlocks = new ArrayList<>();
+            for (Block block : selectNewBlocks(leaseId, blocks)) {
+                if (!consecutiveBlocks.isEmpty()
+                        && block.firstPosition() != consecutiveBlocks.getLast().lastPosition() + 1) {
+                    appendCopy(log, leaseId, consecutiveBlocks);
+                    consecutiveBlocks.clear();
+                }
+                consecutiveBlocks.add(block);
+            }
+            appendCopy(log, leaseId, consecutiveBlocks);
+        }
+    }
+
+    private List<Block> selectNewBlocks(long leaseId, List<Block> blocks) throws IOException {
+        List<Block> newBlocks = new ArrayList<>();
+        Set<Block> storedBlocks = new HashSet<>();
+        for (Block block : blocks) {
+            Map.Entry<Long, Segment> nearest = getSegments(leaseId).floorEntry(block.lastPosition());
+            if (nearest == null || nearest.getValue().getLastPosition() < block.firstPosition()) {
+                newBlocks.add(block);
+            } else if (!storedBlocks.contains(block)) {
+                storedBlocks.addAll(readBlocks(nearest.getValue(), block.firstPosition()));
+                if (!storedBlocks.contains(block)) {
+                    throw new IOException("directory=%s holds a different block of leaseId=%d at position=%d"
+                            .formatted(directory, leaseId, block.firstPosition()));
                 }
             }
-            appendCopy(log, leaseId, newBlocks);
         }
+        return newBlocks;
     }
 
     private void appendCopy(LogSegments log, long leaseId, List<Block> blocks) throws IOException {
@@ -192,15 +243,68 @@ public final class ReceiptStore {
                 .toList();
     }
 
+    List<DamagedFile> listDamagedFiles(long leaseId) {
+        return getLog(leaseId).damagedFiles;
+    }
+
+    /** Returns, for each damaged file, records that its log is known to have had. */
+    public List<Extent> listDamagedLogs() {
+        return logs.entrySet().stream()
+                .flatMap(log ->
+                        log.getValue().damagedFiles.stream().map(file -> new Extent(log.getKey(), 1, file.position())))
+                .toList();
+    }
+
+    /** Returns when a damaged file was last found, or 0. */
+    public long getLastDamageMillis() {
+        return logs.values().stream()
+                .flatMap(log -> log.damagedFiles.stream())
+                .mapToLong(DamagedFile::timeMillis)
+                .max()
+                .orElse(0);
+    }
+
+    /** Returns whether the disk has space for a log's current and next segments, and syncs a new file. */
+    public boolean probeDisk() {
+        if (getFreeBytes() < 2L * Segment.MAX_BYTES) {
+            return false;
+        }
+        try (FileChannel channel = FileChannel.open(
+                directory.resolve("probe"),
+                StandardOpenOption.CREATE,
+                StandardOpenOption.WRITE,
+                StandardOpenOption.SYNC,
+                StandardOpenOption.DELETE_ON_CLOSE)) {
+            FileAccess.writeBytes(channel, 0, ByteBuffer.allocate(LogEnd.SECTOR_BYTES));
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    public synchronized Membership readMembership() {
+        return Membership.read(directory);
+    }
+
+    public synchronized void writeMembership(Membership membership) throws IOException {
+        if (!membership.equals(readMembership())) {
+            membership.write(directory);
+        }
+    }
+
+    /** Returns the segments of all logs, in a new list. */
+    List<Segment> listSegments() {
+        List<Segment> segments = new ArrayList<>();
+        logs.values().forEach(log -> segments.addAll(log.segments.values()));
+        return segments;
+    }
+
     public long getFreeBytes() {
         return directory.toFile().getUsableSpace();
     }
 
     public long getStoredBytes() {
-        return logs.values().stream()
-                .flatMap(log -> log.segments.values().stream())
-                .mapToLong(Segment::getByteCount)
-                .sum();
+        return listSegments().stream().mapToLong(Segment::getByteCount).sum();
     }
 
     /** Returns whether this process has started a log of its own. */
@@ -254,12 +358,20 @@ public final class ReceiptStore {
         return entry != null && entry.getValue().getLastPosition() >= position ? entry.getValue() : null;
     }
 
-    private static void quarantineFile(Path file, IOException cause) throws IOException {
+    /** Keeps {@code file} unchanged under another name, and stores a copy of its valid blocks. */
+    private void quarantineFile(Path file, long leaseId, DamagedFile damage, IOException cause) throws IOException {
         LOG.error(
-                "A receipt segment is unreadable, and will be replicated again from another copy: {}",
+                "A receipt segment is damaged. What it lacks will be copied from any node that has it: {}",
                 cause.toString());
+        getLog(leaseId).damagedFiles.add(damage);
         if (Files.exists(file)) {
-            Files.move(file, file.resolveSibling(file.getFileName() + "." + System.currentTimeMillis() + ".corrupt"));
+            Path quarantinedFile = Files.move(file, damage.createPath(file));
+            try {
+                mergeBlocks(
+                        leaseId, SegmentContents.read(quarantinedFile, leaseId).blocks());
+            } catch (IOException exception) {
+                LOG.warn("Cannot copy the valid blocks of file={}: {}", quarantinedFile, exception.toString());
+            }
         }
     }
 }

@@ -66,49 +66,18 @@ final class Segment {
         if (!file.toString().endsWith(OPEN_SUFFIX)) {
             return null;
         }
-        Segment segment = scanOpenFile(file, leaseId);
-        if (segment == null) {
+        SegmentContents contents = SegmentContents.read(file, leaseId);
+        if (!contents.isIntact()) {
+            throw new CorruptSegmentException(file, "it is truncated, or has invalid bytes that may have been synced");
+        }
+        if (contents.blocks().isEmpty()) {
             Files.delete(file);
-        } else {
-            segment.sealFile();
+            return null;
         }
+        var segment = new Segment(file, leaseId, contents.blocks().getFirst().firstPosition());
+        contents.blocks().forEach(segment::publishBlock);
+        segment.sealFile();
         return segment;
-    }
-
-    private static @Nullable Segment scanOpenFile(Path file, long leaseId) throws IOException {
-        try (FileChannel channel = FileChannel.open(file)) {
-            ByteBuffer bytes = FileAccess.readBytes(channel, 0, channel.size());
-            Segment segment = null;
-            int offset = SegmentHeader.BYTE_COUNT;
-            Block block;
-            while ((block = Block.tryDecode(leaseId, bytes, offset)) != null) {
-                if (segment == null) {
-                    segment = new Segment(file, leaseId, block.firstPosition());
-                } else if (block.firstPosition() != segment.getLastPosition() + 1) {
-                    throw new CorruptSegmentException(file, offset, "the block is out of sequence");
-                }
-                segment.publishBlock(block);
-                offset += block.getByteCount();
-            }
-            // A gateway syncs each block before it writes the next, so only its last block can be torn. A copy is
-            // synced several blocks at a time, and whatever it lacks is replicated again.
-            boolean isCopy = segment != null
-                    && SegmentHeader.read(channel, file, leaseId).identity().equals(SegmentHeader.FileIdentity.NONE);
-            if (!isCopy && containsBlockAfter(leaseId, bytes, offset)) {
-                throw new CorruptSegmentException(file, offset, "an invalid block precedes a synced block");
-            }
-            return segment;
-        }
-    }
-
-    private static boolean containsBlockAfter(long leaseId, ByteBuffer bytes, int invalidOffset) {
-        for (int offset = invalidOffset + 1; offset < bytes.limit() - Block.HEADER_BYTES; offset++) {
-            // Positions are far below 2^48. Testing that first avoids most checksum computations.
-            if (Block.peekFirstPosition(bytes, offset) >>> 48 == 0 && Block.tryDecode(leaseId, bytes, offset) != null) {
-                return true;
-            }
-        }
-        return false;
     }
 
     long getLastPosition() {
@@ -228,10 +197,9 @@ final class Segment {
     /** Reads at least one block after {@code start}. */
     private List<Block> readChunk(FileChannel channel, Boundary start) throws IOException {
         long availableBytes = Math.max(0, getByteCount() - start.offset());
-        ByteBuffer bytes = FileAccess.readBytes(channel, start.offset(), Math.min(CHUNK_BYTES, availableBytes));
+        ByteBuffer bytes = readBytes(channel, start.offset(), Math.min(CHUNK_BYTES, availableBytes));
         if (bytes.limit() >= Block.HEADER_BYTES && Block.peekByteCount(bytes, 0) > bytes.limit()) {
-            bytes = FileAccess.readBytes(
-                    channel, start.offset(), Math.min(Block.peekByteCount(bytes, 0), availableBytes));
+            bytes = readBytes(channel, start.offset(), Math.min(Block.peekByteCount(bytes, 0), availableBytes));
         }
         List<Block> blocks = new ArrayList<>();
         long nextPosition = start.position() + 1;
@@ -246,6 +214,15 @@ final class Segment {
             throw new CorruptSegmentException(file, start.offset(), "no valid block has position=" + nextPosition);
         }
         return blocks;
+    }
+
+    /** A read error, such as that of a bad sector, is damage too. */
+    private ByteBuffer readBytes(FileChannel channel, long offset, long byteCount) throws IOException {
+        try {
+            return FileAccess.readBytes(channel, offset, byteCount);
+        } catch (IOException exception) {
+            throw channel.isOpen() ? new CorruptSegmentException(file, offset, exception.toString()) : exception;
+        }
     }
 
     private Boundary getStart() {

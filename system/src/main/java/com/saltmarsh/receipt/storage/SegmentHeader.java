@@ -16,11 +16,11 @@ import java.util.zip.CRC32C;
  * @param hasSuccessor set before any position of the next segment is published, so a log that lacks its later segments
  *     is recognized
  */
-record SegmentHeader(long leaseId, FileIdentity identity, boolean hasSuccessor) {
+record SegmentHeader(int version, long leaseId, FileIdentity identity, boolean hasSuccessor) {
     static final int BYTE_COUNT = 40;
 
     private static final int MAGIC = 0x534D524C; // "SMRL"
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
     private static final int CHECKSUM_OFFSET = BYTE_COUNT - Integer.BYTES;
 
     /** What a rename preserves and a copy does not. Inode numbers alone are reused. */
@@ -34,6 +34,20 @@ record SegmentHeader(long leaseId, FileIdentity identity, boolean hasSuccessor) 
         }
     }
 
+    SegmentHeader(long leaseId, FileIdentity identity, boolean hasSuccessor) {
+        this(FORMAT_VERSION, leaseId, identity, hasSuccessor);
+    }
+
+    /** Returns whether the gateway wrote a {@link LogEnd} marker with each block. */
+    boolean hasEndMarker() {
+        return version >= 2;
+    }
+
+    /** Returns whether the gateway wrote this file, and published no record in a later one. */
+    boolean isLastOriginal() {
+        return !hasSuccessor && !identity.equals(FileIdentity.NONE);
+    }
+
     static SegmentHeader read(FileChannel channel, Path file, long leaseId) throws IOException {
         ByteBuffer bytes = FileAccess.readBytes(channel, 0, BYTE_COUNT);
         if (bytes.limit() < BYTE_COUNT
@@ -42,12 +56,12 @@ record SegmentHeader(long leaseId, FileIdentity identity, boolean hasSuccessor) 
             throw new CorruptSegmentException(file, 0, "the header is invalid");
         }
         int version = bytes.getInt();
-        if (version != FORMAT_VERSION) {
-            throw new IOException("receipt segment file=%s has version=%d, but this build reads version=%d"
+        if (version < 1 || version > FORMAT_VERSION) {
+            throw new IOException("receipt segment file=%s has version=%d, but this build reads versions 1 to %d"
                     .formatted(file, version, FORMAT_VERSION));
         }
         var header = new SegmentHeader(
-                bytes.getLong(), new FileIdentity(bytes.getLong(), bytes.getLong()), bytes.getInt() != 0);
+                version, bytes.getLong(), new FileIdentity(bytes.getLong(), bytes.getLong()), bytes.getInt() != 0);
         if (header.leaseId != leaseId) {
             throw new CorruptSegmentException(file, 0, "it belongs to leaseId=" + header.leaseId);
         }
@@ -57,7 +71,7 @@ record SegmentHeader(long leaseId, FileIdentity identity, boolean hasSuccessor) 
     void write(FileChannel channel) throws IOException {
         ByteBuffer bytes = ByteBuffer.allocate(BYTE_COUNT)
                 .putInt(MAGIC)
-                .putInt(FORMAT_VERSION)
+                .putInt(version)
                 .putLong(leaseId)
                 .putLong(identity.inodeNumber())
                 .putLong(identity.creationNanos())

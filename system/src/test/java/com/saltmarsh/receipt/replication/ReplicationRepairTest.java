@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ReplicationRepairTest {
-    private static final Extent LOG = new Extent(7, 1, 201);
+    private static final Extent LOG = new Extent(7, 1, 202);
 
     private static NodeInfo createNode(NodeInfo.Role role, String name, String hostId) {
         return new NodeInfo(role, name, 1, hostId, "", name + ":1", "");
@@ -41,6 +41,7 @@ class ReplicationRepairTest {
         writer.log.openLog(7);
         writer.appendBids(8, 0, 100);
         writer.log.closeLog();
+        TestNode.waitUntil(() -> writer.syncedPosition == LOG.lastPosition());
 
         var repair = new ReplicationRepair(writer.transport);
         try (var clients = new StoreClients(writer.transport)) {

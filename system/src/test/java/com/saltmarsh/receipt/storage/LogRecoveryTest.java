@@ -102,14 +102,30 @@ class LogRecoveryTest {
     }
 
     @Test
-    void toleratesTornLastBlock() throws IOException {
+    void refusesDamagedLastBlockAfterEveryRestart() throws IOException {
         flipByte(getLastSegment().getFile(), getLastSegment().getByteCount() - 1);
+        assertThat(recoverLog().origin()).isEqualTo(LogOrigin.UNUSABLE);
+        assertThat(recoverLog().origin()).isEqualTo(LogOrigin.UNUSABLE);
+        assertThat(ReceiptStore.open(directory).listExtents()).containsExactly(new Extent(LEASE_ID, 1, 5));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0b001, 0b010, 0b011, 0b100, 0b110})
+    void toleratesWriteThatLacksItsFirstOrLastSector(int writtenSectorMask) throws IOException {
+        Path file = getLastSegment().getFile();
+        byte[] bytes = Files.readAllBytes(file);
+        appendBlock(output -> LogRecord.writeReceipt(new Receipt(6, 3, 0, 1, 1, "x".repeat(1000), "1"), output));
+        byte[] newBytes = Files.readAllBytes(file);
+        for (int offset = 0; offset < 3 * LogEnd.SECTOR_BYTES; offset += LogEnd.SECTOR_BYTES) {
+            if (((writtenSectorMask >> (offset / LogEnd.SECTOR_BYTES)) & 1) == 1) {
+                System.arraycopy(newBytes, offset, bytes, offset, LogEnd.SECTOR_BYTES);
+            }
+        }
+        Files.write(file, bytes);
         LogReport report = recoverLog();
         assertThat(report.origin()).isEqualTo(LogOrigin.ORIGINAL);
-        assertThat(report.logPosition()).isEqualTo(5);
-        assertThat(report.receipts())
-                .extracting(RecoveredReceipt::kind)
-                .containsExactly(Kind.CONFIRMED, Kind.PRESUMED, Kind.PRESUMED);
+        assertThat(report.logPosition()).isEqualTo(6);
+        assertThat(report.receipts()).extracting(RecoveredReceipt::kind).containsExactly(Kind.CONFIRMED, Kind.PRESUMED);
     }
 
     @ParameterizedTest
@@ -150,11 +166,11 @@ class LogRecoveryTest {
     }
 
     @Test
-    void stopsListingSealedSegmentOnceItIsFoundCorrupt() throws Exception {
+    void stopsListingBlockOnceItIsFoundCorrupt() throws Exception {
         fillSegments(2);
         flipByte(store.getSegments(LEASE_ID).firstEntry().getValue().getFile(), 41);
         assertThatThrownBy(() -> store.readBlocks(LEASE_ID, 1)).hasMessageContaining("corrupt at offset=40");
-        assertThat(store.listExtents()).containsExactly(new Extent(LEASE_ID, position, position));
+        assertThat(store.listExtents()).containsExactly(new Extent(LEASE_ID, 2, position));
     }
 
     @Test
