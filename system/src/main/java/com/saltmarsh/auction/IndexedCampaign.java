@@ -3,18 +3,20 @@ package com.saltmarsh.auction;
 import com.saltmarsh.campaign.Campaign;
 import com.saltmarsh.campaign.Targeting;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** The part of a campaign that decides its eligibility and price, with all terms in one array to save cache misses. */
+/** The part of a campaign that decides its eligibility and price, with short lists in one array to save cache misses. */
 final class IndexedCampaign {
     static final int NO_MATCH = -1;
 
-    /** A campaign may be in this many leaves for each of its terms, so the index grows linearly with its input. */
-    private static final int MAX_LEAVES_PER_TERM = 16;
+    private static final int MAX_INLINE_TERMS = 128;
+    private static final int OFFSET_BITS = Long.SIZE / Terms.DIMENSION_COUNT;
+    private static final @Nullable SharedTermList[] NO_SHARED_LISTS = new SharedTermList[Terms.DIMENSION_COUNT];
 
     final int campaignIndex;
     final long bidPriceMicros;
@@ -23,10 +25,13 @@ final class IndexedCampaign {
     final long endMillis;
     final IndexedCreative[] creatives;
 
-    /** The offset of each dimension and of the end, followed by each dimension's sorted terms. */
-    private final long[] data;
+    /** The sorted terms of each dimension that has no shared list. */
+    private final long[] inlineTerms;
 
-    private final int indexedDimensionMask;
+    /** The end of each dimension in {@link #inlineTerms}, in {@link #OFFSET_BITS} each. */
+    private final long endOffsets;
+
+    private final @Nullable SharedTermList[] sharedLists;
 
     IndexedCampaign(int campaignIndex, Campaign campaign, Terms terms) {
         this.campaignIndex = campaignIndex;
@@ -36,33 +41,61 @@ final class IndexedCampaign {
         endMillis = roundUpToMillis(campaign.endTime(), Long.MAX_VALUE);
         creatives = new IndexedCreative[campaign.creatives().size()];
         Arrays.setAll(creatives, index -> IndexedCreative.of(campaign, index, terms));
-        data = encodeData(campaign.targeting(), creatives, terms);
-        indexedDimensionMask = selectIndexedDimensions();
+        var allInlineTerms = new LongArrayList();
+        @Nullable SharedTermList[] lists = NO_SHARED_LISTS;
+        long offsets = 0;
+        for (int dimension = 0; dimension < Terms.DIMENSION_COUNT; dimension++) {
+            long[] sortedTerms = hashDimension(dimension, campaign.targeting(), creatives, terms);
+            if (sortedTerms.length <= MAX_INLINE_TERMS) {
+                allInlineTerms.addElements(allInlineTerms.size(), sortedTerms);
+            } else {
+                lists = lists.clone();
+                lists[dimension] = terms.internValue(new SharedTermList(sortedTerms));
+            }
+            offsets |= (long) allInlineTerms.size() << (dimension * OFFSET_BITS);
+        }
+        inlineTerms = allInlineTerms.toLongArray();
+        endOffsets = offsets;
+        sharedLists = lists;
+    }
+
+    boolean hasSchedule() {
+        return startMillis != Long.MIN_VALUE || endMillis != Long.MAX_VALUE;
     }
 
     boolean isScheduledAt(long epochMillis) {
         return epochMillis >= startMillis && epochMillis < endMillis;
     }
 
-    /** Returns whether the index stores the campaign under its terms in {@code dimension}, or under the wildcard. */
-    boolean isIndexedBy(int dimension) {
-        return (indexedDimensionMask & (1 << dimension)) != 0;
-    }
-
     int getTermCount(int dimension) {
-        return (int) (data[dimension + 1] - data[dimension]);
+        SharedTermList list = sharedLists[dimension];
+        return list == null ? getEndOffset(dimension) - getStartOffset(dimension) : list.sortedTerms.length;
     }
 
     long getTerm(int dimension, int termIndex) {
-        return data[(int) data[dimension] + termIndex];
+        SharedTermList list = sharedLists[dimension];
+        return list == null ? inlineTerms[getStartOffset(dimension) + termIndex] : list.sortedTerms[termIndex];
     }
 
     boolean hasTerm(int dimension, long term) {
-        int startOffset = (int) data[dimension];
-        int endOffset = (int) data[dimension + 1];
+        SharedTermList list = sharedLists[dimension];
+        if (list != null) {
+            return Arrays.binarySearch(list.sortedTerms, term) >= 0;
+        }
+        int startOffset = getStartOffset(dimension);
+        int endOffset = getEndOffset(dimension);
         return endOffset - startOffset <= TermSet.MAX_LINEAR_SIZE
-                ? TermSet.containsLinear(data, startOffset, endOffset, term)
-                : Arrays.binarySearch(data, startOffset, endOffset, term) >= 0;
+                ? TermSet.containsLinear(inlineTerms, startOffset, endOffset, term)
+                : Arrays.binarySearch(inlineTerms, startOffset, endOffset, term) >= 0;
+    }
+
+    /** Returns a 64-bit hash of a dimension's terms. Their sum is one, because each term is a seeded hash. */
+    long computeFingerprint(int dimension) {
+        long fingerprint = 0;
+        for (int index = getTermCount(dimension) - 1; index >= 0; index--) {
+            fingerprint += getTerm(dimension, index);
+        }
+        return fingerprint;
     }
 
     /** Returns the index of the first of {@code queryTerms} that the campaign targets, or {@link #NO_MATCH}. */
@@ -89,48 +122,45 @@ final class IndexedCampaign {
         return termCount == 0;
     }
 
-    /** Selects each targeted dimension for which the cross product of terms stays within its limit. */
-    private int selectIndexedDimensions() {
-        long maxLeafCount = MAX_LEAVES_PER_TERM * (data[Terms.DIMENSION_COUNT] - data[0]);
-        long leafCount = 1;
-        int mask = 0;
-        for (int dimension = 0; dimension < Terms.DIMENSION_COUNT; dimension++) {
-            int termCount = getTermCount(dimension);
-            if (termCount > 0 && leafCount * termCount <= maxLeafCount) {
-                leafCount *= termCount;
-                mask |= 1 << dimension;
-            }
-        }
-        return mask;
+    private int getStartOffset(int dimension) {
+        return extractOffset(endOffsets << OFFSET_BITS, dimension);
     }
 
-    private static long[] encodeData(Targeting targeting, IndexedCreative[] creatives, Terms terms) {
-        var data = new LongArrayList(64);
-        data.size(Terms.DIMENSION_COUNT + 1);
-        if (targeting.dealIds().isEmpty()) {
-            appendTerms(data, Terms.DEAL, List.of(Terms.OPEN_AUCTION), Long::longValue);
-        } else {
-            appendTerms(data, Terms.DEAL, targeting.dealIds(), terms::hashId);
-        }
-        appendTerms(data, Terms.DOMAIN, targeting.domains(), terms::hashDomain);
-        appendTerms(data, Terms.SEGMENT, targeting.segments(), terms::hashId);
-        appendTerms(data, Terms.FORMAT, Arrays.asList(creatives), IndexedCreative::formatTerm);
-        appendTerms(data, Terms.COUNTRY, targeting.countries(), terms::hashCountry);
-        appendTerms(data, Terms.DEVICE_TYPE, targeting.deviceTypes(), type -> terms.hashNumber(type));
-        data.set(Terms.DIMENSION_COUNT, data.size());
-        return data.toLongArray();
+    private int getEndOffset(int dimension) {
+        return extractOffset(endOffsets, dimension);
     }
 
-    private static <T> void appendTerms(LongArrayList data, int dimension, List<T> values, ToLongFunction<T> hasher) {
+    private static int extractOffset(long offsets, int dimension) {
+        return (int) (offsets >>> (dimension * OFFSET_BITS)) & ((1 << OFFSET_BITS) - 1);
+    }
+
+    private static long[] hashDimension(int dimension, Targeting targeting, IndexedCreative[] creatives, Terms terms) {
+        return switch (dimension) {
+            case Terms.DEAL ->
+                targeting.dealIds().isEmpty()
+                        ? new long[] {Terms.OPEN_AUCTION}
+                        : hashValues(targeting.dealIds(), terms::hashId);
+            case Terms.DOMAIN -> hashValues(targeting.domains(), terms::hashDomain);
+            case Terms.SEGMENT -> hashValues(targeting.segments(), terms::hashId);
+            case Terms.FORMAT -> hashValues(Arrays.asList(creatives), IndexedCreative::formatTerm);
+            case Terms.COUNTRY -> hashValues(targeting.countries(), terms::hashCountry);
+            case Terms.DEVICE_TYPE -> hashValues(targeting.deviceTypes(), type -> terms.hashNumber(type));
+            default -> throw new IllegalArgumentException("dimension=%d does not exist".formatted(dimension));
+        };
+    }
+
+    /** Returns the distinct terms of {@code values} in ascending order. */
+    private static <T> long[] hashValues(List<T> values, ToLongFunction<T> hasher) {
         long[] sortedTerms = new long[values.size()];
         Arrays.setAll(sortedTerms, index -> hasher.applyAsLong(values.get(index)));
-        Arrays.sort(sortedTerms);
-        data.set(dimension, data.size());
-        for (int index = 0; index < sortedTerms.length; index++) {
-            if (index == 0 || sortedTerms[index] != sortedTerms[index - 1]) {
-                data.add(sortedTerms[index]);
+        LongArrays.radixSort(sortedTerms);
+        int distinctCount = 0;
+        for (long term : sortedTerms) {
+            if (distinctCount == 0 || term != sortedTerms[distinctCount - 1]) {
+                sortedTerms[distinctCount++] = term;
             }
         }
+        return distinctCount == sortedTerms.length ? sortedTerms : Arrays.copyOf(sortedTerms, distinctCount);
     }
 
     private static long roundUpToMillis(@Nullable Instant time, long defaultMillis) {

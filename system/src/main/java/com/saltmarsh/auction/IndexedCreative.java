@@ -18,9 +18,9 @@ record IndexedCreative(
         boolean isVideo = creative.format() == Creative.Format.VIDEO;
         return new IndexedCreative(
                 isVideo ? Terms.VIDEO : terms.hashBannerSize(creative.width(), creative.height()),
-                terms.internClass(AdvertiserClass.of(campaign.seat(), creative, terms)),
-                terms.internClass(ContentClass.of(creative, terms)),
-                terms.internClass(MarkupClass.of(creative, terms)),
+                terms.internValue(AdvertiserClass.of(campaign.seat(), creative, terms)),
+                terms.internValue(ContentClass.of(creative, terms)),
+                terms.internValue(MarkupClass.of(creative, terms)),
                 isVideo ? Pods.listKeys(creative, terms) : List.of());
     }
 

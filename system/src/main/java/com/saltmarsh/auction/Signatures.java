@@ -1,49 +1,81 @@
 package com.saltmarsh.auction;
 
+import java.util.List;
+
 /**
- * A signature is one {@code long} with a 12-bit Bloom filter of the terms of each dimension after the deal. A campaign
- * can match a query only if their filters intersect in every dimension, which rejects most postings without the cache
- * misses of reading the campaign.
+ * A signature is one {@code long} with a campaign's flags, and a bit for each format, country and device type that it
+ * accepts. The first values seen in a dimension get a bit each, and all later ones share its overflow bit.
  */
 final class Signatures {
-    private static final int FILTER_BITS = 12;
-    private static final long FILTER_MASK = 0xFFF;
-    private static final long HIGH_BITS = 0x800_800_800_800_800L;
-    private static final long LOW_BITS = 0x7FF_7FF_7FF_7FF_7FFL;
+    static final long FUNDED = 1L << 63;
+    static final long EXHAUSTED = 1L << 62;
+    static final long HAS_SCHEDULE = 1L << 61;
 
-    private Signatures() {}
+    private record Field(int dimension, int firstBit, int bitCount, TermSet dictionary) {
+        long getMask() {
+            return ((1L << bitCount) - 1) << firstBit;
+        }
 
-    static long computeSignature(IndexedCampaign campaign) {
-        long signature = 0;
-        for (int dimension = Terms.DEAL + 1; dimension < Terms.DIMENSION_COUNT; dimension++) {
-            signature = (signature << FILTER_BITS) | (campaign.getTermCount(dimension) == 0 ? FILTER_MASK : 0);
+        long getOverflowBit() {
+            return 1L << firstBit;
+        }
+
+        long findBit(long term) {
+            int termIndex = dictionary.indexOf(term);
+            return termIndex == TermSet.ABSENT ? getOverflowBit() : 1L << (firstBit + 1 + termIndex);
+        }
+
+        long assignBits(IndexedCampaign campaign) {
+            long bits = 0;
             for (int index = 0; index < campaign.getTermCount(dimension); index++) {
-                signature |= selectBit(campaign.getTerm(dimension, index));
+                long term = campaign.getTerm(dimension, index);
+                if (dictionary.size() < bitCount - 1) {
+                    dictionary.add(term);
+                }
+                bits |= findBit(term);
             }
+            return bits == 0 ? getMask() : bits;
         }
-        return signature;
-    }
 
-    static long computeSignature(Query query) {
-        long signature = 0;
-        for (int dimension = Terms.DEAL + 1; dimension < Terms.DIMENSION_COUNT; dimension++) {
+        long findBits(Query query) {
             TermSet terms = query.getTerms(dimension);
-            // Without a term, the filter must still intersect the full filter of a campaign with no targeting list.
-            signature = (signature << FILTER_BITS) | (terms.size() == 0 ? 1 : 0);
+            long bits = 0;
             for (int index = 0; index < terms.size(); index++) {
-                signature |= selectBit(terms.get(index));
+                bits |= findBit(terms.get(index));
             }
+            return bits == 0 ? getOverflowBit() : bits;
+        }
+    }
+
+    private final Field formats = new Field(Terms.FORMAT, 0, 22, new TermSet());
+    private final Field countries = new Field(Terms.COUNTRY, 22, 30, new TermSet());
+    private final Field deviceTypes = new Field(Terms.DEVICE_TYPE, 52, 9, new TermSet());
+    private final List<Field> fields = List.of(formats, countries, deviceTypes);
+
+    long computeSignature(IndexedCampaign campaign, boolean isExhausted) {
+        long signature = (isExhausted ? EXHAUSTED : FUNDED) | (campaign.hasSchedule() ? HAS_SCHEDULE : 0);
+        for (Field field : fields) {
+            signature |= field.assignBits(campaign);
         }
         return signature;
     }
 
-    static boolean mayMatch(long campaignSignature, long querySignature) {
-        long common = campaignSignature & querySignature;
-        // The addition carries into the high bit of each filter that has any lower bit set.
-        return ((((common & LOW_BITS) + LOW_BITS) | common) & HIGH_BITS) == HIGH_BITS;
+    /** Returns the mask of the dimensions that the campaign's {@code signature} decides without false positives. */
+    int findExactDimensions(long signature) {
+        int dimensionMask = 0;
+        for (Field field : fields) {
+            dimensionMask |= (signature & field.getOverflowBit()) == 0 ? 1 << field.dimension() : 0;
+        }
+        return dimensionMask;
     }
 
-    private static long selectBit(long term) {
-        return 1L << (((term >>> Integer.SIZE) * FILTER_BITS) >>> Integer.SIZE);
+    /** Returns the bits of which a matching signature has at least one. */
+    long findFormatBits(Query query) {
+        return formats.findBits(query);
+    }
+
+    /** Returns the bits that every matching signature has. A query has at most one country and one device type. */
+    long findRequiredBits(Query query, boolean isExhausted) {
+        return (isExhausted ? EXHAUSTED : FUNDED) | countries.findBits(query) | deviceTypes.findBits(query);
     }
 }

@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class TieBreakingTest {
     private static final int CAMPAIGN_COUNT = 400;
 
-    /** The tied campaigns are in one to three leaves each, and every fourth campaign is blocked. */
+    /** The tied campaigns are in one to three lists each, and every fourth campaign is blocked. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void spreadsWinsEvenly(boolean tiedByFloor) {

@@ -1,0 +1,199 @@
+package com.saltmarsh.auction;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * {@link Postings} in descending bid price, in chunks of up to 64, so that an edit moves few postings and discards the
+ * bitmaps of one chunk only. A chunk is an array of its size and its postings.
+ *
+ * <p>A position is {@code chunkIndex * CHUNK_CAPACITY + slot}, so some positions have no posting.
+ */
+final class PostingList {
+    static final int CHUNK_CAPACITY = Long.SIZE;
+
+    private static final int SIZE_OFFSET = 0;
+    private static final @Nullable ChunkBitmaps[] NO_BITMAPS = {};
+
+    private long[][] chunks = {new long[getOffset(1)]};
+
+    /** Parallel to {@link #chunks}, or empty until a match needs bitmaps. */
+    private @Nullable ChunkBitmaps[] bitmaps = NO_BITMAPS;
+
+    static int getSize(long[] chunk) {
+        return (int) chunk[SIZE_OFFSET];
+    }
+
+    static int getOffset(int slot) {
+        return 1 + slot * Postings.WORD_COUNT;
+    }
+
+    static int getChunkIndex(int position) {
+        return position >>> 6;
+    }
+
+    static int getSlot(int position) {
+        return position & (CHUNK_CAPACITY - 1);
+    }
+
+    boolean isEmpty() {
+        return getSize(chunks[0]) == 0;
+    }
+
+    int getChunkCount() {
+        return chunks.length;
+    }
+
+    long[] getChunk(int chunkIndex) {
+        return chunks[chunkIndex];
+    }
+
+    int getEndPosition() {
+        return (chunks.length - 1) * CHUNK_CAPACITY + getSize(chunks[chunks.length - 1]);
+    }
+
+    long getWord(int position, int wordIndex) {
+        return chunks[getChunkIndex(position)][getOffset(getSlot(position)) + wordIndex];
+    }
+
+    ChunkBitmaps getBitmaps(int chunkIndex) {
+        if (bitmaps.length == 0) {
+            bitmaps = new ChunkBitmaps[chunks.length];
+        }
+        ChunkBitmaps chunkBitmaps = bitmaps[chunkIndex];
+        if (chunkBitmaps == null) {
+            chunkBitmaps = new ChunkBitmaps(chunks[chunkIndex]);
+            bitmaps[chunkIndex] = chunkBitmaps;
+        }
+        return chunkBitmaps;
+    }
+
+    /** Returns the position of {@code sortKey}, or else one that separates the lower keys from the higher ones. */
+    int findPosition(long sortKey) {
+        int chunkIndex = findChunkIndex(sortKey);
+        return chunkIndex * CHUNK_CAPACITY + findSlot(chunks[chunkIndex], sortKey);
+    }
+
+    void addPosting(long[] posting) {
+        long sortKey = posting[Postings.SORT_KEY];
+        int chunkIndex = findChunkIndex(sortKey);
+        if (getSize(chunks[chunkIndex]) == CHUNK_CAPACITY) {
+            splitChunk(chunkIndex);
+            chunkIndex = findChunkIndex(sortKey);
+        }
+        int size = getSize(chunks[chunkIndex]);
+        int offset = getOffset(findSlot(chunks[chunkIndex], sortKey));
+        long[] chunk = resizeChunk(chunkIndex, size + 1);
+        System.arraycopy(chunk, offset, chunk, offset + Postings.WORD_COUNT, getOffset(size) - offset);
+        System.arraycopy(posting, 0, chunk, offset, Postings.WORD_COUNT);
+    }
+
+    void removePosting(long sortKey) {
+        int position = getPosition(sortKey);
+        int chunkIndex = getChunkIndex(position);
+        int offset = getOffset(getSlot(position));
+        int size = getSize(chunks[chunkIndex]) - 1;
+        long[] chunk = resizeChunk(chunkIndex, size);
+        System.arraycopy(chunk, offset + Postings.WORD_COUNT, chunk, offset, getOffset(size) - offset);
+        mergeSmallChunks(chunkIndex);
+        mergeSmallChunks(chunkIndex - 1);
+    }
+
+    void flipSignatureBits(long sortKey, long bits) {
+        int position = getPosition(sortKey);
+        int chunkIndex = getChunkIndex(position);
+        chunks[chunkIndex][getOffset(getSlot(position)) + Postings.SIGNATURE] ^= bits;
+        ChunkBitmaps chunkBitmaps = bitmaps.length == 0 ? null : bitmaps[chunkIndex];
+        if (chunkBitmaps != null) {
+            chunkBitmaps.flipSignatureBits(getSlot(position), bits);
+        }
+    }
+
+    private int getPosition(long sortKey) {
+        int position = findPosition(sortKey);
+        if (position == getEndPosition() || getWord(position, Postings.SORT_KEY) != sortKey) {
+            throw new IllegalStateException("campaignIndex=%d has no posting at bidPriceMicros=%d"
+                    .formatted(Postings.getCampaignIndex(sortKey), Postings.getBidPriceMicros(sortKey)));
+        }
+        return position;
+    }
+
+    /** Returns the last chunk that starts at or before {@code sortKey}, or else the first. */
+    private int findChunkIndex(long sortKey) {
+        int low = 0;
+        int high = chunks.length - 1;
+        while (low < high) {
+            int middle = (low + high + 1) >>> 1;
+            if (chunks[middle][getOffset(0) + Postings.SORT_KEY] <= sortKey) {
+                low = middle;
+            } else {
+                high = middle - 1;
+            }
+        }
+        return low;
+    }
+
+    private static int findSlot(long[] chunk, long sortKey) {
+        int low = 0;
+        int high = getSize(chunk);
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (chunk[getOffset(middle) + Postings.SORT_KEY] < sortKey) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
+    /** Sets the size of a chunk whose postings are about to change, and returns the chunk. */
+    private long[] resizeChunk(int chunkIndex, int size) {
+        if (chunks[chunkIndex].length < getOffset(size)) {
+            int capacity = Math.min(CHUNK_CAPACITY, size + size / 3);
+            chunks[chunkIndex] = Arrays.copyOf(chunks[chunkIndex], getOffset(capacity));
+        }
+        if (bitmaps.length > 0) {
+            bitmaps[chunkIndex] = null;
+        }
+        chunks[chunkIndex][SIZE_OFFSET] = size;
+        return chunks[chunkIndex];
+    }
+
+    private void splitChunk(int chunkIndex) {
+        int movedCount = chunks.length - chunkIndex;
+        chunks = Arrays.copyOf(chunks, chunks.length + 1);
+        System.arraycopy(chunks, chunkIndex, chunks, chunkIndex + 1, movedCount);
+        if (bitmaps.length > 0) {
+            bitmaps = Arrays.copyOf(bitmaps, chunks.length);
+            System.arraycopy(bitmaps, chunkIndex, bitmaps, chunkIndex + 1, movedCount);
+        }
+        int halfSize = CHUNK_CAPACITY / 2;
+        chunks[chunkIndex + 1] = new long[0];
+        long[] first = resizeChunk(chunkIndex, halfSize);
+        long[] second = resizeChunk(chunkIndex + 1, halfSize);
+        System.arraycopy(first, getOffset(halfSize), second, getOffset(0), halfSize * Postings.WORD_COUNT);
+    }
+
+    /** Merges a chunk with the next if either is empty, or if together they fill at most half a chunk. */
+    private void mergeSmallChunks(int chunkIndex) {
+        if (chunkIndex < 0 || chunkIndex + 1 >= chunks.length) {
+            return;
+        }
+        long[] second = chunks[chunkIndex + 1];
+        int firstSize = getSize(chunks[chunkIndex]);
+        int secondSize = getSize(second);
+        if (firstSize > 0 && secondSize > 0 && firstSize + secondSize > CHUNK_CAPACITY / 2) {
+            return;
+        }
+        long[] first = resizeChunk(chunkIndex, firstSize + secondSize);
+        System.arraycopy(second, getOffset(0), first, getOffset(firstSize), secondSize * Postings.WORD_COUNT);
+        int movedCount = chunks.length - chunkIndex - 2;
+        System.arraycopy(chunks, chunkIndex + 2, chunks, chunkIndex + 1, movedCount);
+        chunks = Arrays.copyOf(chunks, chunks.length - 1);
+        if (bitmaps.length > 0) {
+            System.arraycopy(bitmaps, chunkIndex + 2, bitmaps, chunkIndex + 1, movedCount);
+            bitmaps = Arrays.copyOf(bitmaps, chunks.length);
+        }
+    }
+}

@@ -1,0 +1,120 @@
+package com.saltmarsh.auction;
+
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Skips the postings that cannot bid on the selected impression. The others are candidates for the {@link Evaluator}. */
+final class PostingScanner {
+    static final int END = Integer.MAX_VALUE;
+
+    private final Query query;
+    private final Signatures signatures;
+    private final TermFilters termFilters;
+    private final CreativeFilters creativeFilters;
+    private final IntFunction<IndexedCampaign> campaigns;
+    private long serialNumber;
+    private long epochMillis;
+    private long formatBits;
+    private long requiredBits;
+
+    PostingScanner(
+            Query query,
+            Signatures signatures,
+            TermFilters termFilters,
+            CreativeFilters creativeFilters,
+            IntFunction<IndexedCampaign> campaigns) {
+        this.query = query;
+        this.signatures = signatures;
+        this.termFilters = termFilters;
+        this.creativeFilters = creativeFilters;
+        this.campaigns = campaigns;
+    }
+
+    /** Starts a search among either the exhausted campaigns or the others. */
+    void startSearch(long newEpochMillis, boolean isExhausted) {
+        serialNumber++;
+        epochMillis = newEpochMillis;
+        formatBits = signatures.findFormatBits(query);
+        requiredBits = signatures.findRequiredBits(query, isExhausted);
+    }
+
+    /**
+     * Returns the position of the first candidate from {@code startPosition}, or {@link #END}. It may instead return an
+     * earlier posting whose price is below {@code minPriceMicros}.
+     */
+    int findCandidate(PostingList list, int startPosition, Pricing pricing, long minPriceMicros) {
+        long slots = -1L << PostingList.getSlot(startPosition);
+        for (int index = PostingList.getChunkIndex(startPosition); index < list.getChunkCount(); index++) {
+            long[] chunk = list.getChunk(index);
+            // Most searches end after a few postings, for which bitmaps would only add cache misses and memory.
+            ChunkBitmaps bitmaps = index == 0 ? null : list.getBitmaps(index);
+            slots &= bitmaps == null ? getUsedSlots(chunk) : findSlots(bitmaps, pricing);
+            slots = slots == 0 ? 0 : skipSlots(chunk, bitmaps, slots, pricing, minPriceMicros);
+            if (slots != 0) {
+                return index * PostingList.CHUNK_CAPACITY + Long.numberOfTrailingZeros(slots);
+            }
+            slots = -1;
+        }
+        return END;
+    }
+
+    /** Returns whether {@code position}, which is before the end of the list, has a posting that is a candidate. */
+    boolean isCandidate(PostingList list, int position, Pricing pricing) {
+        long[] chunk = list.getChunk(PostingList.getChunkIndex(position));
+        return skipSlots(chunk, null, getUsedSlots(chunk) & (1L << PostingList.getSlot(position)), pricing, 0) != 0;
+    }
+
+    private long findSlots(ChunkBitmaps bitmaps, Pricing pricing) {
+        if (bitmaps.getMaxPriceMicros() < pricing.floorMicros) {
+            return 0;
+        }
+        long slots = bitmaps.findScheduledSlots(epochMillis, campaigns);
+        return slots == 0 ? 0 : slots & bitmaps.findSlots(formatBits, requiredBits);
+    }
+
+    /** Clears bits of {@code initialSlots} until the lowest is a candidate or is below {@code minPriceMicros}. */
+    private long skipSlots(
+            long[] chunk, @Nullable ChunkBitmaps bitmaps, long initialSlots, Pricing pricing, long minPriceMicros) {
+        long slots = initialSlots;
+        while (slots != 0) {
+            int slot = Long.numberOfTrailingZeros(slots);
+            int offset = PostingList.getOffset(slot);
+            long sortKey = chunk[offset + Postings.SORT_KEY];
+            if (pricing.getPriceMicros(sortKey) < minPriceMicros) {
+                break;
+            }
+            long signature = chunk[offset + Postings.SIGNATURE];
+            long excludedSlots = 1L << slot;
+            if (matchesSignature(signature) && matchesLimits(chunk[offset + Postings.LIMITS], pricing)) {
+                int kind = creativeFilters.findExcludingKind(chunk[offset + Postings.CREATIVE_FILTERS], pricing);
+                if (kind == CreativeFilters.NO_KIND && isScheduled(signature, sortKey)) {
+                    break;
+                }
+                if (kind != CreativeFilters.NO_KIND && bitmaps != null) {
+                    excludedSlots = bitmaps.findSlotsWithSameFilter(kind, slot);
+                }
+            }
+            slots &= ~excludedSlots;
+        }
+        return slots;
+    }
+
+    private boolean matchesSignature(long signature) {
+        return (signature & requiredBits) == requiredBits && (signature & formatBits) != 0;
+    }
+
+    private boolean matchesLimits(long limits, Pricing pricing) {
+        return Postings.getMaxPriceMicros(limits) >= pricing.floorMicros
+                && termFilters.mayMatch(Postings.getTermFilterId(limits), query, serialNumber);
+    }
+
+    private boolean isScheduled(long signature, long sortKey) {
+        return (signature & Signatures.HAS_SCHEDULE) == 0
+                || campaigns.apply(Postings.getCampaignIndex(sortKey)).isScheduledAt(epochMillis);
+    }
+
+    /** No chunk of a list in the table is empty. */
+    private static long getUsedSlots(long[] chunk) {
+        return -1L >>> (Long.SIZE - PostingList.getSize(chunk));
+    }
+}

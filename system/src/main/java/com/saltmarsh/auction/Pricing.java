@@ -1,0 +1,51 @@
+package com.saltmarsh.auction;
+
+/**
+ * One deal at one floor, under which prices have the order of bid prices. A deal whose floor depends on a video's
+ * duration has one pricing for each floor that a creative in the index can get. Reused.
+ */
+final class Pricing {
+    /** Positive, and different after each {@link #reset}. It is the key of cached results. */
+    long serialNumber;
+
+    int dealIndex;
+    long floorMicros;
+
+    private final Query query;
+    private boolean isFixedPrice;
+    private boolean hasDurationFloors;
+
+    Pricing(Query query) {
+        this.query = query;
+    }
+
+    void reset(long newSerialNumber, int newDealIndex, long newFloorMicros) {
+        serialNumber = newSerialNumber;
+        dealIndex = newDealIndex;
+        floorMicros = newFloorMicros;
+        isFixedPrice = query.isFixedPrice(dealIndex);
+        hasDurationFloors = query.hasDurationFloors(dealIndex);
+    }
+
+    long getPriceMicros(long sortKey) {
+        return isFixedPrice ? floorMicros : Math.max(floorMicros, Postings.getBidPriceMicros(sortKey));
+    }
+
+    boolean allowsClass(CreativeClass creativeClass) {
+        if (creativeClass.findViolation(query) != null) {
+            return false;
+        }
+        if (creativeClass instanceof AdvertiserClass advertiser) {
+            return query.findDealViolation(dealIndex, advertiser) == null;
+        }
+        return !(creativeClass instanceof MarkupClass markup) || appliesTo(markup);
+    }
+
+    /** Returns whether {@link #floorMicros} is the deal's floor for creatives with {@code markup}. */
+    boolean appliesTo(MarkupClass markup) {
+        return !hasDurationFloors
+                || floorMicros
+                        == query.getFloorMicros(
+                                dealIndex, markup instanceof VideoClass video ? video.durationSeconds() : 0);
+    }
+}
