@@ -1,13 +1,14 @@
 package com.saltmarsh.benchmarks.micro;
 
-import com.saltmarsh.auction.CampaignIndex;
-import com.saltmarsh.auction.MatchCursor;
-import com.saltmarsh.campaign.Campaign;
-import com.saltmarsh.load.workload.Workload;
 import com.saltmarsh.openrtb.BidRequest;
-import com.saltmarsh.openrtb.BidRequestParser;
 import com.saltmarsh.openrtb.InvalidRequestException;
+import com.saltmarsh.protocol.bidder.IndexMatcher;
+import com.saltmarsh.protocol.model.CampaignDefinition;
+import com.saltmarsh.protocol.model.Candidate;
+import com.saltmarsh.protocol.model.CatalogEntry;
 import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -25,16 +26,18 @@ import org.openjdk.jmh.annotations.Setup;
 import org.openjdk.jmh.annotations.State;
 import org.openjdk.jmh.annotations.Warmup;
 
-/** Measures the campaign index. */
+/** Measures the campaign index as a bidder calls it. A match includes hashing the request's values, but not parsing. */
 @State(Scope.Thread)
 @BenchmarkMode(Mode.AverageTime)
 @OutputTimeUnit(TimeUnit.NANOSECONDS)
-@Fork(value = 1, jvmArgsAppend = "-XX:MarkSweepDeadRatio=0")
+@Fork(
+        value = 1,
+        jvmArgsAppend = {"-XX:MarkSweepDeadRatio=0", "-XX:+UseTransparentHugePages"})
 @Warmup(iterations = 2, time = 1)
 @Measurement(iterations = 3, time = 1)
 public class MatchBenchmark {
     private static final int REQUEST_COUNT = 1 << 16;
-    private static final long EPOCH_MILLIS = 1_800_000_000_000L;
+    private static final long EPOCH_MILLIS = CatalogShape.END_TIME.toEpochMilli();
 
     @Param({"40000", "400000"})
     public int campaignCount;
@@ -42,10 +45,9 @@ public class MatchBenchmark {
     @Param
     public CatalogShape shape = CatalogShape.OPEN;
 
-    private final BidRequestParser parser = new BidRequestParser();
-    private final CampaignIndex index = new CampaignIndex(1);
+    private final IndexMatcher matcher = new IndexMatcher(1);
     private final byte[][] bodies = new byte[REQUEST_COUNT][];
-    private List<Campaign> campaigns = List.of();
+    private final List<CatalogEntry> entries = new ArrayList<>();
     private int position;
 
     /** Parses each request just before its match, untimed, so that the caches are in the same state as on a bidder. */
@@ -55,8 +57,7 @@ public class MatchBenchmark {
 
         @Setup(Level.Invocation)
         public void parseRequest(MatchBenchmark benchmark) throws InvalidRequestException {
-            byte[] body = benchmark.bodies[benchmark.advancePosition(REQUEST_COUNT)];
-            request = benchmark.parser.parse(body, 0, body.length);
+            request = benchmark.parseNextRequest();
         }
     }
 
@@ -65,9 +66,7 @@ public class MatchBenchmark {
         generateInput();
         long heapBytesBefore = measureHeapBytes();
         long startNanos = System.nanoTime();
-        for (int campaignIndex = 0; campaignIndex < campaignCount; campaignIndex++) {
-            index.put(campaignIndex, campaigns.get(campaignIndex));
-        }
+        entries.forEach(matcher::putCampaign);
         System.out.printf(
                 "[build %d ms, %d bytes per campaign] ",
                 TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
@@ -76,48 +75,70 @@ public class MatchBenchmark {
 
     @Benchmark
     public long findWinner(ParsedRequest parsed) {
-        return sumPrices(Objects.requireNonNull(parsed.request), 1);
+        return sumPrices(Objects.requireNonNull(parsed.request), 1, EPOCH_MILLIS);
     }
 
     @Benchmark
     public long findSixteenCandidates(ParsedRequest parsed) {
-        return sumPrices(Objects.requireNonNull(parsed.request), 16);
+        return sumPrices(Objects.requireNonNull(parsed.request), 16, EPOCH_MILLIS);
+    }
+
+    /** Two requests before the end time of {@link CatalogShape#TOP_ENDED}, and two after it. */
+    @Benchmark
+    public long startAndEndCampaigns() throws InvalidRequestException {
+        long totalMicros = 0;
+        for (long offsetMillis = -2; offsetMillis < 2; offsetMillis++) {
+            totalMicros += sumPrices(parseNextRequest(), 1, EPOCH_MILLIS + offsetMillis);
+        }
+        return totalMicros;
     }
 
     @Benchmark
     public void replaceCampaign() {
-        int campaignIndex = advancePosition(campaignCount);
-        index.put(campaignIndex, campaigns.get(campaignIndex));
+        matcher.putCampaign(entries.get(advancePosition(campaignCount)));
+    }
+
+    @Benchmark
+    public long replaceCampaignAndFindWinner(ParsedRequest parsed) {
+        replaceCampaign();
+        return findWinner(parsed);
     }
 
     @Benchmark
     public void exhaustAndRestoreCampaign() {
         int campaignIndex = advancePosition(campaignCount);
-        index.setExhausted(campaignIndex, true);
-        index.setExhausted(campaignIndex, false);
+        matcher.setExhausted(campaignIndex, true);
+        matcher.setExhausted(campaignIndex, false);
     }
 
     private void generateInput() {
-        Workload workload = shape.createWorkload(campaignCount);
-        campaigns = workload.getCampaigns().stream().map(shape::adaptCampaign).toList();
-        for (int requestIndex = 0; requestIndex < REQUEST_COUNT; requestIndex++) {
-            bodies[requestIndex] = shape.createRequest(workload, requestIndex);
+        CatalogShape.Input input = shape.new Input(campaignCount);
+        for (int index = 0; index < campaignCount; index++) {
+            entries.add(new CatalogEntry(index, index + 1, CampaignDefinition.of(input.createCampaign(index))));
+            matcher.setExhausted(index, input.isExhausted(index));
         }
+        Arrays.setAll(bodies, input::createRequest);
     }
 
-    private long sumPrices(BidRequest request, int maxCandidateCount) {
-        index.loadRequest(request, EPOCH_MILLIS);
-        MatchCursor cursor = index.match(0);
+    private BidRequest parseNextRequest() throws InvalidRequestException {
+        return matcher.parseRequest(bodies[advancePosition(REQUEST_COUNT)]);
+    }
+
+    private long sumPrices(BidRequest request, int maxCandidateCount, long epochMillis) {
+        matcher.startMatch(request, 0, epochMillis);
         long totalMicros = 0;
-        for (int count = 0; count < maxCandidateCount && cursor.next(); count++) {
-            totalMicros += cursor.priceMicros();
+        for (int count = 0; count < maxCandidateCount; count++) {
+            Candidate candidate = matcher.nextCandidate();
+            if (candidate == null) {
+                break;
+            }
+            totalMicros += candidate.priceMicros();
         }
         return totalMicros;
     }
 
     private int advancePosition(int limit) {
-        position = position + 1 == limit ? 0 : position + 1;
-        return position;
+        return Math.floorMod(position++, limit);
     }
 
     private static long measureHeapBytes() {
