@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The follower's end of catalog replication. It applies a delta in steps, between which the node serves requests. */
 public final class CatalogFollower {
+    /** Indexing this much of a long targeting list takes about as long as indexing a small campaign. */
+    private static final int BYTES_PER_COUNT = 1024;
+
     private final Consumer<CatalogEntry> entryConsumer;
     private final ArrayDeque<CatalogEntry> pendingEntries = new ArrayDeque<>();
     private @Nullable Connection deltaSource;
@@ -41,12 +44,16 @@ public final class CatalogFollower {
         }
     }
 
-    /** Applies up to {@code maxCount} queued entries, and returns whether more are queued. */
+    /**
+     * Applies up to {@code maxCount} queued entries, and returns whether more are queued. A large entry counts as
+     * several, which bounds the duration of a step.
+     */
     public boolean applyEntries(int maxCount) {
         for (int count = 0; count < maxCount && !pendingEntries.isEmpty(); count++) {
             CatalogEntry entry = pendingEntries.remove();
             version = entry.revision();
             entryConsumer.accept(entry);
+            count += entry.definition().matchingBytes().length / BYTES_PER_COUNT;
         }
         if (pendingEntries.isEmpty() && deltaSource != null) {
             requestChanges(deltaSource);

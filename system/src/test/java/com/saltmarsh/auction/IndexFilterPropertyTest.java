@@ -86,7 +86,9 @@ class IndexFilterPropertyTest {
                         cursor.campaignIndex(), cursor.creativeIndex(), cursor.priceMicros(), cursor.dealId()));
             }
 
-            assertThat(actual).isSortedAccordingTo(Comparator.comparingLong(Match::priceMicros).reversed());
+            assertThat(actual)
+                    .isSortedAccordingTo(
+                            Comparator.comparingLong(Match::priceMicros).reversed());
             actual.sort(Comparator.comparingInt(Match::campaignIndex));
             assertThat(actual).isEqualTo(expected);
             assertThat(cursor.hasExhaustedMatch()).isEqualTo(hasExhaustedMatch);
@@ -145,8 +147,7 @@ class IndexFilterPropertyTest {
     private String drawRequest() {
         return """
                 {'id': 'r', 'imp': [%s, %s], 'site': {'domain': 'site%d.example'}, 'user': {'data': [{'segment': %s}]},
-                 'device': {'devicetype': %d, 'geo': {'country': '%s'}}, 'bcat': %s, 'badv': %s, 'bseat': %s}"""
-                .formatted(
+                 'device': {'devicetype': %d, 'geo': {'country': '%s'}}, 'bcat': %s, 'badv': %s, 'bseat': %s}""".formatted(
                         drawImpression("1"),
                         drawImpression("2"),
                         random.nextInt(valueCount),
@@ -196,7 +197,10 @@ class IndexFilterPropertyTest {
     private <T> List<T> drawTargets(IntFunction<T> formatter) {
         int firstValue = random.nextInt(valueCount);
         return switch (random.nextInt(12)) {
-            case 0 -> IntStream.range(firstValue, firstValue + random.nextInt(127, 132)).mapToObj(formatter).toList();
+            case 0 ->
+                IntStream.range(firstValue, firstValue + random.nextInt(127, 132))
+                        .mapToObj(formatter)
+                        .toList();
             case 1, 2, 3, 4 -> drawValues(random.nextInt(1, 9), formatter);
             default -> List.of();
         };

@@ -17,7 +17,7 @@ record WarmUpTraffic(List<Campaign> campaigns, List<byte[]> bodies) {
     private static final int IRREGULAR_BODY_INTERVAL = 32;
     private static final int SMALL_BUDGET_INTERVAL = 16;
 
-    /** A cascade of small budgets, which on-demand grants fund. It fills several blocks of one leaf of the index. */
+    /** A cascade of small budgets, which on-demand grants fund. It fills several chunks of one list of the index. */
     private static final int ON_DEMAND_CAMPAIGN_COUNT = 600;
 
     /** They follow each other, so that the cell sees a burst of grants. */
