@@ -190,6 +190,18 @@ tests:
 
   - interval: 1m
     input_series:
+      - series: saltmarsh_receipt_last_damage_timestamp_seconds{instance="a"}
+        values: 0x20 1260x20
+    alert_rule_test:
+      - {alertname: SaltmarshReceiptSegmentDamaged, eval_time: 20m, exp_alerts: []}
+      - alertname: SaltmarshReceiptSegmentDamaged
+        eval_time: 34m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: A receipt segment was found damaged}
+
+  - interval: 1m
+    input_series:
       - series: saltmarsh_receipt_log_failed{instance="a"}
         values: 0x20 1x20
     alert_rule_test:

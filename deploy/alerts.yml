@@ -130,6 +130,11 @@ groups:
         labels: {severity: critical}
         annotations: {summary: Receipts have no reachable copy}
 
+      - alert: SaltmarshReceiptSegmentDamaged
+        expr: time() - (saltmarsh_receipt_last_damage_timestamp_seconds > 0) < 24 * 3600
+        labels: {severity: warning}
+        annotations: {summary: A receipt segment was found damaged}
+
       - alert: SaltmarshDiskFullWithinDay
         expr: predict_linear(saltmarsh_receipt_disk_free_bytes[1h], 24 * 3600) < 0
         for: 10m

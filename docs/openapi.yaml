@@ -374,6 +374,7 @@ paths:
               schema: {$ref: "#/components/schemas/Receipt"}
             text/csv:
               schema: {type: string}
+        "410": {$ref: "#/components/responses/Problem"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/receipts:status:
     get:

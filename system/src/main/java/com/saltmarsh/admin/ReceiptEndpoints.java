@@ -91,8 +91,7 @@ final class ReceiptEndpoints {
             throw new HttpProblem(
                     410,
                     "the receipts before %s were pruned; export from that time on, or set allow_incomplete"
-                            .formatted(cutoff),
-                    Map.of("pruned_before", cutoff));
+                            .formatted(cutoff));
         }
     }
 

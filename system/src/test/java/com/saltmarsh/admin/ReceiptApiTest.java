@@ -33,6 +33,7 @@ import com.saltmarsh.security.TokenStore;
 import com.saltmarsh.transport.Address;
 import com.saltmarsh.transport.EventLoops;
 import io.netty.channel.EventLoopGroup;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -354,5 +355,67 @@ class ReceiptApiTest {
                 .hasMessageContaining("truncated");
         bytes[bytes.length / 2] ^= -1;
         assertThatThrownBy(() -> WalletBackup.decode(bytes)).hasMessageContaining("damaged");
+    }
+
+    @Test
+    void refusesToExportRangeThatOverlapsPrunedTime() throws IOException {
+        sendPost("/v1/receipts:prune?before=" + getBidTime(4), 200);
+        for (String query : List.of("to=" + getBidTime(4), "from=" + getBidTime(3))) {
+            assertThat(admin.sendGet("/v1/receipts?" + query).expectStatus(410).toString())
+                    .contains("before " + getBidTime(4) + " were pruned");
+        }
+        assertThat(exportBids("from=" + getBidTime(4))).isEqualTo(listConfirmedBids(4, 10));
+    }
+
+    @Test
+    void exportsBidsOfTheFirstReleaseByTheirOriginalIds() throws IOException {
+        gateway.log.appendReceipt(new Receipt(STREAM_ID, 10, 0, 1000, 0, "r", "1", false));
+        gateway.log.appendOutcome(STREAM_ID, 10, true);
+        gateway.appendBids(STREAM_ID, 11, 12);
+        reportRange(12, 2000);
+        assertThat(exportBids("")).endsWith("2-10 confirmed", "bid-2-11 confirmed");
+        assertThat(admin.sendGet("/v1/receipts?format=csv").getBody()).contains("\"2-10\",", "\"bid-2-11\",");
+    }
+
+    @Test
+    void finishesRestoreAfterGatewayWasDrainedAndRemoved() throws Exception {
+        byte[] bytes = createBackup();
+        long position = gateway.appendBids(STREAM_ID, 10, 15);
+        gateway.log.closeLog();
+        waitUntil(() -> gateway.backedUpPosition > position);
+        gateway.close();
+        wallet.applyCommand(new AdminCommand.RemoveNode("gateway"));
+        var ledger = new Ledger(wallet.readLedger(Ledger::captureSnapshot).join());
+        backup.node.startRepair(() -> Optional.of(ledger));
+        waitUntil(() -> root.resolve("backup/receipts/membership-1").toFile().length() > 0);
+        restoreBackup(bytes);
+        sendPost(FINISH_RESTORE, 200);
+        assertReconciled(15_000, 0);
+    }
+
+    @Test
+    void refusesToFinishRestoreFromTruncatedLog() throws Exception {
+        restoreBackup(createBackup());
+        restartWithTruncatedLog();
+        assertThat(sendPost(FINISH_RESTORE, 409).toString()).contains("original log of lease_id=1");
+    }
+
+    @Test
+    void doesNotReconcileWithTruncatedLog() throws Exception {
+        restartWithTruncatedLog();
+        assertThat(admin.getJson(RECONCILE).path("reconciled").asBoolean()).isFalse();
+    }
+
+    /** Leaves the open segment as a crash does, without the end of a block that only the gateway knows of. */
+    private void restartWithTruncatedLog() throws Exception {
+        gateway.log.assignBackups(List.of());
+        gateway.appendBids(STREAM_ID, 10, 1000);
+        File leaseDirectory = root.resolve("gateway/receipts/lease-1").toFile();
+        Path openFile = leaseDirectory.listFiles()[0].toPath();
+        gateway.close();
+        Files.move(leaseDirectory.listFiles()[0].toPath(), openFile);
+        Files.write(openFile, Arrays.copyOf(Files.readAllBytes(openFile), 4096));
+        gateway = new TestNode(root, "gateway", NodeInfo.Role.GATEWAY);
+        openLease();
     }
 }

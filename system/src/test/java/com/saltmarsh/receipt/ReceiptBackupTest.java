@@ -108,4 +108,15 @@ class ReceiptBackupTest {
         waitUntil(() -> gateway.hasFailed);
         assertThat(gateway.syncedPosition).isZero();
     }
+
+    @Test
+    void writesNewLogAfterFailure() throws Exception {
+        Files.createFile(root.resolve("gateway/receipts/lease-7"));
+        gateway.log.openLog(7);
+        waitUntil(() -> gateway.hasFailed);
+        waitUntil(() -> !gateway.log.hasFailed());
+        gateway.log.openLog(9);
+        gateway.appendBids(10, 0, 1);
+        assertThat(listExtents(gateway)).containsExactly(new Extent(9, 1, 3));
+    }
 }

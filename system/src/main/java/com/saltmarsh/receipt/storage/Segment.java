@@ -110,7 +110,7 @@ final class Segment {
     /** Frees the space after the last block, and gives the file its final name. */
     void sealFile() throws IOException {
         timeRange = computeTimeRange();
-        truncateAndRenameFile();
+        renameAndTruncateFile();
     }
 
     private TimeRange computeTimeRange() throws IOException {
@@ -136,12 +136,9 @@ final class Segment {
         return times.getCount() == 0 ? new TimeRange(0, 0) : new TimeRange(times.getMin(), times.getMax() + 1);
     }
 
-    private synchronized void truncateAndRenameFile() throws IOException {
+    private synchronized void renameAndTruncateFile() throws IOException {
         if (!isOpen()) {
             return;
-        }
-        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
-            channel.truncate(getByteCount()).force(true);
         }
         String name = String.format(
                 Locale.ROOT,
@@ -151,8 +148,14 @@ final class Segment {
                 timeRange.fromMillis(),
                 timeRange.toMillis());
         Path sealedFile = file.resolveSibling(name);
-        Files.move(file, sealedFile, StandardCopyOption.ATOMIC_MOVE);
-        file = sealedFile;
+        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+            channel.force(false);
+            Files.move(file, sealedFile, StandardCopyOption.ATOMIC_MOVE);
+            file = sealedFile;
+            // An open file that ends at its last block would count as truncated.
+            FileAccess.syncDirectory(sealedFile.resolveSibling("."));
+            channel.truncate(getByteCount());
+        }
     }
 
     /** Returns the file, which the caller deletes or renames. */
@@ -205,7 +208,9 @@ final class Segment {
         long nextPosition = start.position() + 1;
         int offset = 0;
         Block block;
-        while ((block = Block.tryDecode(leaseId, bytes, offset)) != null && block.firstPosition() == nextPosition) {
+        while (nextPosition <= getLastPosition()
+                && (block = Block.tryDecode(leaseId, bytes, offset)) != null
+                && block.firstPosition() == nextPosition) {
             blocks.add(block);
             nextPosition = block.lastPosition() + 1;
             offset += block.getByteCount();

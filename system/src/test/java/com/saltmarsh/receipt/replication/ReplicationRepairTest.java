@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -82,5 +83,15 @@ class ReplicationRepairTest {
         assertThat(RepairPlanner.planTransfers(parts, stores, Set.of())).containsOnlyKeys(gateway);
         assertThat(RepairPlanner.planTransfers(parts, stores, Set.of(gateway.peerAddress())))
                 .containsOnlyKeys(wallet);
+    }
+
+    @Test
+    void copiesToAnotherZoneIfBothCopiesShareOne() {
+        List<NodeInfo> stores = Stream.of("a1", "a2", "a3", "b1")
+                .map(name -> new NodeInfo(GATEWAY, name, 1, name, name.substring(0, 1), name + ":1", ""))
+                .toList();
+        var part = new Part(LOG, stores.subList(0, 2));
+        assertThat(RepairPlanner.isUnderReplicated(part, stores)).isTrue();
+        assertThat(RepairPlanner.planTransfers(List.of(part), stores, Set.of())).containsOnlyKeys(stores.getLast());
     }
 }

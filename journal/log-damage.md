@@ -1,0 +1,31 @@
+# Damaged receipt logs
+
+Release 0.1.0 dropped any invalid last block as a torn write. After a whole cell was killed, one flipped bit there made
+sent bids look unsent, and budgets were overspent. The options were compared by reasoning; none was timed.
+
+| option | problem |
+|---|---|
+| Refuse every invalid tail | Each power loss during a write needs an operator. |
+| Sync a commit record after each block | Two syncs per bid. |
+| Take a zero sector in the block as proof of a tear | A damaged length points into the zero padding, and ids can contain zeros. |
+| **An end marker in the same write** | 8 more bytes per write, which the next block overwrites. |
+
+The old marker, or zeros where the new one belongs, prove that the write did not complete. A write that lacks only a
+middle sector looks like damage, and is treated as damage. The marker also exposes a truncated file.
+
+The first version sealed a file by truncating and then renaming it. `PowerLossTest` showed that a power loss between
+the two leaves an open file without a marker, which counts as truncated. The rename is now synced first.
+
+A damaged file's valid blocks are copied out. Discarding whole files would lose a segment whose two copies are damaged
+at different offsets.
+
+## Restoring without a gateway
+
+A copy cannot show that the original was no longer, so a closed log now ends with a closing record. Appending one at a
+restart was rejected: on a disk that was rolled back it would certify a short log. A backup also cannot know that a
+gateway was removed later, so the leader gives every store the list of gateways.
+
+## Bid ids
+
+Old receipts must keep ids such as `2-10`. A boundary stream id in the ledger is lost by restoring an old backup.
+Starting new stream ids above all that 0.1.0 can issue takes five bytes in both records of a bid. A tag takes one.
