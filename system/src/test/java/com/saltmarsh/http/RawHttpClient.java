@@ -22,7 +22,11 @@ public final class RawHttpClient implements AutoCloseable {
             new EmbeddedChannel(new HttpResponseDecoder(), new HttpObjectAggregator(64 << 20));
 
     public RawHttpClient(int port) throws IOException {
-        socket = new Socket(InetAddress.getLoopbackAddress(), port);
+        this(new Socket(InetAddress.getLoopbackAddress(), port));
+    }
+
+    public RawHttpClient(Socket socket) throws IOException {
+        this.socket = socket;
         socket.setSoTimeout(30_000);
     }
 

@@ -1,5 +1,7 @@
 package com.saltmarsh.node.gateway;
 
+import com.saltmarsh.protocol.model.NoBidReason;
+
 /** Receives the requests of a {@link BidServer}, on their connection's event loop. */
 @FunctionalInterface
 public interface BidHandler {
@@ -8,4 +10,14 @@ public interface BidHandler {
 
     /** Observes a request that the server refused by itself. */
     default void onRefusal(int status) {}
+
+    /** Answers a request whose body was incomplete at its deadline. */
+    default void onBodyTimeout(BidExchange exchange) {
+        exchange.sendNoBid(NoBidReason.TIMEOUT);
+    }
+
+    /** Answers a request whose incomplete body was discarded to free memory. */
+    default void onBodyEviction(BidExchange exchange) {
+        exchange.sendNoBid(NoBidReason.OVERLOAD);
+    }
 }

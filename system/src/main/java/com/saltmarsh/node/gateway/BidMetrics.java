@@ -69,11 +69,7 @@ final class BidMetrics {
     }
 
     void recordRefusal(int status) {
-        if (status == 204) {
-            recordNoBid(NoBidReason.OVERLOAD);
-        } else {
-            refusals.labelValues(Integer.toString(status)).inc();
-        }
+        refusals.labelValues(Integer.toString(status)).inc();
     }
 
     private static Counter addCounter(PrometheusRegistry registry, String name, String help, String... labelNames) {

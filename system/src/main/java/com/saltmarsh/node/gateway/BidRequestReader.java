@@ -3,7 +3,6 @@ package com.saltmarsh.node.gateway;
 import com.saltmarsh.http.HealthEndpoints;
 import com.saltmarsh.http.RequestTarget;
 import com.saltmarsh.node.gateway.BidExchange.Persistence;
-import com.saltmarsh.protocol.model.NoBidReason;
 import com.saltmarsh.security.Scope;
 import com.saltmarsh.security.Token;
 import io.netty.channel.ChannelHandlerContext;
@@ -15,6 +14,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslCloseCompletionEvent;
 import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -26,11 +26,11 @@ import org.slf4j.LoggerFactory;
  * Reads the requests of one connection. A refusal is sent as soon as its cause is known, and the rest of the body is
  * discarded, so that the connection stays usable.
  */
-final class BidRequestReader extends ChannelInboundHandlerAdapter {
+final class BidRequestReader extends ChannelInboundHandlerAdapter implements BodyMemory.Holder {
     private static final Logger LOG = LoggerFactory.getLogger(BidRequestReader.class);
-    private static final int IDLE_CHECK_MINUTES = 10;
 
     private final BidServer server;
+    private final TimedRequestDecoder decoder;
     private final ResponseQueue responses;
     private final RequestBody body;
 
@@ -38,19 +38,23 @@ final class BidRequestReader extends ChannelInboundHandlerAdapter {
     private @Nullable BidExchange incompleteExchange;
 
     private boolean hasReadLastRequest;
-    private boolean isIdle = true;
+    private @Nullable Future<?> uploadTimer;
 
-    BidRequestReader(BidServer server, ResponseQueue responses) {
+    /** The idle checks since the last request. */
+    private int idleCheckCount;
+
+    BidRequestReader(BidServer server, TimedRequestDecoder decoder, ResponseQueue responses, BodyMemory bodyMemory) {
         this.server = server;
+        this.decoder = decoder;
         this.responses = responses;
-        this.body = new RequestBody(server.bodyMemory);
+        this.body = new RequestBody(bodyMemory, this);
     }
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
+        long idleNanos = server.timeouts.idle().toNanos();
         Future<?> idleCheck = context.executor()
-                .scheduleWithFixedDelay(
-                        () -> closeIfIdle(context), IDLE_CHECK_MINUTES, IDLE_CHECK_MINUTES, TimeUnit.MINUTES);
+                .scheduleWithFixedDelay(() -> closeIfIdle(context), idleNanos, idleNanos, TimeUnit.NANOSECONDS);
         context.channel().closeFuture().addListener(_ -> idleCheck.cancel(false));
     }
 
@@ -72,33 +76,40 @@ final class BidRequestReader extends ChannelInboundHandlerAdapter {
     }
 
     @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        scheduleUploadTimeout(context);
+    }
+
+    @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
         responses.updateBackpressure();
     }
 
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
-        if (event instanceof ChannelInputShutdownEvent) {
+        if (event instanceof ChannelInputShutdownEvent || event instanceof SslCloseCompletionEvent) {
             endConnection(400, "the body is incomplete");
         }
     }
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
+        hasReadLastRequest = true;
+        incompleteExchange = null;
         body.discardParts();
     }
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         LOG.debug("Closing HTTP connection from address={}", context.channel().remoteAddress(), cause);
-        context.close();
+        endConnection(400, "the request cannot be read");
     }
 
     private void readHeaders(ChannelHandlerContext context, HttpRequest request) throws RequestRefusal {
         if (hasReadLastRequest) {
             return;
         }
-        isIdle = false;
+        idleCheckCount = 0;
         try {
             String path = request.uri().equals(BidServer.BID_PATH)
                     ? BidServer.BID_PATH
@@ -120,9 +131,12 @@ final class BidRequestReader extends ChannelInboundHandlerAdapter {
             return;
         }
         if (HttpUtil.is100ContinueExpected(request)) {
-            responses.addExchange(Persistence.DEFAULT).sendContinue();
+            responses
+                    .addExchange(Persistence.DEFAULT, decoder.getArrivalNanos())
+                    .sendContinue();
         }
         incompleteExchange = addExchange(request);
+        incompleteExchange.setAwaitingBody(true);
     }
 
     private void checkBidRequest(HttpRequest request) throws RequestRefusal {
@@ -143,21 +157,20 @@ final class BidRequestReader extends ChannelInboundHandlerAdapter {
     private BidExchange addExchange(HttpRequest request) {
         hasReadLastRequest = !HttpUtil.isKeepAlive(request) || !server.isKeepAliveEnabled();
         if (hasReadLastRequest) {
-            return responses.addExchange(Persistence.CLOSE);
+            return responses.addExchange(Persistence.CLOSE, decoder.getArrivalNanos());
         }
         return responses.addExchange(
-                request.protocolVersion().isKeepAliveDefault() ? Persistence.DEFAULT : Persistence.EXPLICIT_KEEP_ALIVE);
+                request.protocolVersion().isKeepAliveDefault() ? Persistence.DEFAULT : Persistence.EXPLICIT_KEEP_ALIVE,
+                decoder.getArrivalNanos());
     }
 
     private void readContent(HttpContent content) throws RequestRefusal {
-        BidExchange exchange = incompleteExchange;
         if (content.decoderResult().isFailure()) {
             endConnection(400, "the chunked body is malformed");
-        } else if (exchange != null && content instanceof LastHttpContent) {
+        } else if (incompleteExchange != null && content instanceof LastHttpContent) {
             byte[] json = body.finishBody(content.content());
-            incompleteExchange = null;
-            server.handler.onBidRequest(json, exchange);
-        } else if (exchange != null) {
+            server.handler.onBidRequest(json, takeIncompleteExchange());
+        } else if (incompleteExchange != null) {
             body.appendPart(content.content());
         }
     }
@@ -192,22 +205,65 @@ final class BidRequestReader extends ChannelInboundHandlerAdapter {
         }
     }
 
-    private void refuseRequest(int status, String error) {
-        BidExchange exchange = Objects.requireNonNull(incompleteExchange);
-        incompleteExchange = null;
-        body.discardParts();
-        server.handler.onRefusal(status);
-        if (status == 204) {
-            exchange.sendNoBid(NoBidReason.OVERLOAD);
-        } else {
-            exchange.sendError(status, error);
+    /** Starts no further request, and ends the connection after the responses. */
+    void stopReading() {
+        hasReadLastRequest = true;
+        if (incompleteExchange != null) {
+            incompleteExchange.markLast();
         }
+        responses.closeAfterResponses();
     }
 
+    @Override
+    public void evictBody() {
+        server.handler.onBodyEviction(takeIncompleteExchange());
+    }
+
+    private void refuseRequest(int status, String error) {
+        server.handler.onRefusal(status);
+        takeIncompleteExchange().sendError(status, error);
+    }
+
+    /** Any rest of the request's body is discarded as it arrives. */
+    private BidExchange takeIncompleteExchange() {
+        BidExchange exchange = Objects.requireNonNull(incompleteExchange);
+        incompleteExchange = null;
+        exchange.setAwaitingBody(false);
+        body.discardParts();
+        return exchange;
+    }
+
+    /** Restarts the timer of a request that has begun to arrive. */
+    private void scheduleUploadTimeout(ChannelHandlerContext context) {
+        if (uploadTimer != null) {
+            uploadTimer.cancel(false);
+            uploadTimer = null;
+        }
+        if (!decoder.isInsideRequest() || (hasReadLastRequest && incompleteExchange == null)) {
+            return;
+        }
+        long remainingNanos = incompleteExchange != null
+                ? decoder.getArrivalNanos() + server.timeouts.deadline().toNanos() - System.nanoTime()
+                : server.timeouts.upload().toNanos();
+        uploadTimer = context.executor().schedule(() -> expireUpload(context), remainingNanos, TimeUnit.NANOSECONDS);
+    }
+
+    private void expireUpload(ChannelHandlerContext context) {
+        if (incompleteExchange != null) {
+            server.handler.onBodyTimeout(takeIncompleteExchange());
+        } else if (context.channel().config().isAutoRead()) {
+            stopReading();
+        }
+        scheduleUploadTimeout(context);
+    }
+
+    /** The second check follows a whole period without a request, and the third a whole period for reading. */
     private void closeIfIdle(ChannelHandlerContext context) {
-        if (isIdle) {
+        idleCheckCount++;
+        if (idleCheckCount == 2) {
+            stopReading();
+        } else if (idleCheckCount > 2) {
             context.close();
         }
-        isIdle = true;
     }
 }

@@ -11,7 +11,6 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Locale;
-import java.util.concurrent.Semaphore;
 import java.util.regex.Pattern;
 import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
@@ -21,11 +20,16 @@ final class RequestBody {
     private static final Pattern JSON_MEDIA_TYPE =
             Pattern.compile("(?:(?:application|text)/(?:[\\w.-]+\\+)?json\\s*(?:;.*)?)?", Pattern.CASE_INSENSITIVE);
 
-    private final Semaphore memory;
+    /** Each member costs time and a stack frame, even if it is empty. */
+    private static final int MAX_GZIP_MEMBERS = 64;
+
+    private final BodyMemory memory;
+    private final BodyMemory.Holder holder;
     private @Nullable ByteArrayOutputStream earlierParts;
     private boolean isGzip;
 
-    RequestBody(Semaphore memory) {
+    RequestBody(BodyMemory memory, BodyMemory.Holder holder) {
+        this.holder = holder;
         this.memory = memory;
     }
 
@@ -50,10 +54,8 @@ final class RequestBody {
             earlierParts = new ByteArrayOutputStream();
         }
         checkLength((long) earlierParts.size() + part.readableBytes(), "body");
-        if (!memory.tryAcquire(part.readableBytes())) {
-            throw new RequestRefusal(204, "too many request bodies are incomplete");
-        }
         earlierParts.writeBytes(ByteBufUtil.getBytes(part));
+        memory.addBytes(holder, part.readableBytes());
     }
 
     /** Returns the whole body, decompressed. */
@@ -77,15 +79,18 @@ final class RequestBody {
 
     void discardParts() {
         if (earlierParts != null) {
-            memory.release(earlierParts.size());
+            memory.releaseBytes(holder);
             earlierParts = null;
         }
     }
 
     private static byte[] decompressBody(byte[] compressed) throws RequestRefusal {
-        try (var input = new GZIPInputStream(new ByteArrayInputStream(compressed))) {
+        try (var input = new BoundedGzipInputStream(compressed)) {
             byte[] body = input.readNBytes(MAX_BODY_BYTES + 1);
             checkLength(body.length, "decompressed body");
+            if (input.memberCount > MAX_GZIP_MEMBERS) {
+                throw new RequestRefusal(413, "the body exceeds the limit of " + MAX_GZIP_MEMBERS + " gzip members");
+            }
             return body;
         } catch (IOException _) {
             throw new RequestRefusal(400, "Content-Encoding is gzip, but the body is not complete, valid gzip data");
@@ -95,6 +100,24 @@ final class RequestBody {
     private static void checkLength(long byteCount, String subject) throws RequestRefusal {
         if (byteCount > MAX_BODY_BYTES) {
             throw new RequestRefusal(413, "the " + subject + " exceeds the limit of " + MAX_BODY_BYTES + " bytes");
+        }
+    }
+
+    /** Ends the input at the first member above {@link #MAX_GZIP_MEMBERS}. */
+    private static final class BoundedGzipInputStream extends GZIPInputStream {
+        int memberCount;
+
+        BoundedGzipInputStream(byte[] compressed) throws IOException {
+            super(new ByteArrayInputStream(compressed));
+        }
+
+        @Override
+        public int read(byte[] bytes, int offset, int length) throws IOException {
+            // The superclass resets the inflater and calls this method for each further member.
+            if (length > 0 && inf.getBytesRead() == 0) {
+                memberCount++;
+            }
+            return memberCount > MAX_GZIP_MEMBERS ? -1 : super.read(bytes, offset, length);
         }
     }
 }

@@ -1,6 +1,6 @@
 package com.saltmarsh.node.gateway;
 
-/** Ends a request before it reaches the auction. Status 204 stands for an overload no-bid. */
+/** Ends a request before it reaches the auction. */
 final class RequestRefusal extends Exception {
     final int status;
     final String error;

@@ -12,6 +12,9 @@ final class PendingRequest {
     static final Comparator<PendingRequest> CUTOFF_ORDER =
             (first, second) -> Long.signum(first.cutoffNanos - second.cutoffNanos);
 
+    static final Comparator<PendingRequest> ARRIVAL_ORDER =
+            (first, second) -> Long.signum(first.arrivalNanos - second.arrivalNanos);
+
     private static final byte[] NO_BODY = {};
 
     /** The part of a timeout that is kept for timer delay and for writing the answer, at most a tenth. */
@@ -21,6 +24,9 @@ final class PendingRequest {
     byte[] body;
     /** When the request gets a no-bid if it has nothing better. */
     long cutoffNanos;
+
+    /** When the request was first sent to a bidder. */
+    long auctionStartNanos;
 
     int dispatchCount;
     /** The bidders that have the request and have not answered it. */

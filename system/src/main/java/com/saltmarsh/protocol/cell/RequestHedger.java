@@ -48,7 +48,7 @@ final class RequestHedger {
             if (!request.isWaitingForBidder() || request.dispatchCount > 1) {
                 continue;
             }
-            long waitNanos = nowNanos - request.arrivalNanos;
+            long waitNanos = nowNanos - request.auctionStartNanos;
             if (waitNanos < minWaitNanos) {
                 return minWaitNanos - waitNanos;
             }

@@ -2,6 +2,8 @@ package com.saltmarsh.protocol.cell;
 
 /** What an unanswered request is waiting for. */
 public enum RequestStage {
+    /** The rest of its bytes, or the event loop, which has yet to read them. */
+    READ,
     BIDDER,
     GRANT,
     /** The sync of its receipts and, under quorum durability, their commit. */

@@ -18,6 +18,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -38,6 +39,7 @@ class BidServerTest {
             new TokenStore(
                     List.of(new Token("a", Scope.BID, "bid-secret"), new Token("b", Scope.ADMIN, "admin-secret"))),
             new HealthEndpoints(new PrometheusRegistry(), () -> true),
+            BidServer.Timeouts.of(Duration.ofMinutes(1)),
             this::answerRequest);
     private RawHttpClient client;
 
@@ -61,6 +63,7 @@ class BidServerTest {
                 formatRequest("", "{}").replace("POST /", "POST http://localhost:80/"),
                 formatRequest("content-type: Application/JSON ; charset=UTF-8\r\n", "{}"),
                 formatRequest(GZIP, compressText("{}")),
+                formatRequest(GZIP, compressText("{") + compressText("").repeat(62) + compressText("}")),
                 CHUNKED + "1\r\n{\r\n1\r\n}\r\n0\r\n\r\n")) {
             assertThat(client.sendRequest(request).body()).isEqualTo("{}");
         }
@@ -89,6 +92,8 @@ class BidServerTest {
         assertRefused(formatRequest("", compressText("{}")), 400, "Content-Encoding: gzip is missing");
         assertRefused(formatRequest(GZIP, "{}"), 400, "valid gzip");
         assertRefused(formatRequest(GZIP, compressText("{}").substring(0, 16)), 400, "valid gzip");
+        assertRefused(
+                formatRequest(GZIP, compressText("").repeat(13_000) + compressText("{}")), 413, "64 gzip members");
         assertThat(auctionCount).hasValue(0);
         assertRefused(formatRequest("", "reject"), 400, "a??Injected: b");
         assertThat(client.sendRequest(request).status()).isEqualTo(200);

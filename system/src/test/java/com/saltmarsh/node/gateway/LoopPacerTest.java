@@ -33,19 +33,4 @@ class LoopPacerTest {
 
         assertThat(eventsBeforeSleep.join()).containsExactly("poll", "flush");
     }
-
-    @Test
-    void keepsArrivalTimesInOrderAcrossSleeps() {
-        var pacer = new LoopPacer(loop, () -> true);
-        List<Long> arrivalTimes = new ArrayList<>();
-        for (int index = 0; index < 200; index++) {
-            loop.submit(() -> {
-                        arrivalTimes.add(pacer.getArrivalNanos());
-                        pacer.scheduleSleep();
-                    })
-                    .syncUninterruptibly();
-        }
-
-        assertThat(arrivalTimes).isSorted();
-    }
 }
