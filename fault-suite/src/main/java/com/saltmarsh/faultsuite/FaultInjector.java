@@ -127,6 +127,12 @@ final class FaultInjector {
         }
     }
 
+    /** Restores only the Raft storage. The directory keeps its identity, as it does in a snapshot of a block device. */
+    void rollBackRaftStorage(Node node, Path copy) throws IOException {
+        runCommand("rm", "-r", node.dataDirectory().resolve("raft"));
+        runCommand("cp", "-a", copy.resolve("raft"), node.dataDirectory());
+    }
+
     /** Drains and restarts a node. This records no event, so the verifier judges the cluster as healthy. */
     void restartGracefully(Node node) throws Exception {
         sendSignal("TERM", List.of(node));

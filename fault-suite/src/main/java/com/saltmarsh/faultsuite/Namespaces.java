@@ -21,6 +21,7 @@ final class Namespaces {
     private static final String SUBNET_PREFIX = "192.0.2.";
     private static final String ROUTER_SCRIPT = """
             mount -t tmpfs run /run
+            mount -t tmpfs shm /dev/shm
             ip link set lo up
             echo 1 > /proc/sys/net/ipv4/ip_forward
             nft 'add table ip faults; add chain ip faults forward { type filter hook forward priority 0; }'

@@ -9,6 +9,7 @@ import com.saltmarsh.raft.RaftConfig;
 import com.saltmarsh.raft.RaftLibraries;
 import com.saltmarsh.transport.Address;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -66,6 +67,14 @@ final class WalletCommand implements Callable<Integer> {
             description = "The interval of ledger snapshots, which bound the log. Default: ${DEFAULT-VALUE}.")
     private int snapshotIntervalSeconds;
 
+    @Option(
+            names = "--runtime-dir",
+            paramLabel = "DIR",
+            defaultValue = "/dev/shm",
+            description = "A tmpfs that outlives this process. A record there lets a restarted replica rejoin "
+                    + "while another is down. Default: ${DEFAULT-VALUE}.")
+    private Path runtimeDirectory;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         RaftLibraries.startLoading();
@@ -78,7 +87,8 @@ final class WalletCommand implements Callable<Integer> {
                 replicas.listAddresses(),
                 nodeOptions.getDataDirectory().toAbsolutePath(),
                 electionTimeoutMillis,
-                snapshotIntervalSeconds);
+                snapshotIntervalSeconds,
+                runtimeDirectory);
         WalletNode node = WalletNode.start(process, raftConfig, timeoutOptions.toTimeouts());
         process.drainOnSigterm(node::drain);
         process.awaitExit();

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param initialMembers the Raft addresses of the members until the log holds a configuration
  */
 public record ClusterIdentity(long clusterId, List<String> initialMembers) {
-    private static final String FILE_NAME = "cluster-id";
+    static final String FILE_NAME = "cluster-id";
     private static final int FORMAT_VERSION = 1;
 
     /** Creates a new cluster in a data directory that belongs to none. */

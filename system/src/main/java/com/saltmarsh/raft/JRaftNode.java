@@ -118,6 +118,17 @@ final class JRaftNode {
         }
     }
 
+    /** Returns whether the log holds {@code logId}, or the snapshot covers its index. */
+    boolean containsEntry(LogId logId) {
+        try {
+            var log = (LogManager) LOG_MANAGER.get(node);
+            return logId.index() < log.getFirstLogIndex()
+                    || (logId.index() <= log.getLastLogIndex() && log.getTerm(logId.index()) == logId.term());
+        } catch (IllegalAccessException exception) {
+            throw new LinkageError("cannot read the fields of NodeImpl", exception);
+        }
+    }
+
     /** Does not block. */
     void submitTask(Task task) {
         try {

@@ -85,7 +85,12 @@ final class JRaftRequestHandler {
             case AppendEntriesRequest append -> node.handleAppendEntriesRequest(append, responder);
             case RequestVoteRequest vote ->
                 vote.getPreVote() ? node.handlePreVoteRequest(vote) : node.handleRequestVoteRequest(vote);
-            case InstallSnapshotRequest install -> node.handleInstallSnapshot(install, responder);
+            case InstallSnapshotRequest install ->
+                node.handleInstallSnapshot(
+                        install.toBuilder()
+                                .setUri(RaftAddresses.escapeSnapshotUri(install.getUri()))
+                                .build(),
+                        responder);
             case GetFileRequest getFile -> FileService.getInstance().handleGetFile(getFile, responder);
             case TimeoutNowRequest timeoutNow -> node.handleTimeoutNowRequest(timeoutNow, responder);
             default -> {

@@ -63,7 +63,7 @@ final class JRaftRpcClient implements RpcClient {
         Message message = (Message) request;
         Method method = findMethod(message);
         CompletableFuture<byte[]> response = JRaftRequestHandler.passesFilter(options.voteFilter, message)
-                ? sendRequest(options, endpoint.toString(), method.type(), message, timeoutMillis)
+                ? sendRequest(options, RaftAddresses.fromEndpoint(endpoint), method.type(), message, timeoutMillis)
                 : CompletableFuture.failedFuture(
                         new RaftRequestException(RaftError.EPERM, "the local vote filter refused the request"));
         var _ = response.<Message>thenApply(body -> parseMessage(method.responseParser(), body))

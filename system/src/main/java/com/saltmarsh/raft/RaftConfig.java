@@ -2,6 +2,7 @@ package com.saltmarsh.raft;
 
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The settings of one replica.
@@ -9,6 +10,7 @@ import java.util.List;
  * @param address this replica's Raft address, {@code host:port}, as its peers know it
  * @param serviceAddress where the application accepts its clients; opaque to Raft, which tells it to the peers
  * @param replicas the Raft addresses to probe at the start; the log, not this list, defines the members
+ * @param runtimeDirectory a memory-backed directory for the restart record; null to keep no record
  */
 public record RaftConfig(
         String name,
@@ -17,7 +19,28 @@ public record RaftConfig(
         List<String> replicas,
         Path dataDirectory,
         int electionTimeoutMillis,
-        int snapshotIntervalSeconds) {
+        int snapshotIntervalSeconds,
+        @Nullable Path runtimeDirectory) {
+
+    /** Describes a temporary replica, which needs no restart record. */
+    public RaftConfig(
+            String name,
+            String address,
+            String serviceAddress,
+            List<String> replicas,
+            Path dataDirectory,
+            int electionTimeoutMillis,
+            int snapshotIntervalSeconds) {
+        this(
+                name,
+                address,
+                serviceAddress,
+                replicas,
+                dataDirectory,
+                electionTimeoutMillis,
+                snapshotIntervalSeconds,
+                null);
+    }
 
     public RaftConfig {
         address = RaftAddresses.normalize(address);

@@ -197,10 +197,7 @@ public final class RaftLog implements AutoCloseable {
         try {
             probeThread.interrupt();
             probeThread.join();
-            JRaftNode node = replica.findNode();
-            if (node != null) {
-                node.shutDown();
-            }
+            replica.shutDown();
         } catch (InterruptedException exception) {
             Thread.currentThread().interrupt();
         } finally {

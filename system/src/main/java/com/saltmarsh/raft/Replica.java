@@ -22,11 +22,12 @@ import org.slf4j.Logger;
  * This process's membership in the group, and the server behind its Raft port.
  *
  * <p>Without an identity, it only answers probes, until it can copy the identity from its peers. With one, it runs a
- * JRaft node, which the vote filter isolates until the peers have answered.
+ * JRaft node, which the vote filter isolates until the peers have answered or the disk is proven intact.
  */
 final class Replica {
     private static final long PROBE_TIMEOUT_MILLIS = 1_000;
     private static final long STARTUP_PROBE_INTERVAL_MILLIS = 50;
+    private static final long STARTUP_PROBE_COUNT = 200;
     private static final long PROBE_INTERVAL_MILLIS = 1_000;
     private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -38,6 +39,7 @@ final class Replica {
     private final StateMachineAdapter<?, ?> stateMachine;
     private final Executor blockingExecutor;
     private final Logger logger;
+    private final RestartRecorder restartRecorder;
     private final VoteFilter voteFilter;
     private final SuccessorSelector successors = new SuccessorSelector();
     private final Map<String, ReplicaStatus> lastStatusByAddress = new ConcurrentHashMap<>();
@@ -56,7 +58,8 @@ final class Replica {
         this.stateMachine = stateMachine;
         this.blockingExecutor = blockingExecutor;
         this.logger = logger;
-        this.voteFilter = new VoteFilter(config.listPeers());
+        this.restartRecorder = new RestartRecorder(config, logger);
+        this.voteFilter = new VoteFilter(config.listPeers(), restartRecorder::recordMinimum);
     }
 
     /** Must return before the Raft port opens, or a probe would find a replica with a log to be empty. */
@@ -75,7 +78,7 @@ final class Replica {
     /** Probes the peers until the thread is interrupted. */
     void runProbeLoop() throws IOException, InterruptedException {
         long lastWarningNanos = System.nanoTime();
-        while (true) {
+        for (long probeCount = 1; ; probeCount++) {
             List<ReplicaStatus> replies = probePeers();
             if (member == null) {
                 copyIdentity(replies);
@@ -92,7 +95,10 @@ final class Replica {
                 lastWarningNanos = System.nanoTime();
                 logWarnings(local, replies);
             }
-            Thread.sleep(voteFilter.isOpen() ? PROBE_INTERVAL_MILLIS : STARTUP_PROBE_INTERVAL_MILLIS);
+            // Only a probe gives the name of a peer, which may start a moment later and become the leader.
+            boolean expectsPeer = probeCount < STARTUP_PROBE_COUNT
+                    && !lastStatusByAddress.keySet().containsAll(local.members());
+            Thread.sleep(voteFilter.isOpen() && !expectsPeer ? PROBE_INTERVAL_MILLIS : STARTUP_PROBE_INTERVAL_MILLIS);
         }
     }
 
@@ -100,6 +106,14 @@ final class Replica {
     JRaftNode findNode() {
         Member current = member;
         return current == null ? null : current.node();
+    }
+
+    void shutDown() throws InterruptedException {
+        JRaftNode node = findNode();
+        if (node != null) {
+            node.shutDown();
+        }
+        restartRecorder.close();
     }
 
     /** Waits for {@link #startNode}, during which the only member of a group already elects itself. */
@@ -205,6 +219,7 @@ final class Replica {
     private synchronized void startNode(ClusterIdentity identity) throws IOException {
         var options = new JRaftRpcClient.Options(transport, voteFilter, identity.clusterId());
         options.setFsm(stateMachine);
+        options.setServiceFactory(new RecordingStorageFactory(restartRecorder));
         var node = new JRaftNode(config, identity, options);
         // The only member of a group elects itself without any request, so the vote filter could not stop it.
         if (node.readState().members().equals(List.of(config.address()))
@@ -212,6 +227,10 @@ final class Replica {
             throw new IOException(("this replica is the only member in its log, but replicas=%s lists others. If the "
                             + "data directory is an old copy, empty it; otherwise list only this replica")
                     .formatted(config.replicas()));
+        }
+        VoteFilter.Minimum previousMinimum = restartRecorder.verifyDisk(identity, node);
+        if (previousMinimum != null) {
+            voteFilter.setMinimum(previousMinimum);
         }
         member = new Member(
                 identity, node, new JRaftRequestHandler(node.implementation(), voteFilter, blockingExecutor));

@@ -35,8 +35,7 @@ public record ReplicaStatus(
             identity.write(writer);
         }
         writer.writeLong(term);
-        writer.writeLong(lastLogId.term());
-        writer.writeLong(lastLogId.index());
+        lastLogId.write(writer);
         writer.writeBoolean(isLeader);
         RaftAddresses.writeAll(members, writer);
         RaftAddresses.writeAll(awaitedPeers, writer);
@@ -51,7 +50,7 @@ public record ReplicaStatus(
                 reader.readString(),
                 reader.readBoolean() ? ClusterIdentity.read(reader) : null,
                 reader.readLong(),
-                new LogId(reader.readLong(), reader.readLong()),
+                LogId.read(reader),
                 reader.readBoolean(),
                 reader.readList(WireReader::readString),
                 reader.readList(WireReader::readString));

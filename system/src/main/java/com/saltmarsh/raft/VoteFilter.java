@@ -1,5 +1,6 @@
 package com.saltmarsh.raft;
 
+import java.util.function.Consumer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -16,17 +17,28 @@ import org.jspecify.annotations.Nullable;
  * and a forgotten acknowledgement to its leader, so the highest replies bound both. From then on the replica follows
  * no leader below that term, and votes, for itself too, only in a later term and for a log that reaches that id.
  *
- * <p>A majority of replies is not enough, even with five replicas: see {@code models/vote-filter.pml}.
+ * <p>A majority of replies is not enough, even with five replicas: see {@code models/vote-filter.pml}. No reply is
+ * needed if the {@link RestartRecorder} proves that the disk has forgotten nothing since the filter was last open.
  */
 final class VoteFilter {
-    private record Minimum(long term, LogId logId) {}
+    record Minimum(long term, LogId logId) {}
 
     private final Map<String, ReplicaStatus> peerStatuses = new HashMap<>();
+    private final Consumer<Minimum> minimumRecorder;
     private volatile @Nullable Minimum minimum;
     private volatile List<String> awaitedPeers;
 
-    VoteFilter(List<String> configuredPeers) {
+    /** {@code minimumRecorder} receives each minimum before it applies. */
+    VoteFilter(List<String> configuredPeers, Consumer<Minimum> minimumRecorder) {
         awaitedPeers = configuredPeers;
+        this.minimumRecorder = minimumRecorder;
+    }
+
+    /** Opens the filter. {@code newMinimum} must bound everything that the disk has forgotten. */
+    synchronized void setMinimum(Minimum newMinimum) {
+        minimumRecorder.accept(newMinimum);
+        minimum = newMinimum;
+        awaitedPeers = List.of();
     }
 
     /** Records the replies to one round of probes, all of which were sent after this process started. */
@@ -54,7 +66,7 @@ final class VoteFilter {
             // The minimum can be an uncommitted entry that no replica has any more, which no candidate could reach.
             LogId highestLogId = findLongestLog(statuses).lastLogId();
             if (highestLogId.compareTo(current.logId()) < 0) {
-                minimum = new Minimum(current.term(), highestLogId);
+                setMinimum(new Minimum(current.term(), highestLogId));
             }
         }
     }
@@ -93,8 +105,7 @@ final class VoteFilter {
     private void open(List<ReplicaStatus> statuses) {
         long highestTerm =
                 statuses.stream().mapToLong(ReplicaStatus::term).max().orElseThrow();
-        minimum = new Minimum(highestTerm, findLongestLog(statuses).lastLogId());
-        awaitedPeers = List.of();
+        setMinimum(new Minimum(highestTerm, findLongestLog(statuses).lastLogId()));
     }
 
     private List<ReplicaStatus> listStatuses(ReplicaStatus local) {

@@ -1,16 +1,19 @@
 package com.saltmarsh.raft;
 
 import static com.saltmarsh.raft.TestGroup.TIMEOUT;
+import static com.saltmarsh.raft.TestGroup.assertNoQuorum;
 import static com.saltmarsh.raft.TestGroup.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.saltmarsh.raft.TestGroup.Member;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.NetworkInterface;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -87,9 +90,13 @@ class RaftLogTest {
         }
     }
 
-    @Test
-    void recoversFromAFullRestartWithOneEmptyDiskThroughASnapshot() throws Exception {
-        try (var group = new TestGroup(directory, 3)) {
+    @ParameterizedTest
+    @ValueSource(strings = {"127.0.0.1", "::1"})
+    void recoversFromAFullRestartWithOneEmptyDiskThroughASnapshot(String host) throws Exception {
+        assumeTrue(
+                NetworkInterface.getByInetAddress(InetAddress.ofLiteral(host)) != null,
+                "no interface has host=" + host);
+        try (var group = new TestGroup(directory, 3, host)) {
             Member first = group.members.getFirst();
             // The log is truncated at the snapshot before the last.
             for (int count = 1; count <= 3; count++) {
@@ -154,6 +161,8 @@ class RaftLogTest {
             group.members.forEach(Member::readEntries);
             lost.stop();
             restarted.stop();
+            // A reboot loses the restart record.
+            FileUtils.cleanDirectory(group.runtimeDirectory.toFile());
             restarted.start();
             assertNoQuorum(restarted);
 
@@ -171,6 +180,7 @@ class RaftLogTest {
             assertThat(replacement.readEntries()).containsExactly("first", "second", "third");
 
             // The removed replica is still in its list of peers, but it no longer waits for it.
+            FileUtils.cleanDirectory(group.runtimeDirectory.toFile());
             restarted.start();
             assertThat(restarted.readEntries()).endsWith("third");
         }
@@ -221,11 +231,5 @@ class RaftLogTest {
             assertThat(leader.failure.get(30, TimeUnit.SECONDS))
                     .hasMessageContainingAll(leader.dataDirectory.toString(), "usableBytes=", "Fail to save raft meta");
         }
-    }
-
-    private static void assertNoQuorum(Member member) {
-        assertThatThrownBy(() ->
-                        member.log.requestReadBarrier(Duration.ofSeconds(2)).join())
-                .hasMessageContaining("no quorum");
     }
 }

@@ -2,6 +2,7 @@ package com.saltmarsh.raft;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.saltmarsh.security.ClusterTls;
 import com.saltmarsh.security.SecretsDirectory;
@@ -32,11 +33,18 @@ final class TestGroup implements AutoCloseable {
 
     final List<Member> members = new ArrayList<>();
     final RaftClient client;
+    final Path runtimeDirectory = Files.createTempDirectory(Path.of("/dev/shm"), "saltmarsh-test-");
     private final Path directory;
+    private final String host;
     private final ClusterTls tls;
     private final RaftTransport clientTransport;
 
     TestGroup(Path directory, int replicaCount) throws IOException {
+        this(directory, replicaCount, "127.0.0.1");
+    }
+
+    TestGroup(Path directory, int replicaCount, String host) throws IOException {
+        this.host = host;
         this.directory = directory;
         SecretsDirectory.initialize(directory.resolve("secrets"));
         tls = ClusterTls.load(directory.resolve("secrets"));
@@ -67,6 +75,12 @@ final class TestGroup implements AutoCloseable {
         return leaders.getFirst();
     }
 
+    static void assertNoQuorum(Member member) {
+        assertThatThrownBy(() ->
+                        member.log.requestReadBarrier(Duration.ofSeconds(2)).join())
+                .hasMessageContaining("no quorum");
+    }
+
     static void waitUntil(BooleanSupplier condition) throws InterruptedException {
         long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
         while (!condition.getAsBoolean()) {
@@ -81,6 +95,7 @@ final class TestGroup implements AutoCloseable {
     public void close() {
         members.forEach(Member::stop);
         clientTransport.close();
+        FileUtils.deleteQuietly(runtimeDirectory.toFile());
     }
 
     final class Member implements StateMachine<String, List<String>> {
@@ -92,6 +107,7 @@ final class TestGroup implements AutoCloseable {
         volatile long leaderTerm;
         volatile int snapshotCount;
         volatile boolean hasRestoredSnapshot;
+        int electionTimeoutMillis = ELECTION_TIMEOUT_MILLIS;
         RaftLog log;
         private final ServerSocket portReservation = new ServerSocket(0);
         private final Map<String, CompletableFuture<Void>> proposals = new ConcurrentHashMap<>();
@@ -100,7 +116,7 @@ final class TestGroup implements AutoCloseable {
 
         Member(String name) throws IOException {
             this.name = name;
-            address = "127.0.0.1:" + portReservation.getLocalPort();
+            address = new Address(host, portReservation.getLocalPort()).toString();
             dataDirectory = Files.createDirectories(directory.resolve(name));
         }
 
@@ -109,7 +125,14 @@ final class TestGroup implements AutoCloseable {
             transport = new RaftTransport(tls);
             executor = Executors.newSingleThreadExecutor();
             var config = new RaftConfig(
-                    name, address, "service-of-" + name, listAddresses(), dataDirectory, ELECTION_TIMEOUT_MILLIS, 1);
+                    name,
+                    address,
+                    "service-of-" + name,
+                    listAddresses(),
+                    dataDirectory,
+                    electionTimeoutMillis,
+                    1,
+                    runtimeDirectory);
             log = new RaftLog(config, transport, this, executor, failure::complete);
             portReservation.close();
             log.start(Address.parse(address));

@@ -11,7 +11,7 @@ class VoteFilterTest {
     private static final List<ReplicaStatus> THREE_REPLIES =
             List.of(createStatus("b:1", 1, 20), createStatus("c:1", 1, 20), createStatus("d:1", 1, 20));
 
-    private final VoteFilter filter = new VoteFilter(List.of("b:1"));
+    private final VoteFilter filter = new VoteFilter(List.of("b:1"), _ -> {});
 
     @Test
     void staysClosedUntilEveryMemberHasAnswered() {
