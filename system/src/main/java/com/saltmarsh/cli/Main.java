@@ -1,6 +1,8 @@
 package com.saltmarsh.cli;
 
+import com.saltmarsh.os.TemporaryDirectory;
 import com.saltmarsh.transport.Address;
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import picocli.CommandLine;
@@ -49,8 +51,23 @@ public final class Main {
                 .registerConverter(Address.class, Main::parseAddress)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
+                .setExecutionStrategy(Main::runCommand)
                 .setParameterExceptionHandler((exception, _) -> ErrorPrinter.printUsageError(exception))
                 .setExecutionExceptionHandler((exception, command, _) -> ErrorPrinter.printFailure(exception, command));
+    }
+
+    private static int runCommand(CommandLine.ParseResult parseResult) {
+        try {
+            return new CommandLine.RunLast().execute(parseResult);
+        } catch (LinkageError error) {
+            try {
+                TemporaryDirectory.requireExecutable();
+            } catch (IOException cause) {
+                return ErrorPrinter.printFailure(
+                        cause, parseResult.commandSpec().commandLine());
+            }
+            throw error;
+        }
     }
 
     /** Picocli would require the options of {@code wallet} for {@code wallet format} too. */

@@ -5,6 +5,7 @@ import com.saltmarsh.node.NodeProcess;
 import com.saltmarsh.node.TimeoutOptions;
 import com.saltmarsh.node.wallet.WalletNode;
 import com.saltmarsh.os.FileDescriptors;
+import com.saltmarsh.os.TemporaryDirectory;
 import com.saltmarsh.raft.RaftConfig;
 import com.saltmarsh.raft.RaftLibraries;
 import com.saltmarsh.transport.Address;
@@ -77,6 +78,7 @@ final class WalletCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        TemporaryDirectory.requireExecutable();
         RaftLibraries.startLoading();
         FileDescriptors.growTable();
         NodeProcess process = NodeProcess.start(nodeOptions);

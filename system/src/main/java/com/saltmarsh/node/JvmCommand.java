@@ -23,6 +23,8 @@ public final class JvmCommand {
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "@" + root.resolve(COMMON_OPTIONS),
                 "@" + root.resolve("conf/" + role + ".jvm"),
+                "-Djava.io.tmpdir="
+                        + Path.of(System.getProperty("java.io.tmpdir")).toAbsolutePath(),
                 "-cp",
                 Files.isDirectory(codeSource) ? System.getProperty("java.class.path") : codeSource.toString(),
                 "com.saltmarsh.cli.Main",

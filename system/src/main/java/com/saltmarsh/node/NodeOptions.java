@@ -2,9 +2,8 @@ package com.saltmarsh.node;
 
 import com.saltmarsh.http.HttpBinding;
 import com.saltmarsh.protocol.model.NodeInfo;
+import com.saltmarsh.security.Certificates;
 import com.saltmarsh.transport.Address;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -171,10 +170,8 @@ public final class NodeOptions {
     HttpBinding createHttpBinding() throws IOException {
         return new HttpBinding(
                 new Address(listenHost, httpPort),
-                httpsCertificate == null
+                httpsCertificate == null || httpsKey == null
                         ? null
-                        : SslContextBuilder.forServer(httpsCertificate, httpsKey)
-                                .sslProvider(SslProvider.OPENSSL)
-                                .build());
+                        : Certificates.createHttpsContext(httpsCertificate.toPath(), httpsKey.toPath()));
     }
 }

@@ -47,7 +47,7 @@ final class RecordingStorageFactory extends DefaultJRaftServiceFactory {
                 return super.reset(nextLogIndex);
             }
 
-            /** An entry that the log lacks is in the snapshot, and its term is then not compared. */
+            // An entry that the log lacks is in the snapshot, and its term is then not compared.
             private void recordLastIndex(long index) {
                 LogEntry entry = getEntry(index);
                 recorder.recordLastLogId(

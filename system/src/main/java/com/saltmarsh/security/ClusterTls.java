@@ -5,14 +5,11 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
-import java.security.cert.CertificateException;
-import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
@@ -23,11 +20,19 @@ import java.util.Base64;
  */
 public record ClusterTls(SslContext serverContext, SslContext clientContext) {
     public static ClusterTls load(Path secretsDirectory) throws IOException {
-        X509Certificate authority =
-                readCertificate(SecretsDirectory.requireFile(secretsDirectory, SecretsDirectory.AUTHORITY_CERTIFICATE));
-        X509Certificate certificate =
-                readCertificate(SecretsDirectory.requireFile(secretsDirectory, SecretsDirectory.NODE_CERTIFICATE));
-        PrivateKey key = readPrivateKey(SecretsDirectory.requireFile(secretsDirectory, SecretsDirectory.NODE_KEY));
+        Path authorityFile = SecretsDirectory.requireFile(secretsDirectory, SecretsDirectory.AUTHORITY_CERTIFICATE);
+        Path certificateFile = SecretsDirectory.requireFile(secretsDirectory, SecretsDirectory.NODE_CERTIFICATE);
+        Path keyFile = SecretsDirectory.requireFile(secretsDirectory, SecretsDirectory.NODE_KEY);
+        X509Certificate authority = Certificates.readValidChain(authorityFile)[0];
+        X509Certificate certificate = Certificates.readValidChain(certificateFile)[0];
+        PrivateKey key = readPrivateKey(keyFile);
+        Certificates.requireMatchingKey(certificate, certificateFile, key, keyFile);
+        try {
+            certificate.verify(authority.getPublicKey());
+        } catch (GeneralSecurityException exception) {
+            throw new IOException(
+                    "certificate %s is not signed by %s".formatted(certificateFile, authorityFile), exception);
+        }
         return new ClusterTls(
                 buildContext(SslContextBuilder.forServer(key, certificate).clientAuth(ClientAuth.REQUIRE), authority),
                 buildContext(
@@ -42,14 +47,6 @@ public record ClusterTls(SslContext serverContext, SslContext clientContext) {
                 .sslProvider(SslProvider.OPENSSL)
                 .protocols("TLSv1.3")
                 .build();
-    }
-
-    private static X509Certificate readCertificate(Path file) throws IOException {
-        try (InputStream input = Files.newInputStream(file)) {
-            return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
-        } catch (CertificateException exception) {
-            throw new IOException(file + " is not an X.509 certificate", exception);
-        }
     }
 
     /** Netty's own reader would initialize Bouncy Castle, which adds 0.6 s to the start of every node. */

@@ -1,0 +1,100 @@
+package com.saltmarsh.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.saltmarsh.cluster.LocalCluster;
+import com.saltmarsh.node.JvmCommand;
+import com.saltmarsh.raft.ClusterIdentity;
+import com.saltmarsh.security.SecretsDirectory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import jdk.jfr.consumer.RecordingFile;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class StartupIT {
+    @TempDir
+    Path directory;
+
+    @Test
+    void flightRecorderSamplesAWallet() throws Exception {
+        Path recording = directory.resolve("wallet.jfr");
+        Process process = new ProcessBuilder(createCommand(
+                        "wallet", "-XX:StartFlightRecording:jdk.ExecutionSample#period=1ms,filename=" + recording))
+                .directory(directory.toFile())
+                .redirectErrorStream(true)
+                .start();
+        try {
+            assertThat(process.inputReader().lines().anyMatch(line -> line.contains("Started name=")))
+                    .isTrue();
+            CommandRun.runProcess(
+                            Map.of(),
+                            Path.of(System.getProperty("java.home"), "bin", "jcmd"),
+                            process.pid(),
+                            "JFR.stop",
+                            "name=1")
+                    .expectSuccess();
+        } finally {
+            process.destroyForcibly().waitFor();
+        }
+
+        // The warm-up follows the start of JRaft.
+        assertThat(RecordingFile.readAllEvents(recording).stream()
+                        .filter(event -> event.getEventType().getName().equals("jdk.ExecutionSample")
+                                && event.getStackTrace() != null)
+                        .flatMap(event -> event.getStackTrace().getFrames().stream())
+                        .map(frame -> frame.getMethod().getName())
+                        .distinct())
+                .contains("warmWallet");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"wallet", "gateway", "bidder"})
+    void namesANoexecTemporaryDirectoryInOneLine(String role) throws IOException {
+        Path mountPoint = Files.createDirectory(directory.resolve("tmp"));
+        List<String> command = new ArrayList<>(List.of(
+                "env",
+                "unshare",
+                "--map-root-user",
+                "--mount",
+                "sh",
+                "-ec",
+                "mount -t tmpfs -o noexec tmp \"$0\"; exec \"$@\"",
+                mountPoint.toString()));
+        assumeTrue(CommandRun.runProcess(Map.of(), command.toArray()).exitStatus() == 0, "needs a mount namespace");
+        command.addAll(createCommand(role, "-Djava.io.tmpdir=" + mountPoint));
+
+        assertThat(CommandRun.runProcess(Map.of(), command.toArray()).expectFailure())
+                .hasLineCount(1)
+                .contains("java.io.tmpdir=" + mountPoint + " is mounted noexec");
+    }
+
+    private List<String> createCommand(String role, String jvmOption) throws IOException {
+        Path secretsDirectory = directory.resolve("secrets");
+        Path dataDirectory = directory.resolve("data");
+        SecretsDirectory.initialize(secretsDirectory);
+        int port = LocalCluster.findFreeBasePort();
+        List<String> command = new ArrayList<>(JvmCommand.createCommand(role));
+        command.add(command.indexOf("-cp"), jvmOption);
+        command.addAll(List.of(
+                "--name=node",
+                "--data-dir=" + dataDirectory,
+                "--secrets-dir=" + secretsDirectory,
+                "--http-port=" + port));
+        String address = "127.0.0.1:" + (port + 2);
+        if (role.equals("wallet")) {
+            ClusterIdentity.format(dataDirectory, List.of(address));
+            command.addAll(List.of("--raft-port=" + (port + 2), "--replicas=" + address));
+        } else {
+            command.add("--wallets=" + address);
+        }
+        return command;
+    }
+}

@@ -1,0 +1,70 @@
+package com.saltmarsh.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.pkitesting.CertificateBuilder;
+import io.netty.pkitesting.CertificateBuilder.Algorithm;
+import io.netty.pkitesting.X509Bundle;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.time.Instant;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CertificatesTest {
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest
+    @CsvSource({"node.pem, -3, expired at", "node.pem, 1, is not valid until", "ca.pem, -3, expired at"})
+    void refusesACertificateOutsideItsValidity(String fileName, int startDay, String expectedMessage) throws Exception {
+        SecretsDirectory.initialize(directory);
+        X509Bundle bundle = createBundle(Algorithm.ecp256, startDay);
+        Path file = Files.writeString(directory.resolve(fileName), bundle.getCertificatePEM());
+        Path keyFile = Files.writeString(directory.resolve("key.pem"), bundle.getPrivateKeyPEM());
+
+        assertThatThrownBy(() -> ClusterTls.load(directory)).hasMessageContaining(file + " " + expectedMessage);
+        assertThatThrownBy(() -> Certificates.createHttpsContext(file, keyFile))
+                .hasMessageContaining(file + " " + expectedMessage);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"node-key.pem, does not match certificate", "ca.pem, is not signed by"})
+    void refusesAFileOfAnotherCluster(String fileName, String expectedMessage, @TempDir Path otherDirectory)
+            throws Exception {
+        SecretsDirectory.initialize(directory);
+        SecretsDirectory.initialize(otherDirectory);
+        Files.copy(otherDirectory.resolve(fileName), directory.resolve(fileName), StandardCopyOption.REPLACE_EXISTING);
+
+        assertThatThrownBy(() -> ClusterTls.load(directory)).hasMessageContainingAll(fileName, expectedMessage);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"ecp256, ecp256", "rsa2048, rsa2048", "ecp384, rsa2048"})
+    void acceptsOnlyTheKeyOfTheHttpsCertificate(Algorithm algorithm, Algorithm otherAlgorithm) throws Exception {
+        X509Bundle bundle = createBundle(algorithm, -1);
+        Path file = Files.writeString(directory.resolve("https.pem"), bundle.getCertificatePEM());
+        Path keyFile = Files.writeString(directory.resolve("key.pem"), bundle.getPrivateKeyPEM());
+        assertThat(Certificates.createHttpsContext(file, keyFile).isServer()).isTrue();
+
+        Files.writeString(keyFile, createBundle(otherAlgorithm, -1).getPrivateKeyPEM());
+        assertThatThrownBy(() -> Certificates.createHttpsContext(file, keyFile))
+                .hasMessage("key %s does not match certificate %s", keyFile, file);
+    }
+
+    /** Returns a certificate that is valid for two days from {@code startDay}, which counts from now. */
+    private static X509Bundle createBundle(Algorithm algorithm, int startDay) throws Exception {
+        Instant notBefore = Instant.now().plus(Duration.ofDays(startDay));
+        return new CertificateBuilder()
+                .algorithm(algorithm)
+                .subject("CN=test")
+                .notBefore(notBefore)
+                .notAfter(notBefore.plus(Duration.ofDays(2)))
+                .setIsCertificateAuthority(true)
+                .buildSelfSigned();
+    }
+}
