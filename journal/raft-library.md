@@ -44,6 +44,7 @@ SOFAJRaft on the cluster's mutual TLS transport. It alone repaired a regressed f
 
 A write failure, injected with a file size limit, stopped the leader with status 70 and a message that names the directory and its free space. The other two replicas continued.
 
-## Known defect
+## Defects of JRaft 1.4.1
 
-JRaft installs a handler for SIGUSR2, which HotSpot uses to suspend threads. A Flight Recorder profile of a wallet therefore has no execution samples, and fills the working directory with JRaft's dump files. `perf` with `-XX:+PreserveFramePointer` and `jcmd PID Compiler.perfmap` works.
+- It handles SIGUSR2, which HotSpot uses to suspend threads, so Flight Recorder had no execution samples. Our `SignalHelper` precedes JRaft's on the class path. Restoring the handler afterwards would leave a window, and `_JAVA_SR_SIGNUM` would need the environment of every start.
+- It splits a snapshot's URI at the first colon, so an IPv6 replica could not install one. The fix is unreleased, so the transport escapes the host.

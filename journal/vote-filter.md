@@ -46,6 +46,24 @@ These rest on argument and tests. The model has no membership change, partial ro
 - **The minimum log id is lowered if its holder later reports less.** It can be an unsynced entry that a crash removed, which no candidate could ever reach.
 - **`saltmarsh wallet format` runs on one replica.** The others copy its cluster id, so a first start and a lost disk are one code path. A replica that was formatted by mistake has another id, and is ignored.
 
+## The restart record
+
+With one replica of three dead, any restart of another stopped all bidding. Nothing on a disk can prove that the disk is current, but a file in `tmpfs` outlives the process and is not restored with the disk.
+
+| option | result, by argument |
+|---|---|
+| A clean-shutdown marker on the disk | Restored with the disk. |
+| A record written at SIGTERM | Misses SIGKILL. |
+| A record written before the sync | A kill between the two leaves the disk behind the record, and the replica waits. |
+| A record written periodically | Unsafe: it admits a copy that lacks the last acknowledgements. |
+| **A record written between the sync and the acknowledgement** | Chosen. It costs a seek and a write per batch. |
+
+- The record holds the filter's minimum, or a second restart would free a replica that has not caught up.
+- It is not written while the filter is closed, and is lowered before a truncation.
+- It names a random run id in the data directory, so it is stale once that disk has run elsewhere, and the inode of `cluster-id`, so a copy waits.
+
+`RestartRecordTest` covers these rules; the model does not. The record cannot detect a virtual machine that is restored with its memory, or a disk that ran elsewhere and was then rolled back, block for block, to its last state on this machine.
+
 ## Cost
 
-While one replica is down, no other can rejoin after a restart. With three replicas that is an outage, until the first returns or an operator runs `saltmarsh wallet override-vote-filter`. With five, the other three keep serving. The override is a command, and not a start option, so that it cannot remain in a service file.
+While one replica is down, no other can rejoin after a reboot. With three replicas that is an outage, until the first returns or an operator runs `saltmarsh wallet override-vote-filter`. With five, the other three keep serving. The override is a command, and not a start option, so that it cannot remain in a service file.

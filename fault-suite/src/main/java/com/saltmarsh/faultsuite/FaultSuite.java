@@ -1,6 +1,8 @@
 package com.saltmarsh.faultsuite;
 
+import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,9 +19,9 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.regex.Pattern;
-import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.apache.commons.io.file.PathUtils;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -33,6 +35,8 @@ import picocli.CommandLine.Parameters;
         footer = {"", "Examples:", "  bin/fault-suite", "  bin/fault-suite kill-gateway 'quorum-partition-.*'"})
 final class FaultSuite implements Callable<Integer> {
     private static final int CORES_PER_SCENARIO = 4;
+    private static final int CORES_PER_SAFETY_SCENARIO = 2;
+    private static final long BYTES_PER_SCENARIO = 7L << 30;
 
     @Parameters(
             paramLabel = "PATTERN",
@@ -43,8 +47,11 @@ final class FaultSuite implements Callable<Integer> {
     @Option(names = "--list", description = "Print the scenarios' names, and run nothing.")
     private boolean isListing;
 
-    @Option(names = "--jobs", paramLabel = "N", description = "Scenarios at a time. Default: one per 4 cores.")
-    private int jobCount = Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_PER_SCENARIO);
+    @Option(
+            names = "--jobs",
+            paramLabel = "N",
+            description = "Scenarios at a time. Default: one per 4 cores (2 with --safety-only) and 7 GiB of memory.")
+    private @Nullable Integer requestedJobCount;
 
     @Option(
             names = "--output-dir",
@@ -78,6 +85,7 @@ final class FaultSuite implements Callable<Integer> {
                 .filter(scenario -> patterns.stream()
                         .anyMatch(pattern -> pattern.matcher(scenario.name()).matches()))
                 .toList();
+        int jobCount = requestedJobCount != null ? requestedJobCount : computeDefaultJobCount();
         if (scenarios.isEmpty() || jobCount < 1) {
             System.err.println(
                     jobCount < 1
@@ -118,6 +126,13 @@ final class FaultSuite implements Callable<Integer> {
         return results.contains(Result.FAILED) ? 1 : 0;
     }
 
+    private int computeDefaultJobCount() {
+        OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+        int coreLimit =
+                system.getAvailableProcessors() / (isSafetyOnly ? CORES_PER_SAFETY_SCENARIO : CORES_PER_SCENARIO);
+        return Math.clamp(system.getTotalMemorySize() / BYTES_PER_SCENARIO, 1, Math.max(1, coreLimit));
+    }
+
     /** Divides this process's CPUs into {@code listCount} lists for {@code taskset}, or none if they are too few. */
     private static List<String> splitCpus(int listCount) throws IOException {
         var mask = new BigInteger(
@@ -128,12 +143,13 @@ final class FaultSuite implements Callable<Integer> {
         if (mask.bitCount() < listCount) {
             return List.of();
         }
-        return IntStream.range(0, mask.bitLength())
+        List<String> cpus = IntStream.range(0, mask.bitLength())
                 .filter(mask::testBit)
                 .mapToObj(Integer::toString)
-                .gather(Gatherers.windowFixed(mask.bitCount() / listCount))
-                .limit(listCount)
-                .map(cpus -> String.join(",", cpus))
+                .toList();
+        return IntStream.range(0, listCount)
+                .mapToObj(index -> String.join(
+                        ",", cpus.subList(index * cpus.size() / listCount, (index + 1) * cpus.size() / listCount)))
                 .toList();
     }
 

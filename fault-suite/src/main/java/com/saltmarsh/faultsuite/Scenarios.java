@@ -55,7 +55,7 @@ final class Scenarios {
         local.addPartition(LEADER, Direction.OUTBOUND);
         Stream.of(Direction.INBOUND, Direction.OUTBOUND).forEach(local::addLeaderPartitionFromCells);
         local.addDiskScenarios();
-Stream.of(LEADER, FOLLOWER).forEach(local::addRestartWithDeadReplica);
+        Stream.of(LEADER, FOLLOWER).forEach(local::addRestartWithDeadReplica);
         local.addScenario("rotate-tokens", Requirement.NONE, RecoveryLimits.ONE_NODE, 18, TokenRotation::rotateTokens);
 
         var quorum = new Scenarios(Durability.QUORUM);
@@ -132,22 +132,28 @@ Stream.of(LEADER, FOLLOWER).forEach(local::addRestartWithDeadReplica);
 
     /** The third replica never returns, so only the restarted one can restore the quorum. */
     private void addRestartWithDeadReplica(Target target) {
-        addScenario("kill-" + target.getLabel() + "-with-dead-replica", Requirement.NONE, RecoveryLimits.AFTER_REPAIR, 30, injector -> {
-            injector.killNodes(excludeNodes(injector.cluster.getNodes(NodeRole.WALLET), injector.selectNodes(LEADER_AND_FOLLOWER)));
-            Thread.sleep(Duration.ofSeconds(3));
-            Node node = injector.selectNodes(target).getFirst();
-            injector.killNodes(List.of(node));
-            injector.restartNodes(List.of(node));
-            waitUntil(node.name() + " is ready", () -> injector.cluster.isReady(node));
-        });
+        addScenario(
+                "kill-" + target.getLabel() + "-with-dead-replica",
+                Requirement.NONE,
+                RecoveryLimits.AFTER_REPAIR,
+                30,
+                injector -> {
+                    injector.killNodes(excludeNodes(
+                            injector.cluster.getNodes(NodeRole.WALLET), injector.selectNodes(LEADER_AND_FOLLOWER)));
+                    Thread.sleep(Duration.ofSeconds(3));
+                    Node node = injector.selectNodes(target).getFirst();
+                    injector.killNodes(List.of(node));
+                    injector.restartNodes(List.of(node));
+                    waitUntil(node.name() + " is ready", () -> injector.cluster.isReady(node));
+                });
     }
 
     private void addDiskScenarios() {
-addScenario("roll-back-wallet", Requirement.NONE, RecoveryLimits.AFTER_REPAIR, 42, injector -> {
-    Node follower = injector.selectNodes(FOLLOWER).getFirst();
-    Path copy = injector.copyDataDirectory(follower);
-    loseFollowerCommits(injector, _ -> injector.rollBackRaftStorage(follower, copy));
-});
+        addScenario("roll-back-wallet", Requirement.NONE, RecoveryLimits.AFTER_REPAIR, 42, injector -> {
+            Node follower = injector.selectNodes(FOLLOWER).getFirst();
+            Path copy = injector.copyDataDirectory(follower);
+            loseFollowerCommits(injector, _ -> injector.rollBackRaftStorage(follower, copy));
+        });
         for (boolean hasOldCopy : List.of(false, true)) {
             String prefix = hasOldCopy ? "restore-" : "wipe-";
             addScenario(
@@ -188,10 +194,10 @@ addScenario("roll-back-wallet", Requirement.NONE, RecoveryLimits.AFTER_REPAIR, 4
                 injector -> fillDisk(injector, LEADER));
     }
 
-    private static void replaceWalletDisk(FaultInjector injector, boolean hasOldCopy) throws Exception  {
+    private static void replaceWalletDisk(FaultInjector injector, boolean hasOldCopy) throws Exception {
         Node follower = injector.selectNodes(FOLLOWER).getFirst();
-        Path copy = hasOldCopy ? injector.copyDataDirectory(follower)  : null;
-        loseFollowerCommits(injector, _ -> injector.replaceDataDirectory(follower,  copy));
+        Path copy = hasOldCopy ? injector.copyDataDirectory(follower) : null;
+        loseFollowerCommits(injector, _ -> injector.replaceDataDirectory(follower, copy));
     }
 
     /**

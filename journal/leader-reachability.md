@@ -1,0 +1,17 @@
+# A leader that the cells cannot reach
+
+Raft keeps a leader that its followers hear. Cut off only from gateways and bidders, it stopped all bidding.
+
+| option | result, by argument |
+|---|---|
+| The leader steps down when most cells are silent | Oscillates when the cells are dead, or reach no replica. |
+| Followers relay the cells' messages | Adds a hop to each grant, and a second path to test. |
+| Gateways report a closed connection | Takes over 2 s, and quorum leases are fenced after 750 ms. |
+| **A follower asks for a transfer when most gateways reach it and not the leader** | Chosen. |
+
+A gateway probes every replica after 100 ms without a reply from the leader. The leader answers without a commit, so slow
+disks cause no transfer. Four answered probes prove contact with a follower in both directions. Each transfer raises the
+number of gateways served, so none is undone.
+
+In one run each, the three `partition-leader-from-cells*` scenarios had no failed request. Under quorum durability 911
+failed, at 2,000 requests/s. No cell was fenced. Only gateways are counted, so a leader that is cut off from bidders alone stays.
