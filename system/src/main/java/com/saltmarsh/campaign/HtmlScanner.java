@@ -17,13 +17,14 @@ final class HtmlScanner {
             compilePattern("stylesheet|icon|preload|prefetch|prerender|manifest");
     private static final Pattern FETCHED_PARAMETER = compilePattern("movie|src|url");
     private static final Pattern INSECURE_URL = compilePattern("[\\x00-\\x20]*+http:");
-    private static final Pattern INSECURE_CANDIDATE = compilePattern("(^|[\\s,])http:");
+    private static final Pattern INSECURE_CANDIDATE = compilePattern("(^|\\s|\\s[\\d.]*+[wx]?,)http:");
     private static final Pattern INSECURE_REFRESH = compilePattern("[;,=][\\s'\"]*+http:");
     private static final Pattern SCRIPT_URL = compilePattern("\\s*+javascript:");
     private static final Pattern MRAID_URL = compilePattern("(^|/)mraid\\.js($|\\?)");
 
-    /** A URL or a string in CSS. Those of w3.org are namespaces, in {@code @namespace} or in an inline SVG image. */
-    private static final Pattern INSECURE_STYLE = compilePattern("[('\"]\\s*+http://(?!www\\.w3\\.org/)");
+    /** A URL as a function's argument or in {@code @import}. Those of w3.org are in {@code @namespace}. */
+    private static final Pattern INSECURE_STYLE =
+            compilePattern("(\\(\\s*+['\"]?|(,|@import)\\s*+['\"])\\s*+http://(?!www\\.w3\\.org/)");
 
     private static final Pattern STYLE_COMMENT = compilePattern("(?s)/\\*.*?(\\*/|$)");
     private static final Pattern STYLE_IMAGE = compilePattern("url\\(|image-set\\(");

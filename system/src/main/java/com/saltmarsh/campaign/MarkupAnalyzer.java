@@ -66,8 +66,7 @@ final class MarkupAnalyzer {
     }
 
     private void scanVastElement(Element element) {
-        String name = element.tag().localName().toLowerCase(Locale.ROOT);
-        switch (name) {
+        switch (getLocalName(element)) {
             case "vast" -> vastVersion = parseVersion(element.attr("version"));
             case "videoadservingtemplate" -> vastVersion = "1.0";
             case "wrapper" -> isWrapper = true;
@@ -87,8 +86,18 @@ final class MarkupAnalyzer {
             case "htmlresource" -> html.scanHtml(element.wholeOwnText());
             default -> {}
         }
-        hasInsecureUrl |= HtmlScanner.isInsecureUrl(element.wholeOwnText())
-                && !UNFETCHED_ELEMENT.matcher(name).matches();
+        hasInsecureUrl |= HtmlScanner.isInsecureUrl(element.wholeOwnText()) && isFetched(element);
+    }
+
+    private static boolean isFetched(Element element) {
+        // VAST 1.0 puts each URL in an element of its own.
+        Element parent = element.parent();
+        Element owner = element.nameIs("url") && parent != null ? parent : element;
+        return !UNFETCHED_ELEMENT.matcher(getLocalName(owner)).matches();
+    }
+
+    private static String getLocalName(Element element) {
+        return element.tag().localName().toLowerCase(Locale.ROOT);
     }
 
     private void addMediaUrl(String url) {

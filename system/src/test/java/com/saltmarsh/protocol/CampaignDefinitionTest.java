@@ -1,0 +1,48 @@
+package com.saltmarsh.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.saltmarsh.campaign.Campaign;
+import com.saltmarsh.campaign.CampaignCodec;
+import com.saltmarsh.campaign.CampaignJson;
+import com.saltmarsh.campaign.Creative;
+import com.saltmarsh.protocol.model.CampaignDefinition;
+import java.util.Base64;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class CampaignDefinitionTest {
+    private final Campaign campaign = CampaignJson.parse("""
+            {"id": "old", "advertiser_id": "acme", "budget_micros": 5, "bid_price_micros": 2500, "max_bid_price_micros": 2500,
+             "targeting": {"domains": ["#N/A"]}, "creatives": [
+             {"id": "b", "width": 1, "height": 1, "markup": "<img src=http://a.example>", "advertiser_domain": "a.example"},
+             {"id": "v", "format": "video", "duration_seconds": 6, "mime_type": "video/mp4", "markup": "<VAST version='3.0'/>"}]}""");
+
+    /** The bytes in which release 0.1.0 stored {@link #campaign}. */
+    private final CampaignDefinition storedDefinition = new CampaignDefinition(
+            "old",
+            2500,
+            2500,
+            Long.MAX_VALUE,
+            Base64.getDecoder()
+                    .decode(
+                            "AQNvbGQEYWNtZQAAxBPEEwAAAAABBCNOL0EAAAIBYgABAQAAAAlhLmV4YW1wbGUAAXYBAAAGCXZpZGVvL21wNAAAAA=="),
+            Base64.getDecoder().decode("GjxpbWcgc3JjPWh0dHA6Ly9hLmV4YW1wbGU+FTxWQVNUIHZlcnNpb249JzMuMCcvPg=="));
+
+    @Test
+    void givesBiddersTheMarkupFactsOfVersion1Campaign() {
+        List<Creative> creatives = CampaignCodec.decode(
+                        storedDefinition.withoutMarkup().matchingBytes())
+                .creatives();
+
+        assertThat(creatives.getFirst().facts().hasInsecureResource()).isTrue();
+        assertThat(creatives.getLast().facts().vastProtocol()).isEqualTo(3);
+    }
+
+    @Test
+    void treatsImportOfVersion1CampaignAsUnchanged() {
+        assertThat(storedDefinition.toCampaign(5)).isEqualTo(campaign);
+        assertThat(storedDefinition.hasSameContent(CampaignDefinition.of(campaign)))
+                .isTrue();
+    }
+}
