@@ -17,6 +17,9 @@ final class HtmlScanner {
             compilePattern("stylesheet|icon|preload|prefetch|prerender|manifest");
     private static final Pattern FETCHED_PARAMETER = compilePattern("movie|src|url");
     private static final Pattern INSECURE_URL = compilePattern("[\\x00-\\x20]*+http:");
+    /** A URL that does not take the scheme of a base element. */
+    private static final Pattern INDEPENDENT_URL = compilePattern("\\s*+(#|[a-z][a-z\\d+.-]*+:)");
+
     private static final Pattern INSECURE_CANDIDATE = compilePattern("(^|\\s|\\s[\\d.]*+[wx]?,)http:");
     private static final Pattern INSECURE_REFRESH = compilePattern("[;,=][\\s'\"]*+http:");
     private static final Pattern SCRIPT_URL = compilePattern("\\s*+javascript:");
@@ -38,6 +41,7 @@ final class HtmlScanner {
     boolean hasIframe;
     boolean hasImage;
     boolean usesMraid;
+    private boolean hasInsecureBase;
 
     static boolean isInsecureUrl(String url) {
         return INSECURE_URL.matcher(url).lookingAt();
@@ -66,6 +70,7 @@ final class HtmlScanner {
                 usesMraid |= MRAID_URL.matcher(element.attr("src").strip()).find();
             }
             case "style" -> scanStyle(element.data() + element.ownText());
+            case "base" -> hasInsecureBase |= isInsecureUrl(element.attr("href"));
             case "iframe", "frame" -> hasIframe = true;
             case "img", "svg" -> hasImage = true;
             case "param" ->
@@ -88,8 +93,9 @@ final class HtmlScanner {
         } else if (name.equals("srcset") || name.equals("imagesrcset")) {
             hasInsecureResource |= INSECURE_CANDIDATE.matcher(value).find();
         } else if (URL_ATTRIBUTES.contains(name) && !isHyperlink(element)) {
-            // A base element can make a relative URL insecure.
-            hasInsecureResource |= isInsecureUrl(value) || isInsecureUrl(element.absUrl(name));
+            // Resolving each URL instead would cost the length of the base for each.
+            hasInsecureResource |= isInsecureUrl(value)
+                    || (hasInsecureBase && !INDEPENDENT_URL.matcher(value).lookingAt());
         }
     }
 
