@@ -83,6 +83,7 @@ final class DemoCommand implements Callable<Integer> {
         // This campaign is exhausted about 5 s after the kill, which shows that the killed bidder's slice returned.
         Phase flashCrowd = Phase.createFlashCrowd(2, DURATION_SECONDS, 8_000L * requestsPerSecond);
         var workload = new Workload(WorkloadSpec.createZipf(1, campaignCount, requestsPerSecond, DURATION_SECONDS)
+                .withDefaultRestrictions()
                 .withPhases(flashCrowd));
         Path directory = Files.createTempDirectory("saltmarsh-demo-");
         System.err.printf(

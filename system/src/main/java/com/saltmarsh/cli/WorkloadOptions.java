@@ -54,7 +54,7 @@ final class WorkloadOptions {
             paramLabel = "SHARE",
             description =
                     "The share of requests with restrictions such as battr, wseat or GDPR, from 0 to 1. Default: ${DEFAULT-VALUE}.")
-    private double restrictedShare = 0;
+    private double restrictedShare = WorkloadSpec.DEFAULT_RESTRICTED_SHARE;
 
     @Option(
             names = "--metadata-share",

@@ -47,7 +47,9 @@ final class GeneratorWarmUp {
         }
         int maxRoundCount = Math.ceilDiv(rate, RATE_PER_ROUND);
         listener.onProgress("Warming up the generator for at most %d s".formatted(maxRoundCount));
-        WorkloadSpec spec = WorkloadSpec.createZipf(0, 1_000, rate, 1).withPhases(Phase.createFlashCrowd(0, 1, 1));
+        WorkloadSpec spec = WorkloadSpec.createZipf(0, 1_000, rate, 1)
+                .withDefaultRestrictions()
+                .withPhases(Phase.createFlashCrowd(0, 1, 1));
         Workload workload = new Workload(spec);
         RecordWriter writer =
                 new RecordWriter(OutputStream.nullOutputStream(), workload, new RunHeader(spec, 0, 0, 0, 0, 0));

@@ -18,7 +18,8 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RecordedHistoryTest {
     private static final WorkloadSpec SPEC = WorkloadSpec.createZipf(1, 200, 1_000, 3);
@@ -27,10 +28,12 @@ class RecordedHistoryTest {
     Path directory;
 
     @ParameterizedTest
-    @EnumSource
-    void bothMatchersAgreeAndThousandsOfCampaignsWin(WorkloadSpec.Traffic traffic) throws Exception {
+    @CsvSource({"DEALS, 0", "OPEN, 0", "MIXED, 0", "DEALS, 0.5", "OPEN, 0.5", "MIXED, 0.5", "MIXED, 1"})
+    void bothMatchersAgreeAndThousandsOfCampaignsWin(WorkloadSpec.Traffic traffic, double restrictedShare)
+            throws Exception {
         var run = new SimulatedRun(WorkloadSpec.createZipf(1, 40_000, 10_000, 4)
                 .withTraffic(traffic)
+                .withRestrictions(restrictedShare, restrictedShare)
                 .withPhases(Phase.createCascade(3, 4, 100)));
         Set<String> winners = new HashSet<>();
         run.answerFilter = (_, answer) -> {
@@ -41,6 +44,36 @@ class RecordedHistoryTest {
         assertThat(report.goodShare()).as("%s", report.formatText()).isEqualTo(1);
         assertThat(report.bidShare()).isBetween(0.95, 0.999);
         assertThat(winners.size()).isGreaterThan(3_000);
+    }
+
+    /** Renaming a field in the request makes the matcher ignore it. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "secure",
+                "battr",
+                "btype",
+                "bapp",
+                "wseat",
+                "bseat",
+                "wlang",
+                "acat",
+                "wadomain",
+                "at",
+                "coppa",
+                "lmt",
+                "gdpr",
+                "protocols",
+                "linearity",
+                "minbitrate",
+                "maxbitrate"
+            })
+    void reportsBidsThatIgnoreRestriction(String field) throws Exception {
+        var run = new SimulatedRun(
+                WorkloadSpec.createZipf(1, 4_000, 5_000, 1).withDemand(0, false).withRestrictions(1, 1));
+        run.requestFilter = json -> json.replace('"' + field + '"', "\"ignored\"");
+
+        assertThat(run.verifyRun(directory).formatText()).containsPattern("Answers +VIOLATED");
     }
 
     @Test
@@ -66,7 +99,7 @@ class RecordedHistoryTest {
         VerificationReport report = Verifier.verifyRecords(
                 List.of(Path.of("src/test/resources/load-0.1.0.record")), VerifyOptions.DEFAULTS);
 
-        assertThat(report.formatText()).containsPattern("PASSED +Answers|Answers.* PASSED");
+        assertThat(report.formatText()).containsPattern("Answers +PASSED");
         assertThat(report.bidShare()).isGreaterThan(0.9);
     }
 

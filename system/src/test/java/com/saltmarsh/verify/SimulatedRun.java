@@ -1,5 +1,7 @@
 package com.saltmarsh.verify;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.saltmarsh.campaign.Campaign;
 import com.saltmarsh.campaign.Creative;
 import com.saltmarsh.load.ReferenceAuction;
@@ -28,6 +30,7 @@ import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.ToLongBiFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 
@@ -40,6 +43,7 @@ final class SimulatedRun {
     BiFunction<Integer, Integer, Boolean> isGatewayAvailable = (_, _) -> true;
     BiFunction<Integer, Answer, Answer> answerFilter = (_, answer) -> answer;
     BiFunction<Integer, Report, Report> reportFilter = (_, report) -> report;
+    UnaryOperator<String> requestFilter = json -> json;
     Predicate<Integer> refusesReports = _ -> false;
     Predicate<CampaignEdit> appliesEdit = _ -> true;
     EditResult.Status editStatus = EditResult.Status.ACKNOWLEDGED;
@@ -138,7 +142,7 @@ final class SimulatedRun {
             return new Answer(RequestOutcome.UNAVAILABLE, null, latencyMicros, gatewayIndex);
         }
         var result = auction.runAuction(
-                json,
+                requestFilter.apply(new String(json, UTF_8)).getBytes(UTF_8),
                 START_TIME.plusSeconds(second).toEpochMilli(),
                 index -> withheldMicros.applyAsLong(second, auction.campaigns[index]));
         Bid bid = null;

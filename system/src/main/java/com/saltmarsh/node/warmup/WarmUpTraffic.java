@@ -52,7 +52,8 @@ record WarmUpTraffic(List<Campaign> campaigns, List<byte[]> bodies) {
             "");
 
     static WarmUpTraffic generate() {
-        var workload = new Workload(WorkloadSpec.createZipf(1, CAMPAIGN_COUNT, BODY_COUNT, 1));
+        var workload = new Workload(
+                WorkloadSpec.createZipf(1, CAMPAIGN_COUNT, BODY_COUNT, 1).withDefaultRestrictions());
         List<Campaign> campaigns = new ArrayList<>();
         for (Campaign campaign : workload.getCampaigns()) {
             long priceCount = campaigns.size() % SMALL_BUDGET_INTERVAL == 0 ? 1 + campaigns.size() / 8 : 1_000_000;
