@@ -5,7 +5,83 @@
 Each impression needs the highest-priced eligible campaign of 40,000 or 400,000, and at times 16 runners-up. Ties must be
 even, also when a floor raises thousands of campaigns to one price. Edits arrive on the event loop that answers requests.
 
-## Structure
+The first index, a burst trie, had cliffs. 4,000 campaigns with 5,000 domains each took 5.9 GB per bidder, and 100 price
+changes of them failed 90% of other bids for 7 s. A flat prototype removed some cliffs and worsened others (µs from frame
+in to frame out, so the prototype's faster parser is included):
+
+| shape | trie | flat prototype |
+|---|---|---|
+| The match alone, deals | 3.0 | 1.0 |
+| No domain or segment lists; top bidders also exhausted | 7.8; 6.9 | 2.2; 1.8 |
+| 400,000 campaigns | 11.3 (205 MB) | 3.3 (364 MB) |
+| 5% list 500 domains, plus segments | 8.5 (218 MB) | 3.5 (519 MB) |
+| `bcat` blocks the top 400; the top 10,000 | 48; 1,080 | 5.6; 2.5 |
+| Real sample requests | 53 | 1.4 |
+| 300 `badv` and 12 `bcat` | 85 | 17 |
+| 100 segments; 20 deals and 30 segments | 45; 77 | 13; 38 |
+| 10,000 campaigns end together, one stall | 35 ms | 140 ms |
+
+## The flat index
+
+- Lists are keyed by a deal and one domain or segment. A campaign has at most 128 keys, and at most two per term.
+- Its other lists go into a bit-sliced Bloom filter. Equal lists share their terms and their filter, so a price change
+  hashes the lists again but moves only the postings.
+- A posting has four words, which reject by format, country, device type, exhaustion, floor and creative class. A class
+  is evaluated once per impression and deal, by the code that decides the bid, so the index repeats no restriction.
+- A list is a sequence of 64-posting chunks, each with its own lazy bitmaps. An edit discards one chunk's bitmaps, where
+  the prototype discarded the list's. An exhaustion flips two bits. A start or end changes no list: each chunk caches its
+  scheduled slots with the interval for which they hold.
+- Large ties (one price, a floor, a fixed-price deal) are drawn by rejection sampling, so no second order by maximum
+  price is stored. A floor that depends on the duration opens the lists once for each distinct floor.
+
+Rejected by analysis: a posting per domain of a long list (640 MB for the case above, and 5,000 moves per price change);
+one key per distinct long list (a popular domain opens thousands of lists); and a heap of evaluated candidates for
+duration floors (`mincpmpersec` has no useful upper bound, so every video campaign would be evaluated).
+
+`MatchBenchmark.findWinner`, 40,000 campaigns, hashing of the request included. This is **one short run of each**, side
+by side on a busy shared VM, so only large ratios mean anything. The trie is release 0.1.0's jar, which checks fewer rules
+and whose generator makes requests with fewer restrictions. "Top" is about 10,000 campaigns with the highest prices.
+
+| shape | trie µs | flat µs | bytes per campaign: trie, flat |
+|---|---|---|---|
+| Open auction | 2.5 | 2.2 | 391, 455 |
+| Deals | 2.4 | 2.0 | 503, 592 |
+| One domain; high floors | 1.3; 1.7 | 0.8; 1.4 | |
+| 5% list 500 domains | 2.8 | 2.4 | 2,327, 707 |
+| 300 `badv` and 12 `bcat` | 34 | 17 | |
+| 100 segments | 26 | 12 | |
+| 20 deals and 30 segments | 10 | **21** | |
+| No targeting; one price; ties at the floor | 0.8; 1.6; 1.8 | 1.0; 2.4; 2.2 | 295, 293 |
+| Top exhausted; ended; in another country; below the floor | 0.8; 0.8; 1.0; 1.2 | **3.2; 3.7; 3.3; 3.3** | |
+| Top blocked by `bcat` | 3,060 | 13 | |
+| Top blocked by 20 `badv` | 3,256 | 56 | |
+| Top videos too long | 288 | 24 | |
+
+The cliffs are gone, and the target of 1 µs is still missed. Campaigns that the trie never reached now cost about 15 ns
+per chunk, and a cold build takes 0.5-0.7 s instead of 0.2-0.3. A blocked chunk costs one step per distinct class, where
+the prototype had a bitmap per category. The prototype's batch prefetch and flat campaign records were not built.
+
+`benchmarks/large-inputs`, one run: a wallet, a gateway, two bidders and the clients on four shared CPUs, at a load
+average of 31-41 on 32 cores. Other callers send 1,000 requests/s with a 100 ms deadline, and all got a bid. A bidder
+stayed at 255-260 MB resident. The 4,000 campaigns had one common list; distinct lists were not measured.
+
+| window, in order | other callers' p99 ms | steal time |
+|---|---|---|
+| Control; `bcat`; `badv`; `secure` (inconclusive, as the control shows) | 446; 248; 87; 18 | 9.6%; 7.0%; 5.4%; 3.2% |
+| `wseat` blocks 10,000 campaigns | 2.3 | 0.1% |
+| A floor blocks 10,000 campaigns | **10.3** | 0.0% |
+| 100 impressions with 2,000 `badv` | 2.2 | 0.1% |
+| 10,000 campaigns start, then end | 2.1 | 0.0% |
+| Control | 2.7 | 0.2% |
+| 4,000 campaigns with 5,000 domains load, in 23 s | **17.8** | 0.2% |
+| Control | 1.9 | 0.0% |
+| 100 of their prices change | 5.2 | 0.1% |
+
+The cause of the two results above 10 ms was not isolated. During the load, the wallet parses the imports on the same CPUs.
+
+## The burst trie of release 0.1.0
+
+### Structure
 
 Only the last option was built; the others were rejected by analysis.
 
@@ -24,7 +100,7 @@ by maximum price, which makes the campaigns tied at a floor one range.
 Values are compared as seeded 64-bit hashes, so there is no dictionary to look up or to clean. The price is a false match
 with probability 2^-64 for each pair of values.
 
-## Changes
+### Changes
 
 40,000 campaigns, open auction, three alternating runs on a busy shared VM. Absolute times varied by up to 1.7x, so the
 table also divides each by the parse time of the same run. Rows up to the fourth are cumulative.
@@ -42,7 +118,7 @@ table also divides each by the parse time of the same run. Rows up to the fourth
 The target of 1 µs was missed. In the best run, hashing the request's strings took 0.5 µs, finding and opening leaves
 0.8 µs, and checking candidates 0.7 µs. Storing signatures in the leaves is the next thing to try.
 
-## Shapes
+### Shapes
 
 Median µs from one run of `MatchBenchmark.findWinner` (40 iterations of 50 ms) at a load average of 35-47 on 32 cores.
 
@@ -60,7 +136,7 @@ Reading 16 candidates took 9 µs, replacing a campaign 7 µs, and one `setExhaus
 first version built 40,000 campaigns in 0.2-0.4 s on a cold JVM and 400,000 in 1.1-3.4 s, with 280-500 bytes for each at
 both sizes; signatures add 8 to 12.
 
-## Failures
+### Failures
 
 - Suspending at most 256 ended campaigns per match was meant to bound latency. With 200,000 ended campaigns, each of
   hundreds of matches then read them all, and took 26-55 ms. Now one match reads them, and the next removes them.
