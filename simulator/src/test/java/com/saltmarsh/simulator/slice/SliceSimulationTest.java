@@ -16,12 +16,22 @@ class SliceSimulationTest {
         return new SliceSimulation(workload, config).runWorkload();
     }
 
+    private static void assertStrictMissesMeetTargets(SliceResult result) {
+        assertThat(result.missesAtFivePercent().overallPercent())
+                .as(result::formatReport)
+                .isLessThan(0.01);
+        assertThat(result.missesAtFivePercent().worstPercent())
+                .as(result::formatReport)
+                .isLessThan(1);
+    }
+
     @ParameterizedTest
     @EnumSource
     void neverStallsWithMemoryGrants(SliceWorkload workload) {
         SliceResult result = runSmallCluster(workload, GrantMode.MEMORY, 5000);
         // The first seconds of a cold start have a higher on-demand share, because the small budgets run out then.
         assertThat(result.listMissedTargets()).as(result::formatReport).isSubsetOf("under 0.5% on demand");
+        assertStrictMissesMeetTargets(result);
         if (workload.hasOnlyZipfDemand()) {
             assertThat(result.computeFundedPercent(FundingSource.ON_DEMAND)).isLessThan(1.5);
         }
@@ -41,6 +51,7 @@ class SliceSimulationTest {
     void exhaustsCascadeWithCommittedGrantsWhenCommitFitsDeadline() {
         SliceResult result = runSmallCluster(SliceWorkload.CASCADE, GrantMode.COMMITTED, 2000);
         assertThat(result.listMissedTargets()).as(result::formatReport).isEmpty();
+        assertStrictMissesMeetTargets(result);
         assertThat(result.exhaustedCount()).isPositive();
     }
 
