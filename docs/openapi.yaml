@@ -316,11 +316,11 @@ paths:
     get:
       operationId: listTokens
       tags: [tokens]
-      summary: List the tokens of all wallet replicas and gateways, without secrets
+      summary: List the tokens, without secrets
       security: [{adminToken: []}]
       responses:
         "200":
-          description: Every token that any answering node has
+          description: Every valid token
           content:
             application/json:
               schema: {$ref: "#/components/schemas/TokenList"}
@@ -328,14 +328,14 @@ paths:
     post:
       operationId: addToken
       tags: [tokens]
-      summary: Create a token on every wallet replica and gateway
+      summary: Create a token
       security: [{adminToken: []}]
       parameters:
         - {name: name, in: query, required: true, schema: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._@-]{0,63}$"}}
         - {name: scope, in: query, required: true, schema: {$ref: "#/components/schemas/Scope"}}
       responses:
         "201":
-          description: Every node accepts the token. No other call returns its secret.
+          description: Every reachable node accepts the token. No other call returns its secret.
           content:
             application/json:
               schema: {$ref: "#/components/schemas/NewToken"}

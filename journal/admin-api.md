@@ -43,7 +43,7 @@ campaign whose change was refused, so the previous values are restored before th
 
 ## Tokens through the API
 
-Each node reads its own token file, so a rotation meant copying that file to every machine.
+[Tokens in the wallet](tokens.md) replaced this design. Each node read its own token file, so a rotation meant copying that file to every machine.
 
 | Option | Result |
 |---|---|

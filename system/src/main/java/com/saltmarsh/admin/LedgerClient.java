@@ -1,5 +1,6 @@
 package com.saltmarsh.admin;
 
+import com.saltmarsh.http.CallerAuthorization;
 import com.saltmarsh.http.HttpExchange;
 import com.saltmarsh.http.HttpProblem;
 import com.saltmarsh.protocol.ledger.AdminCommand;
@@ -62,6 +63,7 @@ public final class LedgerClient {
 
     void awaitReadBarrier(Duration timeout) {
         var _ = awaitQuorum(wallet.requestReadBarrier(timeout), "this replica cannot confirm that its data is current");
+        CallerAuthorization.repeatCheck();
     }
 
     <T> T readLocalLedger(Function<Ledger, T> reader) {

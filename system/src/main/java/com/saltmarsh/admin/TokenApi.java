@@ -6,36 +6,39 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.saltmarsh.admin.TokenService.Reply;
-import com.saltmarsh.admin.TokenService.TokenSummary;
 import com.saltmarsh.http.HttpExchange;
 import com.saltmarsh.http.HttpProblem;
 import com.saltmarsh.http.Router;
+import com.saltmarsh.protocol.ledger.AdminCommand;
+import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.model.NodeInfo;
+import com.saltmarsh.protocol.model.TokenTable;
 import com.saltmarsh.security.Scope;
 import com.saltmarsh.security.Token;
 import com.saltmarsh.security.TokenFile;
 import com.saltmarsh.transport.Transport;
-import java.util.Comparator;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * The HTTP API of bearer tokens. It edits the token file of every wallet replica and gateway, and acknowledges a change
- * only once all of them apply it. Tokens are not in the ledger, so a restored backup cannot revive a revoked one.
- */
+/** The HTTP API of bearer tokens. A change is committed to the ledger, which the nodes follow. */
 public final class TokenApi {
     private static final Logger LOG = LoggerFactory.getLogger(TokenApi.class);
-    /** A gateway compares each request's token with every token in turn. */
-    private static final int MAX_TOKEN_COUNT = 256;
+    private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration CONFIRMATION_INTERVAL = Duration.ofMillis(50);
 
+    private final ReplicaTokens replicaTokens;
     private final LedgerClient ledgerClient;
     private final Transport transport;
 
-    public TokenApi(WalletAccess wallet, Transport transport) {
+    public TokenApi(WalletAccess wallet, Transport transport, ReplicaTokens replicaTokens) {
+        this.replicaTokens = replicaTokens;
         this.ledgerClient = new LedgerClient(wallet);
         this.transport = transport;
     }
@@ -52,14 +55,14 @@ public final class TokenApi {
     }
 
     private void listTokens(HttpExchange exchange) {
-        Map<String, Reply> replies = sendToNodes(listNodes(), new TokenService.ListTokens());
+        Map<String, Reply> replies = queryNodes(listNodes());
         ObjectNode body = JsonNodeFactory.instance.objectNode();
         ArrayNode tokens = body.putArray("tokens");
-        for (TokenSummary token : mergeTokens(replies)) {
-            ObjectNode description = describeToken(token.name(), token.scope());
+        for (TokenTable.Entry token : ledgerClient.readLedger(Ledger::getTokens).entries()) {
+            ObjectNode description = describeToken(token.name(), Scope.parse(token.scope()));
             ArrayNode missingOn = description.putArray("missing_on");
             replies.forEach((nodeName, reply) -> {
-                if (reply.error().isEmpty() && !reply.tokens().contains(token)) {
+                if (reply.error().isEmpty() && !reply.tokens().entries().contains(token)) {
                     missingOn.add(nodeName);
                 }
             });
@@ -69,51 +72,46 @@ public final class TokenApi {
         Exchanges.sendJson(exchange, 200, body);
     }
 
-    private void addToken(HttpExchange exchange) {
+    private void addToken(HttpExchange exchange) throws InterruptedException {
         Token token = Exchanges.parseInput(() -> TokenFile.generateToken(
                 Exchanges.requireParameter(exchange, "name"),
                 Scope.parse(Exchanges.requireParameter(exchange, "scope"))));
+        TokenTable.Entry entry = ReplicaTokens.createEntry(token);
         List<NodeInfo> nodes = listNodes();
-        Map<String, Reply> replies = sendToNodes(nodes, new TokenService.ListTokens());
-        requireUnusedName(replies, token.name());
-        if (mergeTokens(replies).size() >= MAX_TOKEN_COUNT) {
-            throw new HttpProblem(409, "the cluster has the maximum of %d tokens".formatted(MAX_TOKEN_COUNT));
-        }
-        requireSuccess(replies, "no token was created");
-        storeToken(nodes, token);
+        ledgerClient.proposeCommand(exchange, new AdminCommand.AddToken(entry));
+        replicaTokens.recordChange(List.of(token));
+        // A node that does not confirm gets the token when it is back.
+        var _ = waitForNodes(nodes, tokens -> tokens.entries().contains(entry));
         LOG.warn("Added {} token_name={}", token, exchange.getTokenName());
         exchange.setHeader("Cache-Control", "no-store");
         Exchanges.sendJson(
                 exchange, 201, describeToken(token.name(), token.scope()).put("secret", token.secret()));
     }
 
-    /** Every replica writes to the same node first, which therefore decides between concurrent additions of a name. */
-    private void storeToken(List<NodeInfo> nodes, Token token) {
-        List<NodeInfo> firstNode = nodes.stream().min(Comparator.comparing(NodeInfo::name)).stream()
-                .toList();
-        for (List<NodeInfo> targets : List.of(firstNode, nodes)) {
-            Map<String, Reply> replies = sendToNodes(targets, new TokenService.AddToken(token));
-            if (!listErrors(replies).isEmpty()) {
-                // A copy that this does not remove grants nothing, because no caller learns its secret.
-                requireUnusedName(sendToNodes(targets, new TokenService.UndoAddition(token)), token.name());
-            }
-            requireSuccess(replies, "no token was created");
-        }
-    }
-
-    private void revokeToken(HttpExchange exchange) {
+    private void revokeToken(HttpExchange exchange) throws InterruptedException {
         String name = exchange.getPathParameter("name");
         if (name.equals(exchange.getTokenName())) {
             throw new HttpProblem(409, "token name=%s cannot revoke itself; use another admin token".formatted(name));
         }
         List<NodeInfo> nodes = listNodes();
-        Map<String, Reply> replies = sendToNodes(nodes, new TokenService.ListTokens());
-        if (!hasToken(replies, name) && listErrors(replies).isEmpty()) {
+        TokenTable tokens = ledgerClient.readLedger(Ledger::getTokens);
+        // Revoking by digest keeps a delayed command from revoking a later token of the same name.
+        var revocation = TokenTable.of(List.of(), tokens.listDigests(name));
+        if (revocation.revokedDigests().isEmpty() && !tokens.revokedNames().contains(name)) {
             throw new HttpProblem(404, "no token has name=" + name);
         }
-        LOG.warn("Revoking token name={} token_name={}", name, exchange.getTokenName());
-        requireSuccess(
-                sendToNodes(nodes, new TokenService.RevokeToken(name)), "the token is revoked only on the other nodes");
+        ledgerClient.proposeCommand(exchange, new AdminCommand.MergeTokens(revocation));
+        LOG.warn("Revoked token name={} token_name={}", name, exchange.getTokenName());
+        replicaTokens.recordChange(List.of());
+        List<String> digests = tokens.mergeTable(revocation).revokedDigests();
+        List<String> errors =
+                waitForNodes(nodes, nodeTokens -> nodeTokens.revokedDigests().containsAll(digests));
+        if (!errors.isEmpty()) {
+            throw new HttpProblem(
+                    503,
+                    String.join("; ", errors)
+                            + "; the token is revoked, but a listed node that is running accepts it until it reaches the wallet");
+        }
         Exchanges.sendJson(exchange, 200, JsonNodeFactory.instance.objectNode().put("revoked", name));
     }
 
@@ -122,25 +120,31 @@ public final class TokenApi {
     }
 
     /** Returns the replies by node name. */
-    private Map<String, Reply> sendToNodes(List<NodeInfo> nodes, TokenService.Request request) {
+    private Map<String, Reply> queryNodes(List<NodeInfo> nodes) {
         Map<String, CompletableFuture<Reply>> futures = new TreeMap<>();
         for (NodeInfo node : nodes) {
-            futures.put(node.name(), TokenService.sendRequest(transport, node.peerAddress(), request));
+            futures.put(node.name(), TokenService.requestTokens(transport, node.peerAddress()));
         }
         Map<String, Reply> replies = new TreeMap<>();
         futures.forEach((nodeName, future) -> replies.put(nodeName, future.join()));
         return replies;
     }
 
-    private static List<TokenSummary> mergeTokens(Map<String, Reply> replies) {
-        return replies.values().stream()
-                .flatMap(reply -> reply.tokens().stream())
-                .distinct()
-                .toList();
-    }
-
-    private static boolean hasToken(Map<String, Reply> replies, String name) {
-        return mergeTokens(replies).stream().anyMatch(token -> token.name().equals(name));
+    /** Returns an error for each node that is unreachable, or whose tokens do not meet {@code condition} in time. */
+    private List<String> waitForNodes(List<NodeInfo> nodes, Predicate<TokenTable> condition)
+            throws InterruptedException {
+        long startNanos = System.nanoTime();
+        List<String> errors = new ArrayList<>();
+        List<NodeInfo> pendingNodes = new ArrayList<>(nodes);
+        while (!pendingNodes.isEmpty() && System.nanoTime() - startNanos < CONFIRMATION_TIMEOUT.toNanos()) {
+            Thread.sleep(CONFIRMATION_INTERVAL);
+            Map<String, Reply> replies = queryNodes(pendingNodes);
+            errors.addAll(listErrors(replies));
+            replies.values().removeIf(reply -> !reply.error().isEmpty() || condition.test(reply.tokens()));
+            pendingNodes.removeIf(node -> !replies.containsKey(node.name()));
+        }
+        pendingNodes.forEach(node -> errors.add(node.name() + ": the change has not arrived"));
+        return errors;
     }
 
     private static List<String> listErrors(Map<String, Reply> replies) {
@@ -148,21 +152,5 @@ public final class TokenApi {
                 .filter(entry -> !entry.getValue().error().isEmpty())
                 .map(entry -> entry.getKey() + ": " + entry.getValue().error())
                 .toList();
-    }
-
-    private static void requireUnusedName(Map<String, Reply> replies, String name) {
-        if (hasToken(replies, name)) {
-            throw new HttpProblem(409, "a token with name=%s already exists".formatted(name));
-        }
-    }
-
-    private static void requireSuccess(Map<String, Reply> replies, String consequence) {
-        List<String> errors = listErrors(replies);
-        if (!errors.isEmpty()) {
-            throw new HttpProblem(
-                    503,
-                    "%s; %s. Start, repair or remove the listed nodes, and repeat the call"
-                            .formatted(String.join("; ", errors), consequence));
-        }
     }
 }

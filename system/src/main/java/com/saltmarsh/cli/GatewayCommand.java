@@ -91,7 +91,7 @@ final class GatewayCommand implements Callable<Integer> {
         ReceiptNode receipts =
                 ReceiptNode.open(nodeOptions.getDataDirectory(), process.getTls(), process.getRegistry());
         var cell = new CellNode(context, config, receipts::startLog);
-        var tokenService = new TokenService(nodeOptions.getSecretsDirectory(), process.getTokens());
+        var tokenService = new TokenService(process.getNodeTokens());
         context.transport()
                 .listen(
                         nodeOptions.getPeerListenAddress(),

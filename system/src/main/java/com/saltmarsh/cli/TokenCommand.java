@@ -20,7 +20,7 @@ import picocli.CommandLine.Parameters;
 /** {@code saltmarsh token}. */
 @Command(
         name = "token",
-        description = "Add, list and revoke bearer tokens on every wallet replica and gateway.",
+        description = "Add, list and revoke the cluster's bearer tokens.",
         subcommands = {TokenCommand.Add.class, TokenCommand.ListAll.class, TokenCommand.Revoke.class},
         footer = {
             "",
@@ -36,7 +36,8 @@ final class TokenCommand {
         @Option(
                 names = "--secrets-dir",
                 paramLabel = "DIR",
-                description = "Use only the token file in DIR, which needs neither a token nor a running cluster.")
+                description =
+                        "Use only the token file in DIR, which needs neither a token nor a running cluster. A wallet replica commits the edits of its file.")
         private @Nullable Path secretsDirectory;
 
         abstract JsonNode callApi(AdminClient client) throws IOException;

@@ -133,12 +133,15 @@ final class RequestDispatcher extends SimpleChannelInboundHandler<HttpObject> {
         pendingRefusal = () -> resumeReadingAfter(context, exchange.sendProblem(problem));
     }
 
-    private static ChannelFuture runHandler(ChannelHandlerContext context, AcceptedRequest request) {
+    private ChannelFuture runHandler(ChannelHandlerContext context, AcceptedRequest request) {
         HttpExchange exchange = request.exchange();
         try {
             exchange.setBody(request.body().toByteArray());
-            request.route().handler().handle(exchange);
-            return exchange.finishResponse();
+            return ScopedValue.where(CallerAuthorization.CHECK, () -> router.selectRoute(exchange, tokens))
+                    .call(() -> {
+                        request.route().handler().handle(exchange);
+                        return exchange.finishResponse();
+                    });
         } catch (HttpProblem problem) {
             return exchange.sendProblem(problem);
         } catch (Exception exception) {

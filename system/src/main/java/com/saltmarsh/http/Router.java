@@ -79,7 +79,12 @@ public final class Router {
     }
 
     private static void authorizeRequest(HttpExchange exchange, Scope scope, TokenStore tokens) {
+        boolean isLoaded = tokens.isLoaded();
         Token token = tokens.authenticate(exchange.getHeader("Authorization"));
+        if (token == null && !isLoaded) {
+            throw new HttpProblem(
+                    503, TokenStore.NOT_LOADED_ERROR + "; 'saltmarsh wallet status --replicas' needs no token");
+        }
         if (token == null || token.scope() == Scope.BID) {
             exchange.setHeader("WWW-Authenticate", "Bearer");
             throw new HttpProblem(401, "header Authorization must be 'Bearer TOKEN' with an admin or read-only token");

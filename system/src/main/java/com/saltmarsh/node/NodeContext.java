@@ -1,12 +1,14 @@
 package com.saltmarsh.node;
 
 import com.saltmarsh.protocol.EventListener;
+import com.saltmarsh.protocol.model.TokenTable;
 import com.saltmarsh.transport.Address;
 import com.saltmarsh.transport.EventLoops;
 import com.saltmarsh.transport.Transport;
 import io.netty.channel.EventLoop;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** What connects a gateway or bidder to its cluster and its operator. {@code transport} runs on {@code loop}. */
 public record NodeContext(
@@ -14,7 +16,8 @@ public record NodeContext(
         Transport transport,
         List<Address> walletAddresses,
         PrometheusRegistry registry,
-        EventListener events) {
+        EventListener events,
+        Consumer<TokenTable> tokenListener) {
     public static NodeContext create(NodeProcess process, String threadName, List<Address> walletAddresses) {
         EventLoop loop = EventLoops.createLowLatencyGroup(threadName, 1).next();
         return new NodeContext(
@@ -22,6 +25,7 @@ public record NodeContext(
                 new Transport(loop, process.getTls()),
                 walletAddresses,
                 process.getRegistry(),
-                new EventRecorder(process.getRegistry()));
+                new EventRecorder(process.getRegistry()),
+                process.getNodeTokens()::mergeTokens);
     }
 }

@@ -1,6 +1,7 @@
 package com.saltmarsh.node;
 
 import com.saltmarsh.protocol.message.Message;
+import com.saltmarsh.protocol.model.TokenTable;
 import com.saltmarsh.transport.Address;
 import com.saltmarsh.transport.Connection;
 import com.saltmarsh.transport.Transport;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,6 +24,7 @@ public final class WalletDialer implements AutoCloseable {
 
     private final Transport transport;
     private final ProtocolDriver driver;
+    private final Consumer<TokenTable> tokenListener;
     private final List<Address> configuredAddresses;
     private final Map<Address, Connection> sockets = new HashMap<>();
     private final Set<Address> connectedAddresses = new HashSet<>();
@@ -32,6 +35,7 @@ public final class WalletDialer implements AutoCloseable {
     private WalletDialer(NodeContext context, ProtocolDriver driver) {
         this.transport = context.transport();
         this.driver = driver;
+        this.tokenListener = context.tokenListener();
         this.configuredAddresses = context.walletAddresses();
     }
 
@@ -92,6 +96,10 @@ public final class WalletDialer implements AutoCloseable {
 
         @Override
         public void onMessage(WalletConnection link, Message message) {
+            if (message instanceof Message.TokenList(TokenTable tokens)) {
+                tokenListener.accept(tokens);
+                return;
+            }
             if (message instanceof Message.ReplicaList replicas) {
                 List<Address> addresses =
                         replicas.peerAddresses().stream().map(Address::parse).toList();

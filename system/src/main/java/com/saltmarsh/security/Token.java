@@ -1,5 +1,9 @@
 package com.saltmarsh.security;
 
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 
@@ -11,6 +15,20 @@ public record Token(String name, Scope scope, String secret) {
                 .filter(token -> token.scope() == scope)
                 .map(Token::secret)
                 .findFirst();
+    }
+
+    /** Returns the SHA-256 of a secret, in hexadecimal. */
+    public static String computeDigest(String secret) {
+        try {
+            return HexFormat.of()
+                    .formatHex(MessageDigest.getInstance("SHA-256").digest(secret.getBytes(StandardCharsets.UTF_8)));
+        } catch (NoSuchAlgorithmException exception) {
+            throw new IllegalStateException(exception);
+        }
+    }
+
+    public String getDigest() {
+        return computeDigest(secret);
     }
 
     /** Omits {@code secret}, so that it cannot reach a log. */

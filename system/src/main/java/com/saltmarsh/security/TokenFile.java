@@ -10,16 +10,27 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.Set;
+import java.util.StringJoiner;
+import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** The file {@code tokens} of a secrets directory: a version line, then one {@code NAME SCOPE SECRET} per line. */
+/**
+ * The file {@code tokens} of a secrets directory: a version line, then one {@code NAME SCOPE SECRET} per line. The
+ * comments {@code # added DIGEST} and {@code # revoked DIGEST} tell an edit from an outdated copy of the file.
+ */
 public final class TokenFile {
     private static final String VERSION_LINE = "saltmarsh-tokens 1";
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._@-]{0,63}");
     private static final Pattern LINE = Pattern.compile("(" + NAME + ")\\s+(bid|read-only|admin)\\s+(\\p{Graph}{16,})");
     private static final int SECRET_BYTES = 20;
+
+    private static final Pattern MARK = Pattern.compile("# (added|revoked) (\\p{XDigit}{64})");
+
+    /** The tokens and marks of a file. */
+    public record Content(List<Token> tokens, Set<String> addedDigests, Set<String> revokedDigests) {}
 
     private final Path secretsDirectory;
 
@@ -28,17 +39,24 @@ public final class TokenFile {
     }
 
     public List<Token> readTokens() throws IOException {
+        return readContent().tokens();
+    }
+
+    public Content readContent() throws IOException {
         Path file = SecretsDirectory.requireFile(secretsDirectory, SecretsDirectory.TOKENS);
         List<String> lines = Files.readAllLines(file);
         if (lines.isEmpty() || !lines.getFirst().strip().equals(VERSION_LINE)) {
             throw new IOException("line 1 of %s must be '%s'".formatted(file, VERSION_LINE));
         }
-        List<Token> tokens = new ArrayList<>();
+        var content = new Content(new ArrayList<>(), new TreeSet<>(), new TreeSet<>());
         for (int index = 1; index < lines.size(); index++) {
             String line = lines.get(index).strip();
             Matcher fields = LINE.matcher(line);
-            if (fields.matches()) {
-                tokens.add(new Token(fields.group(1), Scope.parse(fields.group(2)), fields.group(3)));
+            Matcher mark = MARK.matcher(line);
+            if (mark.matches()) {
+                (mark.group(1).equals("added") ? content.addedDigests() : content.revokedDigests()).add(mark.group(2));
+            } else if (fields.matches()) {
+                content.tokens().add(new Token(fields.group(1), Scope.parse(fields.group(2)), fields.group(3)));
             } else if (!line.isEmpty() && !line.startsWith("#")) {
                 // The line may hold a secret, so the message does not quote it.
                 throw new IOException(
@@ -46,7 +64,7 @@ public final class TokenFile {
                                 .formatted(index + 1, file));
             }
         }
-        return List.copyOf(tokens);
+        return content;
     }
 
     /** Adds a token with a new random secret, and returns it. */
@@ -56,28 +74,33 @@ public final class TokenFile {
         return token;
     }
 
-    /** Adds {@code token} unless the file has it. */
     public void storeToken(Token token) throws IOException {
-        updateTokens(tokens -> {
-            if (tokens.contains(token)) {
-                return false;
-            }
-            if (tokens.stream().anyMatch(other -> other.name().equals(token.name()))) {
+        updateContent(content -> {
+            if (content.tokens().stream().anyMatch(other -> other.name().equals(token.name()))) {
                 throw new IllegalArgumentException("a token with name=%s already exists".formatted(token.name()));
             }
-            return tokens.add(token);
+            content.tokens().add(token);
+            content.addedDigests().add(token.getDigest());
         });
     }
 
     public void revokeToken(String name) throws IOException {
-        if (!removeTokens(token -> token.name().equals(name))) {
+        List<String> digests = readTokens().stream()
+                .filter(token -> token.name().equals(name))
+                .map(Token::getDigest)
+                .toList();
+        if (digests.isEmpty()) {
             throw new IllegalArgumentException("no token has name=" + name);
         }
+        revokeDigests(digests);
     }
 
-    /** Returns whether any token matched {@code filter}. */
-    public boolean removeTokens(Predicate<Token> filter) throws IOException {
-        return updateTokens(tokens -> tokens.removeIf(filter));
+    public void revokeDigests(List<String> digests) throws IOException {
+        updateContent(content -> {
+            content.tokens().removeIf(token -> digests.contains(token.getDigest()));
+            digests.forEach(content.addedDigests()::remove);
+            content.revokedDigests().addAll(digests);
+        });
     }
 
     public static Token generateToken(String name, Scope scope) {
@@ -90,25 +113,27 @@ public final class TokenFile {
     }
 
     void writeTokens(List<Token> tokens) throws IOException {
-        var content = new StringBuilder(VERSION_LINE).append('\n');
-        for (Token token : tokens) {
-            content.append(String.join(" ", token.name(), token.scope().getLabel(), token.secret()))
-                    .append('\n');
-        }
-        PrivateFiles.writeFile(secretsDirectory, SecretsDirectory.TOKENS, content.toString());
+        writeContent(new Content(tokens, Set.of(), Set.of()));
+    }
+
+    private void writeContent(Content content) throws IOException {
+        var lines = new StringJoiner("\n", "", "\n").add(VERSION_LINE);
+        content.tokens()
+                .forEach(token ->
+                        lines.add(String.join(" ", token.name(), token.scope().getLabel(), token.secret())));
+        content.addedDigests().forEach(digest -> lines.add("# added " + digest));
+        content.revokedDigests().forEach(digest -> lines.add("# revoked " + digest));
+        PrivateFiles.writeFile(secretsDirectory, SecretsDirectory.TOKENS, lines.toString());
     }
 
     /** Concurrent updates lock a file that is never replaced, so that an addition cannot undo a revocation. */
-    private synchronized boolean updateTokens(Predicate<List<Token>> update) throws IOException {
+    private synchronized void updateContent(Consumer<Content> update) throws IOException {
         Path lockFile = SecretsDirectory.requireFile(secretsDirectory, SecretsDirectory.AUTHORITY_CERTIFICATE);
         try (FileChannel channel = FileChannel.open(lockFile, StandardOpenOption.WRITE);
                 FileLock _ = channel.lock()) {
-            List<Token> tokens = new ArrayList<>(readTokens());
-            boolean isChanged = update.test(tokens);
-            if (isChanged) {
-                writeTokens(tokens);
-            }
-            return isChanged;
+            Content content = readContent();
+            update.accept(content);
+            writeContent(content);
         }
     }
 }

@@ -52,7 +52,7 @@ class AdminApiTest {
                 new TokenFile(directory).addToken("ad-operations", Scope.ADMIN).secret();
         String readOnlyToken =
                 new TokenFile(directory).addToken("dashboard", Scope.READ_ONLY).secret();
-        tokens = TokenStore.open(directory);
+        tokens = new TokenStore(new TokenFile(directory).readTokens());
         new AdminApi(wallet, wallet, Timeouts.DEFAULT).addRoutes(router);
         int port = HttpServer.start(group, new HttpBinding(new Address("127.0.0.1", 0), null), router, tokens)
                 .getPort();
@@ -63,7 +63,6 @@ class AdminApiTest {
 
     @AfterEach
     void stopServer() {
-        tokens.close();
         group.shutdownGracefully();
     }
 

@@ -45,7 +45,7 @@ class CampaignEditApiTest {
         SecretsDirectory.initialize(directory);
         String token =
                 new TokenFile(directory).addToken("ad-operations", Scope.ADMIN).secret();
-        tokens = TokenStore.open(directory);
+        tokens = new TokenStore(new TokenFile(directory).readTokens());
         var router = new Router();
         new AdminApi(wallet, wallet, Timeouts.DEFAULT).addRoutes(router);
         int port = HttpServer.start(group, new HttpBinding(new Address("127.0.0.1", 0), null), router, tokens)
@@ -57,7 +57,6 @@ class CampaignEditApiTest {
 
     @AfterEach
     void stopServer() {
-        tokens.close();
         group.shutdownGracefully();
     }
 

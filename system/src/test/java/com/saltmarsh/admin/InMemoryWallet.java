@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** A real ledger without Raft. The test acts as the leader and as one cell, which deals in campaign index 0. */
@@ -24,6 +25,8 @@ final class InMemoryWallet implements WalletAccess, Clock {
     volatile long epochMillis = 1_800_000_000_000L;
     volatile boolean hasQuorum = true;
     volatile long lastQuorumMillis;
+    /** Runs at each read barrier and after each admin command. */
+    volatile Consumer<Ledger> ledgerListener = _ -> {};
     /** Runs once, after the next admin command is applied. */
     volatile Runnable afterNextProposal = () -> {};
 
@@ -80,6 +83,7 @@ final class InMemoryWallet implements WalletAccess, Clock {
     public synchronized CompletableFuture<CommandResult> proposeCommand(AdminCommand command, Duration timeout) {
         return requestReadBarrier(timeout).thenApply(_ -> {
             CommandResult result = applyCommand(command);
+            ledgerListener.accept(ledger);
             afterNextProposal.run();
             afterNextProposal = () -> {};
             return result;
@@ -91,6 +95,7 @@ final class InMemoryWallet implements WalletAccess, Clock {
         if (!hasQuorum) {
             return CompletableFuture.failedFuture(new IllegalStateException("no quorum"));
         }
+        ledgerListener.accept(ledger);
         lastQuorumMillis = epochMillis;
         return CompletableFuture.completedFuture(null);
     }

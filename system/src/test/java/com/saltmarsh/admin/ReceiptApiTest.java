@@ -73,7 +73,7 @@ class ReceiptApiTest {
         String token = new TokenFile(root.resolve("secrets"))
                 .addToken("finance", Scope.ADMIN)
                 .secret();
-        tokens = TokenStore.open(root.resolve("secrets"));
+        tokens = new TokenStore(new TokenFile(root.resolve("secrets")).readTokens());
         var router = new Router();
         new AdminApi(wallet, wallet, Timeouts.DEFAULT).addRoutes(router);
         new ReceiptApi(wallet, wallet, backup.node::createClients).addRoutes(router);
@@ -99,7 +99,6 @@ class ReceiptApiTest {
     void stopCell() {
         gateway.close();
         backup.close();
-        tokens.close();
         group.shutdownGracefully();
     }
 

@@ -8,7 +8,11 @@ import com.saltmarsh.http.HttpBinding;
 import com.saltmarsh.http.HttpServer;
 import com.saltmarsh.http.Router;
 import com.saltmarsh.protocol.ledger.AdminCommand;
+import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerSnapshot;
+import com.saltmarsh.protocol.ledger.PendingRestore;
 import com.saltmarsh.protocol.model.NodeInfo;
+import com.saltmarsh.protocol.model.TokenTable;
 import com.saltmarsh.raft.RaftTransport;
 import com.saltmarsh.security.ClusterTls;
 import com.saltmarsh.security.Scope;
@@ -18,11 +22,13 @@ import com.saltmarsh.security.TokenFile;
 import com.saltmarsh.security.TokenStore;
 import com.saltmarsh.transport.Address;
 import com.saltmarsh.transport.EventLoops;
+import com.saltmarsh.transport.ServerSocket;
 import com.saltmarsh.transport.Transport;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -33,12 +39,16 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Two nodes with a token file each, as on separate machines. */
+/** A wallet replica and a gateway that follow one ledger. */
 class TokenApiTest {
     private final EventLoopGroup group = EventLoops.createGroup("token-test", 1);
     private final InMemoryWallet wallet = new InMemoryWallet();
     private final Router router = new Router();
     private final List<TokenStore> stores = new ArrayList<>();
+    private final NodeTokens walletTokens = new NodeTokens();
+    private final NodeTokens gatewayTokens = new NodeTokens();
+    private ReplicaTokens replicaTokens;
+    private ServerSocket gatewaySocket;
     private Transport transport;
     private ApiCaller admin;
 
@@ -49,9 +59,15 @@ class TokenApiTest {
     void startNodes() throws IOException {
         SecretsDirectory.initialize(directory);
         transport = new Transport(group, ClusterTls.load(directory));
-        startNode("wallet-0");
-        startNode("gateway-0");
-        new TokenApi(wallet, transport).addRoutes(router);
+        replicaTokens = new ReplicaTokens(copySecrets("wallet-0"), walletTokens);
+        wallet.ledgerListener = ledger -> {
+            replicaTokens.setLedgerTokens(ledger.getTokens());
+            gatewayTokens.mergeTokens(ledger.getTokens());
+        };
+        syncReplica(replicaTokens);
+        startNode("wallet-0", walletTokens);
+        gatewaySocket = startNode("gateway-0", gatewayTokens);
+        new TokenApi(wallet, transport, replicaTokens).addRoutes(router);
         int port = HttpServer.start(
                         group, new HttpBinding(new Address("127.0.0.1", 0), null), router, stores.getFirst())
                 .getPort();
@@ -60,7 +76,6 @@ class TokenApiTest {
 
     @AfterEach
     void stopNodes() {
-        stores.forEach(TokenStore::close);
         group.shutdownGracefully();
     }
 
@@ -112,45 +127,135 @@ class TokenApiTest {
         addToken("name=exchange", 400);
         revokeToken("admin", 409);
         revokeToken("unknown", 404);
-        assertThat(directory.resolve("gateway-0/tokens")).hasSameTextualContentAs(directory.resolve("tokens"));
+        assertThat(listNames()).containsExactly("bid", "read-only", "admin");
     }
 
     @Test
-    void acknowledgesNoChangeWhileOneNodeFails() throws IOException {
-        Path tokenFile = directory.resolve("gateway-0/tokens");
-        Files.delete(tokenFile);
+    void acknowledgesRevocationOnlyOnceEveryNodeConfirmsIt() throws IOException {
+        gatewaySocket.close();
 
-        addToken("name=exchange&scope=bid", 503);
         assertThat(revokeToken("bid", 503).path("detail").asText()).startsWith("gateway-0: ");
-        assertThat(admin.getJson("/v1/tokens").findValuesAsText("name")).containsExactly("read-only", "admin");
+        assertThat(listNames()).containsExactly("read-only", "admin");
 
-        Files.copy(directory.resolve("tokens"), tokenFile);
-        assertThat(admin.getJson("/v1/tokens").at("/tokens/0/missing_on/0").asText())
-                .isEqualTo("wallet-0");
+        startNode("gateway-0", gatewayTokens);
         revokeToken("bid", 200);
-        assertThat(tokenFile).content().doesNotContain(readInitialSecret(Scope.BID));
     }
 
     @Test
-    void undoesAdditionThatOneNodeCannotStore() throws IOException {
-        // An edit locks this file, and a read does not need it.
-        Files.delete(directory.resolve("gateway-0/ca.pem"));
-        addToken("name=exchange&scope=bid", 503);
-        assertThat(admin.getJson("/v1/tokens").findValuesAsText("name")).doesNotContain("exchange");
+    void refusesRevokedTokenOnReplicaWithOriginalSecrets() throws IOException {
+        revokeToken("read-only", 200);
+        var tokens = new NodeTokens();
+        var replica = new ReplicaTokens(copySecrets("wallet-1"), tokens);
+        assertThat(isAccepted(tokens, readInitialSecret(Scope.READ_ONLY))).isFalse();
+
+        replica.setLedgerTokens(gatewayTokens.getTable());
+        syncReplica(replica);
+
+        assertThat(isAccepted(tokens, readInitialSecret(Scope.READ_ONLY))).isFalse();
+        assertThat(isAccepted(tokens, readInitialSecret(Scope.ADMIN))).isTrue();
     }
 
-    private void startNode(String name) throws IOException {
+    @Test
+    void ignoresDelayedAndDuplicatedWrites() {
+        TokenTable initialTokens = gatewayTokens.getTable();
+        revokeToken("bid", 200);
+        wallet.applyCommand(new AdminCommand.AddToken(initialTokens.entries().getFirst()));
+        wallet.applyCommand(new AdminCommand.InitializeTokens(initialTokens));
+        wallet.applyCommand(new AdminCommand.MergeTokens(initialTokens));
+        assertThat(listNames()).doesNotContain("bid");
+
+        addToken("name=bid&scope=bid", 201);
+        wallet.applyCommand(new AdminCommand.MergeTokens(TokenTable.of(List.of(), initialTokens.listDigests("bid"))));
+        assertThat(listNames()).contains("bid");
+    }
+
+    @Test
+    void refusesCallerWhoseRevocationArrivesWithTheReadBarrier() {
+        wallet.applyCommand(new AdminCommand.MergeTokens(
+                TokenTable.of(List.of(), gatewayTokens.getTable().listDigests("admin"))));
+
+        addToken("name=other&scope=admin", 401);
+    }
+
+    @Test
+    void acceptsNewFileTokenWithoutQuorum() throws IOException {
+        var tokens = new NodeTokens();
+        TokenFile file = copySecrets("wallet-1");
+        var replica = new ReplicaTokens(file, tokens);
+
+        Token token = file.addToken("repair", Scope.ADMIN);
+        replica.readFile();
+
+        assertThat(isAccepted(tokens, token.secret())).isTrue();
+        assertThat(isAccepted(tokens, readInitialSecret(Scope.ADMIN))).isFalse();
+    }
+
+    @Test
+    void commitsEditsOfStoppedReplicaButNotItsOutdatedTokens() throws IOException {
+        TokenFile file = copySecrets("wallet-1");
+        Files.writeString(
+                directory.resolve("wallet-1/tokens"), "outdated bid 0123456789abcdef\n", StandardOpenOption.APPEND);
+        file.addToken("exchange", Scope.BID);
+        file.revokeToken("bid");
+
+        syncReplica(new ReplicaTokens(file, new NodeTokens()));
+
+        assertThat(listNames()).containsExactly("read-only", "admin", "exchange");
+    }
+
+    @Test
+    void revokesDeletedLineButNotTokenThatCopiedFileNeverHad() throws IOException {
+        addToken("name=exchange&scope=bid", 201);
+        syncReplica(replicaTokens);
+
+        Files.writeString(
+                directory.resolve("wallet-0/tokens"),
+                Files.readString(directory.resolve("tokens")).replaceAll("bid bid .*", ""));
+        syncReplica(replicaTokens);
+
+        assertThat(listNames()).containsExactly("read-only", "admin", "exchange");
+    }
+
+    @Test
+    void keepsRotationAfterRestoreOfOlderBackup() throws IOException {
+        LedgerSnapshot backup = wallet.readLedger(Ledger::captureSnapshot).join();
+        addToken("name=exchange&scope=bid", 201);
+        revokeToken("bid", 200);
+
+        wallet.restoreSnapshot(PendingRestore.prepareSnapshot(backup, wallet.epochMillis));
+        syncReplica(new ReplicaTokens(new TokenFile(directory.resolve("wallet-0")), new NodeTokens()));
+
+        assertThat(listNames()).containsExactly("read-only", "admin", "exchange");
+    }
+
+    private static boolean isAccepted(NodeTokens tokens, String secret) {
+        return tokens.getStore().authenticate("Bearer " + secret) != null;
+    }
+
+    private List<String> listNames() {
+        return admin.getJson("/v1/tokens").findValuesAsText("name");
+    }
+
+    private void syncReplica(ReplicaTokens replica) throws IOException {
+        replica.readFile();
+        replica.commitEdits(new LedgerClient(wallet));
+    }
+
+    private TokenFile copySecrets(String name) throws IOException {
         Path secretsDirectory = Files.createDirectory(directory.resolve(name));
         for (String fileName : List.of("ca.pem", "tokens")) {
             Files.copy(directory.resolve(fileName), secretsDirectory.resolve(fileName));
         }
-        stores.add(TokenStore.open(secretsDirectory));
-        var service = new TokenService(secretsDirectory, stores.getLast());
-        int port = transport
-                .listen(new Address("127.0.0.1", 0), Map.of(TokenService.SERVICE, () -> service))
-                .getPort();
+        return new TokenFile(secretsDirectory);
+    }
+
+    private ServerSocket startNode(String name, NodeTokens tokens) throws IOException {
+        stores.add(tokens.getStore());
+        ServerSocket socket = transport.listen(
+                new Address("127.0.0.1", 0), Map.of(TokenService.SERVICE, () -> new TokenService(tokens)));
         wallet.applyCommand(new AdminCommand.RegisterNode(
-                new NodeInfo(NodeInfo.Role.GATEWAY, name, 1, name, "", "127.0.0.1:" + port, "")));
+                new NodeInfo(NodeInfo.Role.GATEWAY, name, 1, name, "", "127.0.0.1:" + socket.getPort(), "")));
+        return socket;
     }
 
     private String readInitialSecret(Scope scope) throws IOException {

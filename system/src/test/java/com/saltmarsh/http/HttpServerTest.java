@@ -31,7 +31,7 @@ class HttpServerTest {
     @BeforeEach
     void startServer() throws Exception {
         SecretsDirectory.initialize(directory);
-        tokens = TokenStore.open(directory);
+        tokens = new TokenStore(new TokenFile(directory).readTokens());
         Router router = new Router()
                 .addRoute(
                         "POST",
@@ -66,7 +66,6 @@ class HttpServerTest {
     @AfterEach
     void stopServer() throws Exception {
         client.close();
-        tokens.close();
         group.shutdownGracefully();
     }
 

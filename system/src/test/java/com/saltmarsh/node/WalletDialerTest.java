@@ -42,8 +42,8 @@ class WalletDialerTest {
                         new NodeInfo(NodeInfo.Role.WALLET, "leader", 1, "a", "", leaderAddress.toString(), "")));
         Address followerAddress = serveReplica(transport, follower, new CompletableFuture<>());
 
-        var context =
-                new NodeContext(loop, transport, List.of(followerAddress), new PrometheusRegistry(), (_, _) -> {});
+        var context = new NodeContext(
+                loop, transport, List.of(followerAddress), new PrometheusRegistry(), (_, _) -> {}, _ -> {});
         try (var bidder = new BidderNode(
                 context, new NodeInfo(NodeInfo.Role.BIDDER, "bidder", 1, "b", "", "", ""), Timeouts.DEFAULT)) {
             bidder.joinCluster();

@@ -85,7 +85,8 @@ public final class BidderProcesses {
             throws IOException, InterruptedException {
         EventLoop loop = EventLoops.createLoop("crash-report");
         var transport = new Transport(loop, ClusterTls.load(options.getSecretsDirectory()));
-        var context = new NodeContext(loop, transport, walletAddresses, new PrometheusRegistry(), (_, _) -> {});
+        var context =
+                new NodeContext(loop, transport, walletAddresses, new PrometheusRegistry(), (_, _) -> {}, _ -> {});
         var reporter = new CrashReporter(incarnations);
         var driver = new ProtocolDriver(loop, reporter);
         try (var dialer = WalletDialer.create(context, driver)) {

@@ -16,8 +16,8 @@ public interface BidHandler {
         exchange.sendNoBid(NoBidReason.TIMEOUT);
     }
 
-    /** Answers a request whose incomplete body was discarded to free memory. */
-    default void onBodyEviction(BidExchange exchange) {
-        exchange.sendNoBid(NoBidReason.OVERLOAD);
+    /** Answers a request that the server cannot take. */
+    default void onNoBid(BidExchange exchange, NoBidReason reason) {
+        exchange.sendNoBid(reason);
     }
 }

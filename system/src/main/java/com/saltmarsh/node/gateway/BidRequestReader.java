@@ -3,8 +3,10 @@ package com.saltmarsh.node.gateway;
 import com.saltmarsh.http.HealthEndpoints;
 import com.saltmarsh.http.RequestTarget;
 import com.saltmarsh.node.gateway.BidExchange.Persistence;
+import com.saltmarsh.protocol.model.NoBidReason;
 import com.saltmarsh.security.Scope;
 import com.saltmarsh.security.Token;
+import com.saltmarsh.security.TokenStore;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
@@ -148,6 +150,9 @@ final class BidRequestReader extends ChannelInboundHandlerAdapter implements Bod
     }
 
     private void requireToken(HttpRequest request, Scope scope, String description) throws RequestRefusal {
+        if (!server.tokens.isLoaded()) {
+            throw new RequestRefusal(scope == Scope.BID ? 204 : 503, TokenStore.NOT_LOADED_ERROR);
+        }
         Token token = server.tokens.authenticate(request.headers().get(HttpHeaderNames.AUTHORIZATION));
         if (token == null || !token.scope().includes(scope)) {
             throw new RequestRefusal(401, "header Authorization must be 'Bearer TOKEN' with " + description);
@@ -216,12 +221,16 @@ final class BidRequestReader extends ChannelInboundHandlerAdapter implements Bod
 
     @Override
     public void evictBody() {
-        server.handler.onBodyEviction(takeIncompleteExchange());
+        server.handler.onNoBid(takeIncompleteExchange(), NoBidReason.OVERLOAD);
     }
 
     private void refuseRequest(int status, String error) {
-        server.handler.onRefusal(status);
-        takeIncompleteExchange().sendError(status, error);
+        if (status == 204) {
+            server.handler.onNoBid(takeIncompleteExchange(), NoBidReason.UNAVAILABLE);
+        } else {
+            server.handler.onRefusal(status);
+            takeIncompleteExchange().sendError(status, error);
+        }
     }
 
     /** Any rest of the request's body is discarded as it arrives. */

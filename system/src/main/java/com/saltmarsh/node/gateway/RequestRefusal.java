@@ -1,6 +1,6 @@
 package com.saltmarsh.node.gateway;
 
-/** Ends a request before it reaches the auction. */
+/** Ends a request before it reaches the auction. Status 204 stands for an {@code unavailable} no-bid. */
 final class RequestRefusal extends Exception {
     final int status;
     final String error;

@@ -13,6 +13,7 @@ import com.saltmarsh.protocol.ledger.LeaderCommand;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.LedgerSnapshot;
 import com.saltmarsh.protocol.message.Message;
+import com.saltmarsh.protocol.model.TokenTable;
 import com.saltmarsh.protocol.wallet.ReplicatedLog;
 import com.saltmarsh.protocol.wallet.WalletReplica;
 import com.saltmarsh.raft.RaftConfig;
@@ -49,14 +50,21 @@ final class ReplicatedWallet implements WalletAccess {
     private final Map<Long, CompletableFuture<CommandResult>> pendingProposals = new ConcurrentHashMap<>();
     private final AtomicLong lastQuorumMillis = new AtomicLong();
     private final Clock clock;
+    private final Consumer<TokenTable> tokenListener;
     private final WalletReplica replica;
     private final RaftLog log;
     private final ProtocolDriver driver;
     private final WalletMetrics metrics;
 
     ReplicatedWallet(
-            RaftConfig config, RaftTransport transport, Timeouts timeouts, Clock clock, PrometheusRegistry registry) {
+            RaftConfig config,
+            RaftTransport transport,
+            Timeouts timeouts,
+            Clock clock,
+            PrometheusRegistry registry,
+            Consumer<TokenTable> tokenListener) {
         this.clock = clock;
+        this.tokenListener = tokenListener;
         replica = new WalletReplica(timeouts, clock, new CommandLog(), new EventRecorder(registry));
         driver = new ProtocolDriver(loop, replica);
         log = new RaftLog(config, transport, new LedgerStateMachine(), driver, Halt::halt);
@@ -178,6 +186,7 @@ final class ReplicatedWallet implements WalletAccess {
         @Override
         public void applyEntry(long index, long term, LogEntry entry) {
             CommandResult result = replica.applyCommand(index, term, entry.formatVersion(), entry.command());
+            tokenListener.accept(replica.getLedger().getTokens());
             CompletableFuture<CommandResult> proposal = pendingProposals.get(entry.proposalId());
             if (proposal != null) {
                 proposal.complete(result);
@@ -211,6 +220,7 @@ final class ReplicatedWallet implements WalletAccess {
         @Override
         public void restoreSnapshot(LedgerSnapshot snapshot) {
             replica.restoreSnapshot(snapshot);
+            tokenListener.accept(replica.getLedger().getTokens());
         }
     }
 }

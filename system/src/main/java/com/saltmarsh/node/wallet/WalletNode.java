@@ -4,6 +4,7 @@ import com.saltmarsh.admin.AdminApi;
 import com.saltmarsh.admin.ReceiptApi;
 import com.saltmarsh.admin.ReplicaAdministrator;
 import com.saltmarsh.admin.ReplicaApi;
+import com.saltmarsh.admin.ReplicaTokens;
 import com.saltmarsh.admin.TokenApi;
 import com.saltmarsh.admin.TokenService;
 import com.saltmarsh.http.HealthEndpoints;
@@ -28,6 +29,7 @@ import com.saltmarsh.raft.RaftTransport;
 import com.saltmarsh.raft.RaftWarmUp;
 import com.saltmarsh.receipt.ReceiptNode;
 import com.saltmarsh.receipt.finance.WalletBackup;
+import com.saltmarsh.security.TokenFile;
 import com.saltmarsh.transport.Address;
 import com.saltmarsh.transport.EventLoops;
 import com.saltmarsh.transport.Transport;
@@ -73,8 +75,10 @@ public final class WalletNode {
             throws IOException, InterruptedException {
         NodeOptions options = process.getOptions();
         var clock = new SystemClock();
+        var tokens = new ReplicaTokens(new TokenFile(options.getSecretsDirectory()), process.getNodeTokens());
         var raftTransport = new RaftTransport(process.getTls());
-        var wallet = new ReplicatedWallet(raftConfig, raftTransport, timeouts, clock, process.getRegistry());
+        var wallet = new ReplicatedWallet(
+                raftConfig, raftTransport, timeouts, clock, process.getRegistry(), tokens::setLedgerTokens);
         var receipts = ReceiptNode.open(options.getDataDirectory(), process.getTls(), process.getRegistry());
         var node = new WalletNode(wallet, receipts);
 
@@ -84,7 +88,7 @@ public final class WalletNode {
                         peerAddress.host(), Address.parse(raftConfig.address()).port()));
         int peerThreadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 3, 1, 4);
         var transport = new Transport(EventLoops.createLowLatencyGroup("peer-io", peerThreadCount), process.getTls());
-        var tokenService = new TokenService(options.getSecretsDirectory(), process.getTokens());
+        var tokenService = new TokenService(process.getNodeTokens());
         transport.listen(
                 peerAddress,
                 Map.of(
@@ -95,11 +99,13 @@ public final class WalletNode {
                         TokenService.SERVICE,
                         () -> tokenService));
 
+        tokens.startSyncing(wallet);
         var router = new Router();
-        new HealthEndpoints(process.getRegistry(), node::isReady).addRoutes(router);
+        new HealthEndpoints(process.getRegistry(), () -> process.getTokens().isLoaded() && node.isReady())
+                .addRoutes(router);
         new AdminApi(wallet, clock, timeouts).addRoutes(router);
         new ReceiptApi(wallet, clock, receipts::createClients).addRoutes(router);
-        new TokenApi(wallet, transport).addRoutes(router);
+        new TokenApi(wallet, transport, tokens).addRoutes(router);
         new ReplicaApi(new ReplicaAdministrator(raftTransport, raftConfig.replicas())).addRoutes(router);
         HttpServer.start(EventLoops.createGroup("http", 1), process.getHttpBinding(), router, process.getTokens());
 

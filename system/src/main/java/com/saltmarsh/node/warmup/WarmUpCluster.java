@@ -83,7 +83,7 @@ final class WarmUpCluster implements AutoCloseable {
     /** Returns a context whose metrics and events reach no operator. */
     NodeContext createContext() {
         return new NodeContext(
-                nodeContext.loop(), transport, List.of(peerAddress), new PrometheusRegistry(), (_, _) -> {});
+                nodeContext.loop(), transport, List.of(peerAddress), new PrometheusRegistry(), (_, _) -> {}, _ -> {});
     }
 
     @Override

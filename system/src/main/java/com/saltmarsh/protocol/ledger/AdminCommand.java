@@ -5,6 +5,7 @@ import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.CampaignDefinition;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.Receipt;
+import com.saltmarsh.protocol.model.TokenTable;
 import com.saltmarsh.wire.Since;
 import com.saltmarsh.wire.WireReader;
 import com.saltmarsh.wire.WireWriter;
@@ -70,6 +71,15 @@ public sealed interface AdminCommand extends Command {
 
     /** Publishes the addresses of a wallet replica. */
     record RegisterNode(NodeInfo node) implements AdminCommand {}
+
+    /** Sets the tokens of a ledger that never had any, and otherwise has no effect. */
+    record InitializeTokens(TokenTable tokens) implements AdminCommand {}
+
+    /** Adds a token whose name is unused. */
+    record AddToken(TokenTable.Entry token) implements AdminCommand {}
+
+    /** See {@link TokenTable#mergeTable}. */
+    record MergeTokens(TokenTable changes) implements AdminCommand {}
 
     /** Forgets a wallet replica or gateway that will not return. */
     record RemoveNode(String name) implements AdminCommand {}

@@ -25,7 +25,10 @@ public final class CommandCodec {
             AdminCommand.RemoveNode.class,
             AdminCommand.PruneReceipts.class,
             AdminCommand.FinishRestore.class,
-            AdminCommand.Conditional.class));
+            AdminCommand.Conditional.class,
+            AdminCommand.InitializeTokens.class,
+            AdminCommand.AddToken.class,
+            AdminCommand.MergeTokens.class));
 
     private CommandCodec() {}
 }

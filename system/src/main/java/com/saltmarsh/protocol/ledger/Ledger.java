@@ -10,6 +10,7 @@ import com.saltmarsh.protocol.model.LeaseState;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.PagedList;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
+import com.saltmarsh.protocol.model.TokenTable;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -31,6 +32,7 @@ public final class Ledger {
     private final Map<String, NodeInfo> nodes = new TreeMap<>();
     private final ReportRules reportRules;
     private final RecoveryRules recoveryRules;
+    private final TokenRules tokenRules;
     private final PruneRules pruneRules;
     private final RestoreRules restoreRules;
     private long appliedIndex;
@@ -50,6 +52,7 @@ public final class Ledger {
         leases = new LeaseTable(snapshot.leases(), escrow, listener);
         reportRules = new ReportRules(campaigns, leases, escrow);
         recoveryRules = new RecoveryRules(leases, escrow, listener);
+        tokenRules = new TokenRules(snapshot.tokens());
         pruneRules = new PruneRules(snapshot.prunedReceipts(), recoveredReceipts);
         restoreRules = new RestoreRules(snapshot.pendingRestore(), campaigns, leases, escrow);
         snapshot.nodes().forEach(node -> nodes.put(node.name(), node));
@@ -97,6 +100,9 @@ public final class Ledger {
                         List.of(LeaseState.IN_DOUBT),
                         lease -> recoveryRules.writeOffLease(lease, campaigns.size()));
             case AdminCommand.ConfirmLog(long leaseId) -> applyToLease(leaseId, RECOVERING, recoveryRules::confirmLog);
+            case AdminCommand.InitializeTokens(var tokens) -> tokenRules.initializeTokens(tokens);
+            case AdminCommand.AddToken(var token) -> tokenRules.addToken(token);
+            case AdminCommand.MergeTokens(var changes) -> tokenRules.mergeTokens(changes);
             case AdminCommand.RegisterNode(var node) -> {
                 nodes.put(node.name(), node);
                 yield new Applied();
@@ -161,6 +167,10 @@ public final class Ledger {
         return Collections.unmodifiableList(recoveredReceipts);
     }
 
+    public TokenTable getTokens() {
+        return tokenRules.getTokens();
+    }
+
     public PrunedReceipts getPrunedReceipts() {
         return pruneRules.getPrunedReceipts();
     }
@@ -213,6 +223,7 @@ public final class Ledger {
                 PagedList.copyOf(recoveredReceipts),
                 List.copyOf(nodes.values()),
                 getPrunedReceipts(),
-                getPendingRestore());
+                getPendingRestore(),
+                getTokens());
     }
 }

@@ -10,6 +10,7 @@ import com.saltmarsh.protocol.model.LongColumn;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
+import com.saltmarsh.protocol.model.TokenTable;
 import com.saltmarsh.wire.Codec;
 import com.saltmarsh.wire.Codecs;
 import com.saltmarsh.wire.Since;
@@ -24,7 +25,8 @@ public record LedgerSnapshot(
         List<RecoveredReceipt> recoveredReceipts,
         List<NodeInfo> nodes,
         PrunedReceipts prunedReceipts,
-        PendingRestore pendingRestore) {
+        PendingRestore pendingRestore,
+        @Since(2) TokenTable tokens) {
     /** The version of the stored forms of the ledger: its snapshots, commands and backups. */
     public static final int FORMAT_VERSION = 2;
 
@@ -70,6 +72,7 @@ public record LedgerSnapshot(
                 List.of(),
                 List.of(),
                 PrunedReceipts.createEmpty(),
-                PendingRestore.NONE);
+                PendingRestore.NONE,
+                TokenTable.EMPTY);
     }
 }

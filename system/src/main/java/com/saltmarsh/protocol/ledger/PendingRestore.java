@@ -44,7 +44,8 @@ public record PendingRestore(long asOfMillis, long lastId, List<LedgerSnapshot.L
                         .filter(node -> node.role() == NodeInfo.Role.GATEWAY)
                         .toList(),
                 backup.prunedReceipts(),
-                new PendingRestore(asOfMillis, leases.lastId(), leases.leases()));
+                new PendingRestore(asOfMillis, leases.lastId(), leases.leases()),
+                backup.tokens());
     }
 
     public boolean isPending() {

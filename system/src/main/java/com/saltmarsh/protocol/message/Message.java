@@ -3,6 +3,7 @@ package com.saltmarsh.protocol.message;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import com.saltmarsh.protocol.model.CatalogEntry;
+import com.saltmarsh.protocol.model.TokenTable;
 import com.saltmarsh.wire.Codec;
 import com.saltmarsh.wire.Codecs;
 import com.saltmarsh.wire.WireFormatException;
@@ -19,12 +20,16 @@ public sealed interface Message
                 BidderMessage,
                 Message.LeaderAnnouncement,
                 Message.ReplicaList,
+                Message.TokenList,
                 Message.ReplicaProbe,
                 Message.ProbeReply,
                 Message.CatalogRequest,
                 Message.CatalogDelta {
     /** Wallet leader to every gateway and bidder, after an election and on each new connection. */
     record LeaderAnnouncement(long term, long commitIndex) implements Message {}
+
+    /** Wallet leader to every gateway and bidder, before its {@link LeaderAnnouncement} and on a change. */
+    record TokenList(TokenTable tokens) implements Message {}
 
     /** Any replica to every gateway and bidder, on connection and on a change. A node connects to all replicas. */
     record ReplicaList(List<String> peerAddresses) implements Message {}

@@ -15,6 +15,7 @@ import com.saltmarsh.protocol.message.CellMessage.SampleReply;
 import com.saltmarsh.protocol.message.CellMessage.SampleRequest;
 import com.saltmarsh.protocol.message.Message;
 import com.saltmarsh.protocol.model.NodeInfo;
+import com.saltmarsh.protocol.model.TokenTable;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -68,7 +69,11 @@ public final class WalletReplica implements ProtocolNode {
     }
 
     public CommandResult applyCommand(long index, long term, int formatVersion, Command entry) {
+        TokenTable oldTokens = ledger.getTokens();
         CommandResult result = ledger.applyCommand(index, term, formatVersion, entry);
+        if (leader != null && !oldTokens.equals(ledger.getTokens())) {
+            connections.forEach(this::sendTokens);
+        }
         Command command = entry.unwrapCommand();
         if (leader != null) {
             leader.onApplied(term, command, result);
@@ -82,6 +87,7 @@ public final class WalletReplica implements ProtocolNode {
     /** Starts leading. Every entry of earlier terms must have been applied. */
     public void onLeaderStart(long term) {
         leader = new WalletLeader(ledger, new CommandPipeline(term, log, clock), timeouts, clock, listener);
+        connections.forEach(this::sendTokens);
         connections.forEach(leader::onConnected);
     }
 
@@ -93,6 +99,7 @@ public final class WalletReplica implements ProtocolNode {
         connections.add(connection);
         sendReplicaList(connection);
         if (leader != null) {
+            sendTokens(connection);
             leader.onConnected(connection);
         }
     }
@@ -137,6 +144,13 @@ public final class WalletReplica implements ProtocolNode {
             sample.callback().accept(sample.bodies());
         }
         return leader != null ? leader.poll() : ticker.getNanosUntilTick();
+    }
+
+    /** Tokens precede the leader's other messages, so a node never renews its lease with outdated ones. */
+    private void sendTokens(Connection connection) {
+        if (!ledger.getTokens().equals(TokenTable.EMPTY)) {
+            connection.send(new Message.TokenList(ledger.getTokens()));
+        }
     }
 
     private void sendReplicaList(Connection connection) {

@@ -31,7 +31,12 @@ class WarmUpClusterTest {
         SecretsDirectory.initialize(secrets);
         var loop = EventLoops.createLoop("test");
         var nodeContext = new NodeContext(
-                loop, new Transport(loop, ClusterTls.load(secrets)), List.of(), new PrometheusRegistry(), (_, _) -> {});
+                loop,
+                new Transport(loop, ClusterTls.load(secrets)),
+                List.of(),
+                new PrometheusRegistry(),
+                (_, _) -> {},
+                _ -> {});
         var binding = new HttpBinding(
                 WarmUpCluster.ANY_LOOPBACK_PORT,
                 isHttps

@@ -1,0 +1,35 @@
+package com.saltmarsh.admin;
+
+import com.saltmarsh.protocol.model.TokenTable;
+import com.saltmarsh.security.Scope;
+import com.saltmarsh.security.TokenStore;
+import java.util.stream.Collectors;
+
+/** The token table that a node applies to its HTTP port. Thread-safe. */
+public final class NodeTokens {
+    private final TokenStore store = new TokenStore();
+    private TokenTable table = TokenTable.EMPTY;
+
+    public TokenStore getStore() {
+        return store;
+    }
+
+    /** Merges a leader's table, so that a late message of a deposed leader undoes nothing. */
+    public synchronized void mergeTokens(TokenTable leaderTable) {
+        setTokens(table.mergeTable(leaderTable), true);
+    }
+
+    synchronized TokenTable getTable() {
+        return table;
+    }
+
+    synchronized void setTokens(TokenTable newTable, boolean isLoaded) {
+        table = newTable;
+        store.setTokens(
+                table.entries().stream()
+                        .collect(Collectors.toMap(
+                                TokenTable.Entry::digest,
+                                entry -> new TokenStore.Identity(entry.name(), Scope.parse(entry.scope())))),
+                isLoaded);
+    }
+}
