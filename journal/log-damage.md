@@ -25,6 +25,12 @@ A copy cannot show that the original was no longer, so a closed log now ends wit
 restart was rejected: on a disk that was rolled back it would certify a short log. A backup also cannot know that a
 gateway was removed later, so the leader gives every store the list of gateways.
 
+## Quorum receipts
+
+The ledger dropped a pending receipt when it was reported, which could be before the backup had it. Delaying reports
+until then would turn up to 40 ms of invoiced bids into presumed ones at each fence. Reports instead list void offers
+and the backup's lag, and a fence stores the sent receipts that remain.
+
 ## Bid ids
 
 Old receipts must keep ids such as `2-10`. A boundary stream id in the ledger is lost by restoring an old backup.

@@ -5,6 +5,7 @@ import com.saltmarsh.protocol.ledger.ClosedStream;
 import com.saltmarsh.protocol.ledger.LeaseTable;
 import com.saltmarsh.protocol.message.Message;
 import com.saltmarsh.protocol.message.StreamMessage.StreamHello;
+import com.saltmarsh.protocol.model.LeaseTerms.Durability;
 import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;
 import com.saltmarsh.simulator.cluster.CheckFailure;
@@ -94,9 +95,11 @@ public final class ReceiptChecker implements ClusterObserver {
     }
 
     private boolean wereBothCopiesDestroyed(SentBid bid) {
+        // Under quorum durability the ledger, not the bidder, holds the second copy until the backup does.
+        boolean isBidderCopyLost = cluster.getConfig().durability() == Durability.LOCAL
+                && crashedProcesses.contains(biddersByStreamId.get(bid.receipt().streamId()));
         return bid.gateway().getDisk().hasLostRecords(bid.leaseId())
-                && (crashedProcesses.contains(
-                                biddersByStreamId.get(bid.receipt().streamId()))
+                && (isBidderCopyLost
                         || cluster.listNodes().stream()
                                 .anyMatch(node -> !node.equals(bid.gateway())
                                         && node.getDisk().hasLostRecords(bid.leaseId())));

@@ -25,5 +25,7 @@ enum Fault {
     /** The node restarts from a copy of its files, which may be old. */
     RESTORED_DISK,
     /** The node restarts with its original files, from which synced writes are missing. */
-    TRUNCATED_DISK
+    TRUNCATED_DISK,
+    /** The node restarts with a flipped bit in the last block of its log. */
+    DAMAGED_DISK
 }

@@ -103,7 +103,8 @@ final class FaultInjector {
             case FAILED_DISK -> {
                 if (process instanceof GatewayProcess gateway) {
                     gateway.failLog();
-                    scheduleRepair(duration, () -> restartProcess(process));
+                    scheduleRepair(
+                            duration, random.nextBoolean() ? gateway::repairDisk : () -> restartProcess(process));
                 }
             }
             case EMPTY_DISK -> cutPower(node, duration, () -> disk.restoreImage(SimulatedDisk.Image.EMPTY));
@@ -111,6 +112,11 @@ final class FaultInjector {
                 SimulatedDisk.Image oldImage = disk.captureImage();
                 scheduleRepair(pickDelay(), () -> cutPower(node, duration, () -> restoreDisk(node, oldImage)));
             }
+            case DAMAGED_DISK ->
+                cutPower(
+                        node,
+                        duration,
+                        () -> listLeases(node).forEach(lease -> disk.damageLastBlock(lease.getId(), random)));
             case TRUNCATED_DISK -> cutPower(node, duration, () -> truncateLogs(node));
         }
     }

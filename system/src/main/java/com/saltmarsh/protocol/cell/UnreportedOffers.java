@@ -24,6 +24,7 @@ final class UnreportedOffers {
     // The spend of the unreported offers below summedSequence. Summing early spares a collection from copying them.
     private Amounts sliceSpend = new Amounts();
     private Amounts grantSpend = new Amounts();
+    private final List<Long> voidSequences = new ArrayList<>();
     private long summedSequence;
     private long summedPosition;
 
@@ -65,7 +66,7 @@ final class UnreportedOffers {
     }
 
     /** Removes the longest reportable prefix, and returns its spend. */
-    StreamRange takeRange(boolean streamEnded) {
+    StreamRange takeRange(boolean streamEnded, boolean quorumDurability) {
         sumReplicatedOffers();
         List<Receipt> unsyncedBids = new ArrayList<>();
         // A stalled disk must not hide sent bids from spend reports. Their receipts are synced already.
@@ -77,12 +78,26 @@ final class UnreportedOffers {
         }
         boolean closed = streamEnded && offers.isEmpty() && summedPosition <= log.getBackedUpPosition();
         var range = new StreamRange(
-                streamId, reportedSequence, summedSequence, sliceSpend, grantSpend, unsyncedBids, closed);
+                streamId,
+                reportedSequence,
+                summedSequence,
+                sliceSpend,
+                grantSpend,
+                unsyncedBids,
+                closed,
+                quorumDurability ? summedSequence - findReplicatedSequence() : 0,
+                quorumDurability ? List.copyOf(voidSequences) : List.of());
+        voidSequences.clear();
         reportedSequence = summedSequence;
         reportedPosition = summedPosition;
         sliceSpend = new Amounts();
         grantSpend = new Amounts();
         return range;
+    }
+
+    /** Returns a sequence below which the backup has every receipt and outcome. */
+    private long findReplicatedSequence() {
+        return summedPosition <= log.getBackedUpPosition() ? summedSequence : advanceReleasedSequence();
     }
 
     private void sumReplicatedOffers() {
@@ -111,6 +126,8 @@ final class UnreportedOffers {
         if (funding != null) {
             (funding.source() == FundingSource.ON_DEMAND ? grantSpend : sliceSpend)
                     .addMerged(funding.account().campaignIndex, funding.priceMicros());
+        } else if (pending.receiptPosition != 0) {
+            voidSequences.add(pending.offer.sequence());
         }
         return pending;
     }

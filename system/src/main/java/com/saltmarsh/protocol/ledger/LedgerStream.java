@@ -13,7 +13,7 @@ public final class LedgerStream {
     final NodeInfo bidder;
     /** The on-demand grants of unreported offers. */
     final GrantQueue grants;
-    /** Under quorum durability, the receipts of unreported offers, by sequence. */
+    /** Under quorum durability, the receipts of unreported offers and of sent bids without a backup, by sequence. */
     final NavigableMap<Long, Receipt> pendingReceipts = new TreeMap<>();
     /** Every offer below it is charged or void. */
     long reportedSequence;

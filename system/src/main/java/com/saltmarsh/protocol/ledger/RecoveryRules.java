@@ -36,6 +36,11 @@ final class RecoveryRules {
         if (lease.terms.durability() == LeaseTerms.Durability.QUORUM) {
             for (LedgerStream stream : lease.streams.values()) {
                 stream.pendingReceipts
+                        .headMap(stream.reportedSequence)
+                        .values()
+                        .forEach(receipt -> escrow.storeReceipt(new RecoveredReceipt(Kind.CONFIRMED, receipt)));
+                stream.pendingReceipts
+                        .tailMap(stream.reportedSequence)
                         .values()
                         .forEach(
                                 receipt -> escrow.chargeRecovered(lease, new RecoveredReceipt(Kind.PRESUMED, receipt)));

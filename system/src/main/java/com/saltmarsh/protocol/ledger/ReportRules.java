@@ -74,7 +74,10 @@ final class ReportRules {
                     .formatted(stream.id, range.fromSequence(), stream.reportedSequence));
         }
         stream.reportedSequence = range.toSequence();
-        stream.pendingReceipts.headMap(range.toSequence()).clear();
+        stream.pendingReceipts
+                .headMap(range.toSequence() - range.unreplicatedCount())
+                .clear();
+        range.voidSequences().forEach(stream.pendingReceipts::remove);
         range.unsyncedBids().forEach(receipt -> escrow.storeReceipt(new RecoveredReceipt(Kind.CONFIRMED, receipt)));
         if (lease.isOpen()) {
             stream.grants

@@ -90,7 +90,7 @@ final class FailureDetector {
             if (successor.connection != null
                     && !successor.backupStores.isEmpty()
                     && candidate.name().equals(gateway.name())
-                    && candidate.incarnation() != gateway.incarnation()) {
+                    && successor.leaseId != lease.getId()) {
                 successor.send(new LogRequest(lease.getId(), lease.getProgress().replayPosition()));
                 session.nextLogRequestNanos = ticker.getRunningNanos() + LOG_REQUEST_INTERVAL_NANOS;
             }
