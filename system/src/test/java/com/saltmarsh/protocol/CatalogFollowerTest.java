@@ -41,8 +41,20 @@ class CatalogFollowerTest {
                 .containsExactly(new CatalogRequest(1), new CatalogRequest(4));
     }
 
+    @Test
+    void endsAStepAfterOneLargeEntry() {
+        follower.onDelta(source, createDelta(1, 3, 80_000));
+
+        assertThat(follower.applyEntries(16)).isTrue();
+        assertThat(appliedRevisions).containsExactly(1);
+    }
+
     private static CatalogDelta createDelta(int firstRevision, int lastRevision) {
-        var definition = new CampaignDefinition("c", 1, 1, 1, new byte[0], new byte[0]);
+        return createDelta(firstRevision, lastRevision, 0);
+    }
+
+    private static CatalogDelta createDelta(int firstRevision, int lastRevision, int matchingByteCount) {
+        var definition = new CampaignDefinition("c", 1, 1, 1, new byte[matchingByteCount], new byte[0]);
         return new CatalogDelta(IntStream.rangeClosed(firstRevision, lastRevision)
                 .mapToObj(revision -> new CatalogEntry(revision, revision, definition))
                 .toList());
