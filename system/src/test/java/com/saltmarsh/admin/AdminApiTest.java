@@ -340,6 +340,10 @@ class AdminApiTest {
         admin.putCampaign("empty", DOMAIN, 8_999, 9_000).expectStatus(201);
         assertThat(explainCampaign("sale").path("reasons")).isEmpty();
         assertThat(explainCampaign("unmatched").findValuesAsText("code")).containsExactly("no_matching_requests");
+        assertThat(explainCampaign("unmatched").at("/reasons/0/message").asText())
+                .endsWith("In 2, the site or app is not in targeting.domains (domains).");
+        assertThat(explainCampaign("unmatched").at("/sample/exclusions").findValuesAsText("rule"))
+                .containsExactly("domains");
         assertThat(explainCampaign("empty").findValuesAsText("code")).containsExactly("exhausted");
         assertThat(explainCampaign("cheap").findValuesAsText("message"))
                 .containsExactly(

@@ -104,6 +104,9 @@ class ParserDifferentialTest {
                 assertThat(new String(body, UTF_8).getBytes(UTF_8))
                         .as("%s", description)
                         .isNotEqualTo(body);
+            } else if (expectedError.matches(".*surrogate.* in field name.*")) {
+                // RFC 8259 allows the escape of an unpaired surrogate, which Jackson refuses only in a name.
+                assertThat(description).containsIgnoringCase("\\ud");
             } else if (expectedError.contains("malformed JSON") || error.contains("malformed JSON")) {
                 assertThat(List.of(error, expectedError)).as("%s", description).doesNotContain("");
             } else if (!LARGE_EXPONENT.matcher(description).find()) {
