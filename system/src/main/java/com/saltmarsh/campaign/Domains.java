@@ -1,7 +1,6 @@
 package com.saltmarsh.campaign;
 
 import java.net.IDN;
-import java.util.Locale;
 
 /**
  * The form in which the domains of campaigns and requests are compared. The methods accept any text, because exchanges
@@ -36,7 +35,7 @@ public final class Domains {
         if (end > start && text.charAt(end - 1) == '.') {
             end--;
         }
-        return convertToAscii(text.substring(start, end)).toLowerCase(Locale.ROOT);
+        return LetterCase.convertToLowerCase(convertToAscii(text.substring(start, end)));
     }
 
     private static int findAuthorityEnd(String text, int start) {

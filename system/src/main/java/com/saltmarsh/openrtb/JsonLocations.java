@@ -1,5 +1,7 @@
 package com.saltmarsh.openrtb;
 
+import java.util.Arrays;
+
 /** Describes a position in a body by reading it again from the start, so that valid requests track no path or line. */
 final class JsonLocations {
     private static final int IN_OBJECT = -1;
@@ -40,10 +42,21 @@ final class JsonLocations {
             if (elementIndexes[level] != IN_OBJECT) {
                 path.append('[').append(elementIndexes[level]).append(']');
             } else if (name != Spans.EMPTY) {
-                path.append('.').append(Spans.decodeString(body, name));
+                path.append('.').append(decodeName(body, name));
             }
         }
         return path.toString();
+    }
+
+    private static String decodeName(byte[] body, long name) {
+        byte[] text = Arrays.copyOfRange(body, Spans.getStart(name), Spans.getEnd(name) + Words.PADDING_BYTES);
+        try {
+            return Spans.decodeString(
+                    text, Spans.createSpan(0, JsonLexer.decodeInPlace(text, 0, Spans.getLength(name))));
+        } catch (JsonLexer.SyntaxException _) {
+            // A name inside a skipped value may be invalid UTF-8.
+            return "?";
+        }
     }
 
     /** Returns the column of {@code end} in bytes, preceded by its line unless that is the first. */
