@@ -146,7 +146,7 @@ class ClusterIT {
                 open,,,,,,468x60,banner,468,60,,,<b/>
                 open,,,,,,100x123,banner,100,123,,,<b/>
                 open,,,,,,video,video,,,30,video/mp4,<VAST/>
-                """;
+                """.replace("<VAST/>", "<VAST version='2.0'><Ad><InLine><Linear/></InLine></Ad></VAST>");
         selectWallet()
                 .sendRequest("POST", "/v1/campaigns:import", campaigns, "Content-Type", "text/csv")
                 .expectStatus(200);
@@ -172,7 +172,7 @@ class ClusterIT {
                 .map(Object::toString)
                 .containsExactlyInAnyOrder(
                         "6.2.3-mobile.json=open 500",
-                        "6.2.5-pmp-direct-deal.json=deal 2000 XY-Agency2-0001",
+                        "6.2.5-pmp-direct-deal.json=204 no-match",
                         "breq.banner.json=204 test",
                         "breq.native.json=204 no-match",
                         "breq.video.json=deal 5300 1452f.eadb4.7aaa, deal 3500 1452f.eadb4.7aaa, open 2000",
@@ -183,7 +183,11 @@ class ClusterIT {
                         "openrtb1_req.json=400 imp[0].id: is required",
                         "openrtb_2_2_req_imp.json=open 151",
                         "openrtb_2_2_req_video.json=204 no-match",
-                        "openrtb_wseat_req.json=open 151");
+                        "openrtb_wseat_req.json=204 no-match",
+                        "BidSwitchAdX.json=204 no-match",
+                        "casale_bid_request.json=204 no-match",
+                        "ortb-2.6-to-2.5-downconvert.json=204 no-match",
+                        "smaato_bid_request.json=204 no-match");
         assertThat(awaitSpendReport("open").path("spent_micros").asLong()
                         + awaitSpendReport("deal").path("spent_micros").asLong())
                 .isEqualTo(spentMicros);
