@@ -16,8 +16,6 @@ public final class BidRequestParser {
     /** The limit on one {@code durfloors} array, which is searched for each candidate. */
     public static final int MAX_DURATION_FLOORS = 64;
 
-    public static final int MAX_NON_ASCII_DOMAINS = 256;
-
     private final JsonCursor json;
     private final BidRequest request = new BidRequest();
     private final ValueReader values;

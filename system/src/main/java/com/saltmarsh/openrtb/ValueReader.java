@@ -10,7 +10,8 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 final class ValueReader {
     private static final int UNLIMITED = Integer.MAX_VALUE;
     private static final long USD_BYTES = 'u' | ('s' << 8) | ('d' << 16);
-    private static final int MAX_DOMAIN_BYTES = 253;
+    private static final int MAX_NON_ASCII_DOMAINS = 256;
+    private static final int MAX_NON_ASCII_DOMAIN_BYTES = 4096;
 
     interface ElementReader {
         long readElement(ValueReader reader) throws InvalidRequestException;
@@ -19,6 +20,7 @@ final class ValueReader {
     final JsonCursor json;
     private final LongArrayList elements;
     private int nonAsciiDomainCount;
+    private int nonAsciiDomainBytes;
 
     ValueReader(JsonCursor json, LongArrayList elements) {
         this.json = json;
@@ -26,7 +28,7 @@ final class ValueReader {
     }
 
     void resetLimits() {
-        nonAsciiDomainCount = 0;
+        nonAsciiDomainCount = nonAsciiDomainBytes = 0;
     }
 
     /** Reads a number, truncates its fraction, and clamps it to 32 bits. */
@@ -114,14 +116,16 @@ final class ValueReader {
         long domains = readStrings();
         for (int index = Spans.getStart(domains); index < Spans.getEnd(domains); index++) {
             long domain = elements.getLong(index);
-            if (!Words.isAscii(json.getText(), domain)
-                    && (++nonAsciiDomainCount > BidRequestParser.MAX_NON_ASCII_DOMAINS
-                            || Spans.getLength(domain) > MAX_DOMAIN_BYTES)) {
-                throw json.createError(
-                        "",
-                        "exceeds the limit of " + BidRequestParser.MAX_NON_ASCII_DOMAINS + " non-ASCII domains of "
-                                + MAX_DOMAIN_BYTES + " bytes in a request; send them in Punycode");
+            if (!Words.isAscii(json.getText(), domain)) {
+                nonAsciiDomainCount++;
+                nonAsciiDomainBytes += Spans.getLength(domain);
             }
+        }
+        if (nonAsciiDomainCount > MAX_NON_ASCII_DOMAINS || nonAsciiDomainBytes > MAX_NON_ASCII_DOMAIN_BYTES) {
+            throw json.createError(
+                    "",
+                    "exceeds the limit of " + MAX_NON_ASCII_DOMAINS + " non-ASCII domains with "
+                            + MAX_NON_ASCII_DOMAIN_BYTES + " bytes in total; send them in Punycode");
         }
         return domains;
     }

@@ -146,7 +146,9 @@ class ClusterIT {
                 open,,,,,,468x60,banner,468,60,,,<b/>
                 open,,,,,,100x123,banner,100,123,,,<b/>
                 open,,,,,,video,video,,,30,video/mp4,<VAST/>
-                """.replace("<VAST/>", "<VAST version='2.0'><Ad><InLine><Linear/></InLine></Ad></VAST>");
+                """.replace(
+                        "<VAST/>",
+                        "<VAST version='2.0'><Ad><InLine><Creatives><Creative><Linear/></Creative></Creatives></InLine></Ad></VAST>");
         selectWallet()
                 .sendRequest("POST", "/v1/campaigns:import", campaigns, "Content-Type", "text/csv")
                 .expectStatus(200);

@@ -193,6 +193,7 @@ class BidRequestParserTest {
                 createRequest("'imp': [{'video': {'durfloors': [" + "{},".repeat(64) + "{}]}}]"),
                 "imp[0].video.durfloors[64]: exceeds the limit of 64");
         assertRefused(createRequest("'badv': [" + "'é.fr',".repeat(256) + "'é.fr']"), "badv: exceeds the limit of 256");
+        assertRefused(createRequest("'badv': '" + "é".repeat(2049) + "'"), "4096 bytes in total");
     }
 
     @Test
