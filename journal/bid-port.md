@@ -45,4 +45,5 @@ that is incomplete at its deadline cannot get a bid, so it is answered and freed
 would still refuse others for a while, so the limit evicts the oldest body instead of refusing the newest.
 
 The JDK's `GZIPInputStream` recurses once per member, and a body of 13,000 empty members closed the connection without
-a response. It now gets 413 at the 65th.
+a response. It now gets 413 at the 65th. 50,000 empty blocks took 6 ms, and a file name of 250 KB took 12 ms, so the
+input may run only 4 KiB ahead of the output.

@@ -23,6 +23,9 @@ final class RequestBody {
     /** Each member costs time and a stack frame, even if it is empty. */
     private static final int MAX_GZIP_MEMBERS = 64;
 
+    /** File names and empty blocks cost time and yield nothing. */
+    private static final int MAX_GZIP_OVERHEAD_BYTES = 4096;
+
     private final BodyMemory memory;
     private final BodyMemory.Holder holder;
     private @Nullable ByteArrayOutputStream earlierParts;
@@ -85,14 +88,17 @@ final class RequestBody {
     }
 
     private static byte[] decompressBody(byte[] compressed) throws RequestRefusal {
-        try (var input = new BoundedGzipInputStream(compressed)) {
+        var source = new CompressedInput(compressed);
+        try (var input = new BoundedGzipInputStream(source)) {
             byte[] body = input.readNBytes(MAX_BODY_BYTES + 1);
             checkLength(body.length, "decompressed body");
             if (input.memberCount > MAX_GZIP_MEMBERS) {
                 throw new RequestRefusal(413, "the body exceeds the limit of " + MAX_GZIP_MEMBERS + " gzip members");
             }
+            source.checkOverhead();
             return body;
         } catch (IOException _) {
+            source.checkOverhead();
             throw new RequestRefusal(400, "Content-Encoding is gzip, but the body is not complete, valid gzip data");
         }
     }
@@ -103,12 +109,34 @@ final class RequestBody {
         }
     }
 
+    /** Ends early once it is {@link #MAX_GZIP_OVERHEAD_BYTES} ahead of what the output accounts for. */
+    private static final class CompressedInput extends ByteArrayInputStream {
+        CompressedInput(byte[] compressed) {
+            super(compressed, 0, MAX_GZIP_OVERHEAD_BYTES);
+        }
+
+        /** A deflate code has at most 15 bits, so each byte of output accounts for two of input. */
+        void extendForOutput(int byteCount) {
+            count = Math.min(buf.length, Math.min(count + 2 * byteCount, pos + MAX_GZIP_OVERHEAD_BYTES));
+        }
+
+        void checkOverhead() throws RequestRefusal {
+            if (pos == count && count < buf.length) {
+                throw new RequestRefusal(
+                        413,
+                        "the body exceeds the limit of " + MAX_GZIP_OVERHEAD_BYTES + " gzip bytes without content");
+            }
+        }
+    }
+
     /** Ends the input at the first member above {@link #MAX_GZIP_MEMBERS}. */
     private static final class BoundedGzipInputStream extends GZIPInputStream {
+        private final CompressedInput source;
         int memberCount;
 
-        BoundedGzipInputStream(byte[] compressed) throws IOException {
-            super(new ByteArrayInputStream(compressed));
+        BoundedGzipInputStream(CompressedInput source) throws IOException {
+            super(source);
+            this.source = source;
         }
 
         @Override
@@ -117,7 +145,9 @@ final class RequestBody {
             if (length > 0 && inf.getBytesRead() == 0) {
                 memberCount++;
             }
-            return memberCount > MAX_GZIP_MEMBERS ? -1 : super.read(bytes, offset, length);
+            int byteCount = memberCount > MAX_GZIP_MEMBERS ? -1 : super.read(bytes, offset, length);
+            source.extendForOutput(Math.max(0, byteCount));
+            return byteCount;
         }
     }
 }

@@ -20,6 +20,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.zip.GZIPOutputStream;
@@ -78,6 +79,16 @@ class BidServerTest {
     }
 
     @Test
+    void acceptsIncompressibleGzipBody() throws IOException {
+        byte[] bytes = new byte[200_000];
+        new Random(1).nextBytes(bytes);
+        String body = new String(bytes, ISO_8859_1);
+
+        assertThat(client.sendRequest(formatRequest(GZIP, compressText(body))).body())
+                .isEqualTo(body);
+    }
+
+    @Test
     void namesCauseOfEachRefusalAndKeepsConnection() throws IOException {
         String request = formatRequest("", "{}");
         assertRefused(request.replace("bid-secret", "bad-secret"), 401, "Authorization");
@@ -94,6 +105,15 @@ class BidServerTest {
         assertRefused(formatRequest(GZIP, compressText("{}").substring(0, 16)), 400, "valid gzip");
         assertRefused(
                 formatRequest(GZIP, compressText("").repeat(13_000) + compressText("{}")), 413, "64 gzip members");
+        String emptyBlocks = "\0\0\0\377\377".repeat(50_000);
+        assertRefused(
+                formatRequest(
+                        GZIP,
+                        new StringBuilder(compressText("{}"))
+                                .insert(10, emptyBlocks)
+                                .toString()),
+                413,
+                "without content");
         assertThat(auctionCount).hasValue(0);
         assertRefused(formatRequest("", "reject"), 400, "a??Injected: b");
         assertThat(client.sendRequest(request).status()).isEqualTo(200);
