@@ -61,23 +61,33 @@ The cliffs are gone, and the target of 1 µs is still missed. Campaigns that the
 per chunk, and a cold build takes 0.5-0.7 s instead of 0.2-0.3. A blocked chunk costs one step per distinct class, where
 the prototype had a bitmap per category. The prototype's batch prefetch and flat campaign records were not built.
 
-`benchmarks/large-inputs`, one run: a wallet, a gateway, two bidders and the clients on four shared CPUs, at a load
-average of 31-41 on 32 cores. Other callers send 1,000 requests/s with a 100 ms deadline, and all got a bid. A bidder
-stayed at 255-260 MB resident. The 4,000 campaigns had one common list; distinct lists were not measured.
+`benchmarks/large-inputs` gives other callers' p99 in ms, at 1,000 requests/s with a 100 ms deadline. Each column is one
+run on four CPUs. In the pinned runs the wallet, the gateway, the bidders together and the clients have one CPU each. The
+4,000 campaigns have one common list of 5,000 domains, except in the third run.
 
-| window, in order | other callers' p99 ms | steal time |
-|---|---|---|
-| Control; `bcat`; `badv`; `secure` (inconclusive, as the control shows) | 446; 248; 87; 18 | 9.6%; 7.0%; 5.4%; 3.2% |
-| `wseat` blocks 10,000 campaigns | 2.3 | 0.1% |
-| A floor blocks 10,000 campaigns | **10.3** | 0.0% |
-| 100 impressions with 2,000 `badv` | 2.2 | 0.1% |
-| 10,000 campaigns start, then end | 2.1 | 0.0% |
-| Control | 2.7 | 0.2% |
-| 4,000 campaigns with 5,000 domains load, in 23 s | **17.8** | 0.2% |
-| Control | 1.9 | 0.0% |
-| 100 of their prices change | 5.2 | 0.1% |
+| window | unpinned, 2 bidders | pinned, 2 bidders | the same, distinct lists | pinned, 1 bidder |
+|---|---|---|---|---|
+| `control` | 446.1 | 2.1 | 2.3 | 2.1 |
+| `blocked-by-bcat` | 247.7 | 2.1 | 1.9 | 2.0 |
+| `blocked-by-badv` | 86.5 | 1.8 | 1.5 | 1.9 |
+| `blocked-by-secure` | 18.0 | 1.3 | 1.0 | 1.6 |
+| `blocked-by-wseat` | 2.3 | 2.0 | 1.5 | 2.6 |
+| `blocked-by-floor` | 10.3 | 2.0 | 1.7 | 2.3 |
+| `100-imps-2000-badv` | 2.2 | 3.1 | 3.8 | 2.5 |
+| `start-and-end` | 2.1 | 2.4 | 3.9 | 2.5 |
+| `control` | 2.7 | 1.3 | 1.2 | 1.4 |
+| `load-domain-lists` | 17.8 | 12.3 | 15.3 | 6.4 |
+| `control` | 1.9 | 0.9 | 1.1 | 1.2 |
+| `change-100-prices` | 5.2 | 5.3 | 5.1 | 3.1 |
+| Resident MB of a bidder | 255-260 | 256-261 | 255-405 | 256-258 |
+| Load average on 32 cores | 31-41 | 8-13 | 12-17 | 3-5 |
+| Steal time, % | 0-9.6 | 0 | 0 | 0 |
 
-The cause of the two results above 10 ms was not isolated. During the load, the wallet parses the imports on the same CPUs.
+The unpinned run's first four windows had the steal time, and are inconclusive. With two bidders, loading the lists misses
+10 ms. A suspected cause is that the gateway paces deltas only while a request is in flight, so that at a low request rate
+the bidders index at full speed and compete for a CPU.
+
+With the generated workload, a bidder is 256 MB resident at 40,000 campaigns, and 507 MB at 400,000 (one run each).
 
 ## The burst trie of release 0.1.0
 
