@@ -13,5 +13,9 @@ A gateway probes every replica after 100 ms without a reply from the leader. The
 disks cause no transfer. Four answered probes prove contact with a follower in both directions. Each transfer raises the
 number of gateways served, so none is undone.
 
+The first version made one needless transfer in each of seven other scenarios. The three that were examined followed a
+cold start, within 0.4 s of a slow leader's announcement. A leader now
+refuses requests in its first second.
+
 In one run each, the three `partition-leader-from-cells*` scenarios had no failed request. Under quorum durability 911
 failed, at 2,000 requests/s. No cell was fenced. Only gateways are counted, so a leader that is cut off from bidders alone stays.

@@ -1,6 +1,7 @@
 package com.saltmarsh.raft;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,9 @@ public record RaftConfig(
         int electionTimeoutMillis,
         int snapshotIntervalSeconds,
         @Nullable Path runtimeDirectory) {
+
+    /** A new leader refuses requests for the leadership, which may rest on its silence while it applied its log. */
+    public static final Duration MIN_LEADERSHIP_DURATION = Duration.ofSeconds(1);
 
     /** Describes a temporary replica, which needs no restart record. */
     public RaftConfig(

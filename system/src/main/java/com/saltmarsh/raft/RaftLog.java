@@ -51,6 +51,7 @@ public final class RaftLog implements AutoCloseable {
     private final Replica replica;
     private final ReadBarrierBatcher readBarriers = new ReadBarrierBatcher(this::requestReadIndex, RETRY_EXECUTOR);
     private final AtomicInteger restoreCount = new AtomicInteger();
+    private volatile long leaderStartNanos;
     private volatile @Nullable TermAppender appender;
     private volatile @Nullable Leadership leadership;
 
@@ -234,6 +235,12 @@ public final class RaftLog implements AutoCloseable {
         if (current == null || current.term() != request.readLong()) {
             throw RaftRequestException.createNotLeader();
         }
+        if (System.nanoTime() - leaderStartNanos < RaftConfig.MIN_LEADERSHIP_DURATION.toNanos()) {
+            throw new RaftRequestException(
+                    RaftError.EBUSY,
+                    "term=%d started less than %d ms ago"
+                            .formatted(current.term(), RaftConfig.MIN_LEADERSHIP_DURATION.toMillis()));
+        }
         replica.transferLeadership(request.readString());
     }
 
@@ -314,6 +321,7 @@ public final class RaftLog implements AutoCloseable {
                 return false;
             }
             lastLedTerm = term;
+            leaderStartNanos = System.nanoTime();
             appender = new TermAppender(term, node::submitTask, stepDownAction);
             leadership = new Leadership(config.address(), term);
             return true;

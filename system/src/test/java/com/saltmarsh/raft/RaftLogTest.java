@@ -14,6 +14,7 @@ import java.net.InetAddress;
 import java.net.NetworkInterface;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -58,6 +59,23 @@ class RaftLogTest {
             assertThat(oldLeader.log.findLeader().map(ReplicaStatus::serviceAddress))
                     .contains("service-of-" + newLeader.name);
             assertThat(newLeader.readEntries()).containsExactly("wallet-0", "wallet-1", "wallet-2", "after");
+        }
+    }
+
+    @Test
+    void grantsALeadershipRequestOnlyAfterTheMinimumDuration() throws Exception {
+        try (var group = new TestGroup(directory, 3)) {
+            group.members.forEach(Member::readEntries);
+            Member requester = group.awaitLeader();
+            long firstTerm = requester.leaderTerm;
+            long startNanos = System.nanoTime();
+            requester.log.transferLeadership(TIMEOUT);
+            waitUntil(() -> {
+                requester.log.requestLeadership(requester.log.getFollowedTerm(), "the test requested it");
+                return requester.leaderTerm > firstTerm;
+            });
+            assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+                    .isGreaterThanOrEqualTo(RaftConfig.MIN_LEADERSHIP_DURATION);
         }
     }
 

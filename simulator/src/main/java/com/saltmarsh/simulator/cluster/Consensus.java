@@ -7,6 +7,7 @@ import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.LedgerSnapshot;
 import com.saltmarsh.protocol.model.NodeInfo.Role;
+import com.saltmarsh.raft.RaftConfig;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -37,6 +38,7 @@ public final class Consensus {
     private @Nullable WalletProcess leader;
     private long term;
     private long electionNanos;
+    private long leaderStartNanos;
 
     Consensus(SimulatedCluster cluster, Scheduler scheduler) {
         this.cluster = cluster;
@@ -80,7 +82,8 @@ public final class Consensus {
     }
 
     void requestLeadership(SimulatedNode follower, long followedTerm) {
-        if (getFollowedTerm(follower) == followedTerm) {
+        if (getFollowedTerm(follower) == followedTerm
+                && scheduler.getNanos() - leaderStartNanos >= RaftConfig.MIN_LEADERSHIP_DURATION.toNanos()) {
             electLeader(List.of(follower));
         }
     }
@@ -104,6 +107,7 @@ public final class Consensus {
         uncommitted.clear();
         replicatedCount = 0;
         leader = elected;
+        leaderStartNanos = scheduler.getNanos();
         restartElectionTimer();
         elected.startLeading(newTerm);
     }
