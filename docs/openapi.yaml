@@ -767,6 +767,7 @@ components:
             type: object
             required: [bid]
             properties:
+              seat: {type: string}
               bid: {type: array, minItems: 1, items: {$ref: "#/components/schemas/Bid"}}
     Bid:
       type: object
@@ -781,6 +782,14 @@ components:
         adomain: {type: array, items: {type: string}}
         dealid: {type: string}
         cat: {type: array, items: {type: string}}
+        cattax: {type: integer, description: Absent for taxonomy 1}
+        attr: {type: array, items: {type: integer}}
+        apis: {type: array, items: {type: integer}}
+        api: {type: integer, description: "For OpenRTB 2.5, if apis has one element"}
+        language: {type: string}
+        langb: {type: string}
+        bundle: {type: string}
+        protocol: {type: integer}
         mtype: {type: integer}
         w: {type: integer}
         h: {type: integer}
