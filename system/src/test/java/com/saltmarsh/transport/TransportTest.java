@@ -7,7 +7,7 @@ import com.saltmarsh.security.SecretsDirectory;
 import io.netty.channel.EventLoopGroup;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -75,7 +75,8 @@ class TransportTest {
     void refusesCertificateOfAnotherCluster() throws Exception {
         Path otherDirectory = directory.resolve("other");
         SecretsDirectory.initialize(otherDirectory);
-        Files.copy(directory.resolve("ca.pem"), otherDirectory.resolve("ca.pem"), StandardCopyOption.REPLACE_EXISTING);
+        // The client trusts both authorities, so only the server can refuse the handshake.
+Files.write(otherDirectory.resolve("ca.pem"), Files.readAllBytes(directory.resolve("ca.pem")), StandardOpenOption.APPEND);
         new Transport(group, ClusterTls.load(otherDirectory))
                 .connect(address, ECHO, client)
                 .send(new byte[1]);
