@@ -76,7 +76,10 @@ class TransportTest {
         Path otherDirectory = directory.resolve("other");
         SecretsDirectory.initialize(otherDirectory);
         // The client trusts both authorities, so only the server can refuse the handshake.
-Files.write(otherDirectory.resolve("ca.pem"), Files.readAllBytes(directory.resolve("ca.pem")), StandardOpenOption.APPEND);
+        Files.write(
+                otherDirectory.resolve("ca.pem"),
+                Files.readAllBytes(directory.resolve("ca.pem")),
+                StandardOpenOption.APPEND);
         new Transport(group, ClusterTls.load(otherDirectory))
                 .connect(address, ECHO, client)
                 .send(new byte[1]);
