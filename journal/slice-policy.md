@@ -187,3 +187,23 @@ and its commit. Counting uncommitted returns left none.
 
 With cells on so few hosts, draining whole hosts can empty a cell. A draining bidder therefore serves for another 500 ms,
 while the wallet moves replacements in. This was added by argument, together with the faster swaps.
+
+## One policy, and the refund of grant tokens
+
+The cap of 5% assumed that every grant is in time. Cells now hold half of the remainder, and more as grants get late.
+The throttle, advances and reserve are deleted, and a token bucket limits late grant batches. On the `tunneled` network,
+the worst campaign's strict misses under Zipf demand fell from 29.7% to 2.6%, but in a 5 USD flash crowd rose from 68% to 80%.
+
+Cascades under stalls regressed, so several refunds were tried. Each row is one simulation of 5 s at full size, seed 3001.
+
+| tokens refunded | `stalling`: strict, % | linearized, % | requests with a bid, % | `tunneled`: strict, % |
+|---|---|---|---|---|
+| Release 0.1.0 | 23.5 | | 85.4 | 42.5 |
+| 1 if all offers are in time | 41.1 | 35.0 | 95.0 | 41.2 |
+| **2 if all are** | 28.5 | 14.6 | 91.5 | 41.0 |
+| 2 if all are, 1 if any is | 30.8 | 17.2 | 91.3 | 41.7 |
+| 10 if all are | 30.6 | 16.2 | 91.4 | 43.6 |
+| 2 if any is | 28.7 | 13.3 | 91.4 | 42.1 |
+
+Two tokens for a timely batch gave the fewest strict misses of these refunds on both networks, at a cost of 3.5 points of
+bids under stalls. No other seed was run.
