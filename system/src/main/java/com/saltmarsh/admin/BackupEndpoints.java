@@ -8,9 +8,9 @@ import com.saltmarsh.http.HttpProblem;
 import com.saltmarsh.protocol.Clock;
 import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerSnapshot;
 import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.receipt.finance.RestorePlanner;
-import com.saltmarsh.receipt.finance.WalletBackup;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -32,8 +32,15 @@ final class BackupEndpoints {
     }
 
     void getBackup(HttpExchange exchange) throws IOException {
-        var backup = new WalletBackup(clock.getEpochMillis(), ledgerClient.readLedger(Ledger::captureSnapshot));
-        exchange.sendResponse(200, "application/octet-stream", backup.encode());
+        long timeMillis = clock.getEpochMillis();
+        LedgerSnapshot snapshot = ledgerClient.readLedger(Ledger::captureSnapshot);
+        new WalletBackup(
+                        timeMillis,
+                        snapshot,
+                        ledgerClient
+                                .getAuditArchive()
+                                .listFiles(snapshot.campaigns().auditLog().getArchivedCount()))
+                .write(exchange.openResponseStream(200, "application/octet-stream"));
     }
 
     void finishRestore(HttpExchange exchange) throws IOException {

@@ -101,7 +101,7 @@ final class CampaignWriter {
         // No cell has older values of a new campaign.
         Set<String> createdIds = result.changes().stream()
                 .filter(entry -> entry.previousVersion() == 0)
-                .map(entry -> entry.definition().id())
+                .map(entry -> entry.definitions().getFirst().id())
                 .collect(Collectors.toSet());
         List<CampaignChange> updates = requestedChanges.stream()
                 .filter(change -> !createdIds.contains(change.definition().id()))
@@ -137,10 +137,13 @@ final class CampaignWriter {
         do {
             Ledger ledger = ledgerClient.copyLedger();
             List<CampaignChange> reversals = result.changes().stream()
-                    .filter(entry -> campaignIds.contains(entry.definition().id())
-                            && ledger.getWriteOrder()
-                                            .getLastWrite(entry.definition().id())
-                                    == result.writeNumber())
+                    .filter(entry -> {
+                        String id = ledger.getCampaigns()
+                                .getDefinition(entry.campaignIndex())
+                                .id();
+                        return campaignIds.contains(id)
+                                && ledger.getWriteOrder().getLastWrite(id) == result.writeNumber();
+                    })
                     .map(ledger.getCampaigns()::createReversal)
                     .filter(reversal -> ledger.getCampaigns().checkChange(reversal) == null)
                     .toList();

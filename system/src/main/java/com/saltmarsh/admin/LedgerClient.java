@@ -61,6 +61,10 @@ public final class LedgerClient {
                 .join();
     }
 
+    AuditArchive getAuditArchive() {
+        return wallet.getAuditArchive();
+    }
+
     void awaitReadBarrier(Duration timeout) {
         var _ = awaitQuorum(wallet.requestReadBarrier(timeout), "this replica cannot confirm that its data is current");
         CallerAuthorization.repeatCheck();

@@ -29,5 +29,7 @@ public interface WalletAccess {
     /** Collects the bodies of recent bid requests from the gateways. */
     CompletableFuture<List<byte[]>> requestSamples();
 
+    AuditArchive getAuditArchive();
+
     Optional<String> findLeaderName();
 }

@@ -4,9 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.saltmarsh.admin.client.AdminClient;
 import com.saltmarsh.node.wallet.WalletNode;
-import com.saltmarsh.receipt.finance.WalletBackup;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.concurrent.Callable;
@@ -62,9 +60,8 @@ final class BackupCommands {
 
         @Override
         public Integer call() throws IOException, InterruptedException {
-            WalletBackup backup = WalletBackup.decode(Files.readAllBytes(file));
-            WalletNode.restoreBackup(backup, dataDirectory, replicas.listAddresses());
-            String backupTime = Instant.ofEpochMilli(backup.timeMillis()).toString();
+            long backupMillis = WalletNode.restoreBackup(file, dataDirectory, replicas.listAddresses());
+            String backupTime = Instant.ofEpochMilli(backupMillis).toString();
             System.out.println(
                     isJson
                             ? JsonNodeFactory.instance.objectNode().put("backup_time", backupTime)

@@ -25,14 +25,14 @@ import org.apache.commons.io.function.Uncheck;
  * A file that is replaced atomically and durably: one Zstandard frame with a checksum, which holds a format version
  * and the content. The content is streamed, so its size has no limit.
  */
-final class ChecksummedFile {
+public final class ChecksummedFile {
     private static final int COMPRESSION_LEVEL = 1;
     /** Bounds the dirty pages behind which an fdatasync of the Raft log can wait. */
     private static final int SYNC_INTERVAL_BYTES = 1 << 20;
 
     private ChecksummedFile() {}
 
-    static void write(Path file, int formatVersion, Consumer<WireWriter> contentWriter) throws IOException {
+    public static void write(Path file, int formatVersion, Consumer<WireWriter> contentWriter) throws IOException {
         Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
         try (OutputStream fileOutput = Files.newOutputStream(temporaryFile, CREATE, TRUNCATE_EXISTING, DSYNC);
                 var output = new ZstdOutputStreamNoFinalizer(
@@ -47,7 +47,7 @@ final class ChecksummedFile {
     }
 
     /** Verifies the whole file before {@code contentReader} sees any of it. */
-    static <T> T read(Path file, int expectedVersion, Function<WireReader, T> contentReader) throws IOException {
+    public static <T> T read(Path file, int expectedVersion, Function<WireReader, T> contentReader) throws IOException {
         try (InputStream verifiedInput = new ZstdInputStreamNoFinalizer(Files.newInputStream(file));
                 InputStream input = new ZstdInputStreamNoFinalizer(Files.newInputStream(file))) {
             verifiedInput.transferTo(OutputStream.nullOutputStream());

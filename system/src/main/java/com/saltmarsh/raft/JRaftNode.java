@@ -69,6 +69,7 @@ final class JRaftNode {
     private static void applySettings(RaftConfig config, NodeOptions options) {
         options.setElectionTimeoutMs(config.electionTimeoutMillis());
         options.setSnapshotIntervalSecs(config.snapshotIntervalSeconds());
+        options.setFilterBeforeCopyRemote(true);
         options.setRpcDefaultTimeout(2_000);
         options.setRpcProcessorThreadPoolSize(6);
         options.setTimerPoolSize(2);

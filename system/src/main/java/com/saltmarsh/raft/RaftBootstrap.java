@@ -21,7 +21,8 @@ public final class RaftBootstrap {
     private RaftBootstrap() {}
 
     /** Like {@link ClusterIdentity#format}, with {@code snapshot} as the state machine's first state. */
-    public static void formatWithSnapshot(Path dataDirectory, List<String> replicas, Consumer<WireWriter> snapshot)
+    public static void formatWithSnapshot(
+            Path dataDirectory, List<String> replicas, Consumer<WireWriter> snapshot, List<Path> attachedFiles)
             throws IOException, InterruptedException {
         ClusterIdentity identity = ClusterIdentity.generateIdentity(dataDirectory, replicas);
         Path directory = PrivateFiles.createDirectory(dataDirectory.resolve(JRaftNode.DIRECTORY_NAME));
@@ -44,7 +45,7 @@ public final class RaftBootstrap {
             @Override
             public void onSnapshotSave(SnapshotWriter writer, Closure done) {
                 try {
-                    StateMachineAdapter.writeSnapshot(writer, new EntrySequence(), snapshot);
+                    StateMachineAdapter.writeSnapshot(writer, new EntrySequence(), snapshot, attachedFiles);
                     done.run(Status.OK());
                 } catch (IOException exception) {
                     done.run(new Status(RaftError.EIO, "%s", exception));

@@ -2,6 +2,8 @@ package com.saltmarsh.raft;
 
 import com.saltmarsh.wire.WireReader;
 import com.saltmarsh.wire.WireWriter;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -27,6 +29,17 @@ public interface StateMachine<E, S> {
 
     /** Returns an immutable view of the state, which another thread writes. */
     Consumer<WireWriter> captureSnapshot();
+
+    /**
+     * Returns the files that snapshots link to instead of rewriting. Each is synced and immutable, and its name identifies its
+     * content on every replica. Called on a worker thread, after {@link #captureSnapshot}.
+     */
+    default List<Path> listAttachedFiles() {
+        return List.of();
+    }
+
+    /** Adopts a snapshot's attached files, which may be deleted afterwards. Called on a Raft thread. */
+    default void restoreAttachedFiles(List<Path> files) {}
 
     /** Replaces the whole state. */
     void restoreSnapshot(S snapshot);

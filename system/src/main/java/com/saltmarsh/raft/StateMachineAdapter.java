@@ -5,13 +5,16 @@ import com.alipay.sofa.jraft.Iterator;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.entity.LeaderChangeContext;
+import com.alipay.sofa.jraft.entity.LocalFileMetaOutter.LocalFileMeta;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.error.RaftException;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import com.saltmarsh.wire.WireWriter;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
@@ -88,7 +91,7 @@ final class StateMachineAdapter<E, S> implements com.alipay.sofa.jraft.StateMach
             Consumer<WireWriter> view = stateMachine.captureSnapshot();
             blockingExecutor.execute(() -> {
                 try {
-                    writeSnapshot(writer, capturedSequence, view);
+                    writeSnapshot(writer, capturedSequence, view, stateMachine.listAttachedFiles());
                     done.run(Status.OK());
                 } catch (IOException | RuntimeException exception) {
                     listener.handleFailure(exception);
@@ -98,8 +101,17 @@ final class StateMachineAdapter<E, S> implements com.alipay.sofa.jraft.StateMach
         });
     }
 
-    static void writeSnapshot(SnapshotWriter writer, EntrySequence sequence, Consumer<WireWriter> stateWriter)
+    static void writeSnapshot(
+            SnapshotWriter writer, EntrySequence sequence, Consumer<WireWriter> stateWriter, List<Path> attachedFiles)
             throws IOException {
+        for (Path file : attachedFiles) {
+            String name = file.getFileName().toString();
+            Files.createLink(Path.of(writer.getPath(), name), file);
+            // A follower downloads only the files whose name and checksum its last snapshot lacks.
+            writer.addFile(name, LocalFileMeta.newBuilder().setChecksum(name).build());
+        }
+        // This also syncs the directory, and with it the links.
+
         ChecksummedFile.write(Path.of(writer.getPath(), STATE_FILE), SNAPSHOT_VERSION, output -> {
             sequence.write(output);
             stateWriter.accept(output);
@@ -114,6 +126,10 @@ final class StateMachineAdapter<E, S> implements com.alipay.sofa.jraft.StateMach
                 sequence = EntrySequence.read(input);
                 return stateMachine.decodeSnapshot(input);
             });
+            stateMachine.restoreAttachedFiles(reader.listFiles().stream()
+                    .filter(name -> !name.equals(STATE_FILE))
+                    .map(name -> Path.of(reader.getPath(), name))
+                    .toList());
             listener.handleSnapshotRestore();
             queueCallback(() -> stateMachine.restoreSnapshot(snapshot));
             return true;

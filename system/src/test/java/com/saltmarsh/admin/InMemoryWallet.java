@@ -11,6 +11,7 @@ import com.saltmarsh.protocol.message.CellMessage;
 import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.LeaseTerms;
 import com.saltmarsh.protocol.model.NodeInfo;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -98,6 +99,12 @@ final class InMemoryWallet implements WalletAccess, Clock {
         ledgerListener.accept(ledger);
         lastQuorumMillis = epochMillis;
         return CompletableFuture.completedFuture(null);
+    }
+
+    /** The archive stays empty, because every audit entry remains in the ledger. */
+    @Override
+    public AuditArchive getAuditArchive() {
+        return new AuditArchive(Path.of("unused"), Runnable::run, _ -> {});
     }
 
     @Override

@@ -26,7 +26,6 @@ import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;
 import com.saltmarsh.receipt.TestNode;
-import com.saltmarsh.receipt.finance.WalletBackup;
 import com.saltmarsh.security.Scope;
 import com.saltmarsh.security.TokenFile;
 import com.saltmarsh.security.TokenStore;
@@ -34,6 +33,7 @@ import com.saltmarsh.transport.Address;
 import com.saltmarsh.transport.EventLoops;
 import io.netty.channel.EventLoopGroup;
 import java.io.File;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -169,14 +169,21 @@ class ReceiptApiTest {
     }
 
     private byte[] createBackup() throws IOException {
-        return new WalletBackup(
+        var output = new ByteArrayOutputStream();
+        new WalletBackup(
                         wallet.epochMillis,
-                        wallet.readLedger(Ledger::captureSnapshot).join())
-                .encode();
+                        wallet.readLedger(Ledger::captureSnapshot).join(),
+                        List.of())
+                .write(output);
+        return output.toByteArray();
+    }
+
+    private WalletBackup readBackup(byte[] bytes) throws IOException {
+        return WalletBackup.read(Files.write(root.resolve("wallet.backup"), bytes), root);
     }
 
     private void restoreBackup(byte[] bytes) throws IOException {
-        WalletBackup decoded = WalletBackup.decode(bytes);
+        WalletBackup decoded = readBackup(bytes);
         wallet.restoreSnapshot(PendingRestore.prepareSnapshot(decoded.snapshot(), decoded.timeMillis()));
         wallet.epochMillis = getBidTime(60_000).toEpochMilli();
     }
@@ -350,10 +357,10 @@ class ReceiptApiTest {
     @Test
     void refusesDamagedBackup() throws IOException {
         byte[] bytes = createBackup();
-        assertThatThrownBy(() -> WalletBackup.decode(Arrays.copyOf(bytes, bytes.length - 1)))
+        assertThatThrownBy(() -> readBackup(Arrays.copyOf(bytes, bytes.length - 1)))
                 .hasMessageContaining("truncated");
         bytes[bytes.length / 2] ^= -1;
-        assertThatThrownBy(() -> WalletBackup.decode(bytes)).hasMessageContaining("damaged");
+        assertThatThrownBy(() -> readBackup(bytes)).hasMessageContaining("damaged");
     }
 
     @Test

@@ -2,6 +2,8 @@ package com.saltmarsh.protocol;
 
 import com.saltmarsh.protocol.ledger.Accounts;
 import com.saltmarsh.protocol.ledger.AdminCommand;
+import com.saltmarsh.protocol.ledger.AuditEntry;
+import com.saltmarsh.protocol.ledger.AuditLog;
 import com.saltmarsh.protocol.message.Message.CatalogDelta;
 import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.CampaignDefinition;
@@ -75,6 +77,9 @@ final class ValueGenerator {
             }
             case "CatalogDelta" -> new CatalogDelta(((DeltaContent) createValue(DeltaContent.class, seed)).entries());
             case "AdminCommand" -> createRecord(AdminCommand.ConfirmLog.class, seed);
+            case "AuditLog" ->
+                new AuditLog(createColumn(random), createLong(random), List.of((AuditEntry)
+                        createValue(AuditEntry.class, seed)));
             case "LongColumn" -> createColumn(random);
             case "Accounts" ->
                 Accounts.read(

@@ -1,5 +1,6 @@
 package com.saltmarsh.node.wallet;
 
+import com.saltmarsh.admin.AuditArchive;
 import com.saltmarsh.admin.WalletAccess;
 import com.saltmarsh.node.EventRecorder;
 import com.saltmarsh.node.Halt;
@@ -27,6 +28,7 @@ import com.saltmarsh.wire.WireReader;
 import com.saltmarsh.wire.WireWriter;
 import io.netty.channel.EventLoop;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
@@ -34,6 +36,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -51,6 +54,7 @@ final class ReplicatedWallet implements WalletAccess {
     private final AtomicLong lastQuorumMillis = new AtomicLong();
     private final Clock clock;
     private final Consumer<TokenTable> tokenListener;
+    private final AuditArchive auditArchive;
     private final WalletReplica replica;
     private final RaftLog log;
     private final ProtocolDriver driver;
@@ -65,6 +69,11 @@ final class ReplicatedWallet implements WalletAccess {
             Consumer<TokenTable> tokenListener) {
         this.clock = clock;
         this.tokenListener = tokenListener;
+        auditArchive = new AuditArchive(
+                config.dataDirectory().resolve("audit"),
+                Executors.newSingleThreadExecutor(
+                        Thread.ofPlatform().name("audit-writer").daemon().factory()),
+                Halt::halt);
         replica = new WalletReplica(timeouts, clock, new CommandLog(), new EventRecorder(registry));
         driver = new ProtocolDriver(loop, replica);
         log = new RaftLog(config, transport, new LedgerStateMachine(), driver, Halt::halt);
@@ -97,6 +106,11 @@ final class ReplicatedWallet implements WalletAccess {
     @Override
     public CompletableFuture<Void> requestReadBarrier(Duration timeout) {
         return trackQuorum(() -> log.requestReadBarrier(timeout));
+    }
+
+    @Override
+    public AuditArchive getAuditArchive() {
+        return auditArchive;
     }
 
     @Override
@@ -187,6 +201,9 @@ final class ReplicatedWallet implements WalletAccess {
         public void applyEntry(long index, long term, LogEntry entry) {
             CommandResult result = replica.applyCommand(index, term, entry.formatVersion(), entry.command());
             tokenListener.accept(replica.getLedger().getTokens());
+            if (entry.command() instanceof AdminCommand) {
+                auditArchive.archiveSegments(replica.getLedger().getCampaigns().getAuditLog());
+            }
             CompletableFuture<CommandResult> proposal = pendingProposals.get(entry.proposalId());
             if (proposal != null) {
                 proposal.complete(result);
@@ -218,9 +235,20 @@ final class ReplicatedWallet implements WalletAccess {
         }
 
         @Override
+        public List<Path> listAttachedFiles() {
+            return auditArchive.listFiles(Long.MAX_VALUE);
+        }
+
+        @Override
+        public void restoreAttachedFiles(List<Path> files) {
+            auditArchive.linkFiles(files);
+        }
+
+        @Override
         public void restoreSnapshot(LedgerSnapshot snapshot) {
             replica.restoreSnapshot(snapshot);
             tokenListener.accept(replica.getLedger().getTokens());
+            auditArchive.archiveSegments(replica.getLedger().getCampaigns().getAuditLog());
         }
     }
 }

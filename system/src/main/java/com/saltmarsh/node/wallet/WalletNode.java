@@ -7,6 +7,7 @@ import com.saltmarsh.admin.ReplicaApi;
 import com.saltmarsh.admin.ReplicaTokens;
 import com.saltmarsh.admin.TokenApi;
 import com.saltmarsh.admin.TokenService;
+import com.saltmarsh.admin.WalletBackup;
 import com.saltmarsh.http.HealthEndpoints;
 import com.saltmarsh.http.HttpServer;
 import com.saltmarsh.http.Router;
@@ -28,12 +29,13 @@ import com.saltmarsh.raft.RaftConfig;
 import com.saltmarsh.raft.RaftTransport;
 import com.saltmarsh.raft.RaftWarmUp;
 import com.saltmarsh.receipt.ReceiptNode;
-import com.saltmarsh.receipt.finance.WalletBackup;
 import com.saltmarsh.security.TokenFile;
+import com.saltmarsh.security.PrivateFiles;
 import com.saltmarsh.transport.Address;
 import com.saltmarsh.transport.EventLoops;
 import com.saltmarsh.transport.Transport;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -41,6 +43,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import org.apache.commons.io.file.PathUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -119,12 +122,22 @@ public final class WalletNode {
         return node;
     }
 
-    /** Creates, in {@code dataDirectory}, the first replica of a cluster that continues from {@code backup}. */
-    public static void restoreBackup(WalletBackup backup, Path dataDirectory, List<String> replicas)
+    /** Creates, in {@code dataDirectory}, the first replica of a cluster that continues from {@code backupFile}. Returns the backup's time. */
+    public static long restoreBackup(Path backupFile, Path dataDirectory, List<String> replicas)
             throws IOException, InterruptedException {
-        LedgerSnapshot snapshot = PendingRestore.prepareSnapshot(backup.snapshot(), backup.timeMillis());
-        RaftBootstrap.formatWithSnapshot(
-                dataDirectory, replicas, output -> StorageFormat.SNAPSHOT_CODEC.write(snapshot, output));
+        Path auditDirectory = Files.createTempDirectory(PrivateFiles.createDirectory(dataDirectory), "restore-");
+        try {
+            WalletBackup backup = WalletBackup.read(backupFile, auditDirectory);
+            LedgerSnapshot snapshot = PendingRestore.prepareSnapshot(backup.snapshot(), backup.timeMillis());
+            RaftBootstrap.formatWithSnapshot(
+                    dataDirectory,
+                    replicas,
+                    output -> StorageFormat.SNAPSHOT_CODEC.write(snapshot, output),
+                    backup.auditFiles());
+            return backup.timeMillis();
+        } finally {
+            PathUtils.deleteDirectory(auditDirectory);
+        }
     }
 
     /** Prepares the exit. The log needs no closing, because it acknowledges nothing before it is synced. */

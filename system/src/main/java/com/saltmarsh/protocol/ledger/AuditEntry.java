@@ -1,12 +1,14 @@
 package com.saltmarsh.protocol.ledger;
 
 import com.saltmarsh.protocol.model.CampaignDefinition;
+import java.util.List;
 
 /**
- * One change of a campaign, with its new values.
+ * One change of a campaign.
  *
  * @param version the campaign's new version, which is the entry's position in the audit log, from 1
- * @param previousVersion the entry that has the old values; 0 for a creation
+ * @param previousVersion the campaign's previous entry; 0 for a creation
+ * @param definitions the old and the new definition; only the new one for a creation; none if only the budget changed
  */
 public record AuditEntry(
         long version,
@@ -14,5 +16,6 @@ public record AuditEntry(
         int campaignIndex,
         String tokenName,
         long timeMillis,
-        CampaignDefinition definition,
+        List<CampaignDefinition> definitions,
+        long previousBudgetMicros,
         long budgetMicros) {}

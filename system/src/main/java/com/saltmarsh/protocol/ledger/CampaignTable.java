@@ -12,13 +12,13 @@ import com.saltmarsh.protocol.model.Catalog;
 import com.saltmarsh.protocol.model.CatalogEntry;
 import com.saltmarsh.protocol.model.PagedList;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntConsumer;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +30,7 @@ public final class CampaignTable {
     private final Catalog catalog;
     private final Accounts accounts;
     private final BudgetChanges budgetChanges;
-    private final PagedList<AuditEntry> auditLog;
+    private final AuditLog auditLog;
     private final LinkedHashMap<Long, PagedList<CampaignChange>> stagedImports = new LinkedHashMap<>();
     private final Map<String, Integer> indexById = new HashMap<>();
     private final IntConsumer changeListener;
@@ -39,7 +39,7 @@ public final class CampaignTable {
         this.catalog = snapshot.catalog().copy();
         this.accounts = snapshot.accounts().copy();
         this.budgetChanges = new BudgetChanges(accounts, snapshot.budgetDecreases());
-        this.auditLog = PagedList.copyOf(snapshot.auditLog());
+        this.auditLog = snapshot.auditLog().copy();
         this.changeListener = changeListener;
         snapshot.stagedImports()
                 .forEach(staged -> stagedImports.put(staged.importId(), PagedList.copyOf(staged.changes())));
@@ -57,8 +57,8 @@ public final class CampaignTable {
         return accounts;
     }
 
-    public List<AuditEntry> getAuditLog() {
-        return Collections.unmodifiableList(auditLog);
+    public AuditLog getAuditLog() {
+        return auditLog;
     }
 
     public CampaignDefinition getDefinition(int campaignIndex) {
@@ -126,8 +126,10 @@ public final class CampaignTable {
 
     /** Returns the change that undoes {@code entry}, if that is still the campaign's latest. */
     public CampaignChange createReversal(AuditEntry entry) {
-        AuditEntry previous = auditLog.get(Math.toIntExact(entry.previousVersion() - 1));
-        return new CampaignChange(previous.definition(), previous.budgetMicros(), entry.version());
+        CampaignDefinition definition = entry.definitions().isEmpty()
+                ? getDefinition(entry.campaignIndex())
+                : entry.definitions().getFirst();
+        return new CampaignChange(definition, entry.previousBudgetMicros(), entry.version());
     }
 
     /** Returns the ids of the campaigns that {@code command} writes, the staged ones included. */
@@ -165,9 +167,11 @@ public final class CampaignTable {
                 return refusal;
             }
         }
-        int auditStart = auditLog.size();
+        long firstVersion = auditLog.getLastVersion() + 1;
         changes.forEach(change -> putCampaign(change, command));
-        List<AuditEntry> entries = List.copyOf(auditLog.subList(auditStart, auditLog.size()));
+        List<AuditEntry> entries = LongStream.rangeClosed(firstVersion, auditLog.getLastVersion())
+                .mapToObj(auditLog::getEntry)
+                .toList();
         return new CommandResult.CampaignsPut(entries, changes.size() - entries.size());
     }
 
@@ -175,6 +179,7 @@ public final class CampaignTable {
         CampaignDefinition definition = change.definition();
         int existingIndex = findIndex(definition.id());
         int index = existingIndex < 0 ? catalog.size() : existingIndex;
+        CampaignDefinition previous = existingIndex < 0 ? null : getDefinition(index);
         if (existingIndex < 0
                 || (change.keptRevision() == 0 && !getDefinition(index).hasSameContent(definition))) {
             catalog.putEntry(new CatalogEntry(index, Math.incrementExact(catalog.getVersion()), definition));
@@ -186,15 +191,17 @@ public final class CampaignTable {
                 index,
                 Field.PEAK_PRICE,
                 Math.max(getDefinition(index).maxPriceMicros(), accounts.get(index, Field.PEAK_PRICE)));
-        auditLog.add(new AuditEntry(
-                auditLog.size() + 1L,
-                accounts.get(index, Field.VERSION),
-                index,
-                command.tokenName(),
-                command.timeMillis(),
-                getDefinition(index),
-                change.budgetMicros()));
-        accounts.set(index, Field.VERSION, auditLog.size());
+        auditLog.addChange(
+                previous,
+                new AuditLog.Change(
+                        auditLog.getLastVersion() + 1,
+                        accounts.get(index, Field.VERSION),
+                        index,
+                        command.tokenName(),
+                        command.timeMillis(),
+                        getDefinition(index),
+                        change.budgetMicros()));
+        accounts.set(index, Field.VERSION, auditLog.getLastVersion());
         changeListener.accept(index);
     }
 
@@ -215,6 +222,6 @@ public final class CampaignTable {
         stagedImports.forEach((importId, changes) ->
                 staged.add(new AdminCommand.StageCampaigns(importId, PagedList.copyOf(changes))));
         return new LedgerSnapshot.Campaigns(
-                catalog.copy(), accounts.copy(), budgetChanges.captureSnapshot(), PagedList.copyOf(auditLog), staged);
+                catalog.copy(), accounts.copy(), budgetChanges.captureSnapshot(), auditLog.copy(), staged);
     }
 }

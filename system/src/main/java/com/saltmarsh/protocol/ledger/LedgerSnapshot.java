@@ -37,7 +37,7 @@ public record LedgerSnapshot(
             Catalog catalog,
             Accounts accounts,
             @Since(2) LongColumn budgetDecreases,
-            List<AuditEntry> auditLog,
+            AuditLog auditLog,
             List<AdminCommand.StageCampaigns> stagedImports) {}
 
     /** The state of a {@link WriteOrder}. */
@@ -66,7 +66,12 @@ public record LedgerSnapshot(
     public static LedgerSnapshot createEmpty() {
         return new LedgerSnapshot(
                 0,
-                new Campaigns(new Catalog(), new Accounts(new LongColumn()), new LongColumn(), List.of(), List.of()),
+                new Campaigns(
+                        new Catalog(),
+                        new Accounts(new LongColumn()),
+                        new LongColumn(),
+                        new AuditLog(new LongColumn(), 0, List.of()),
+                        List.of()),
                 new Writes(0, new LongColumn()),
                 new Leases(0, List.of(), List.of()),
                 List.of(),
