@@ -46,6 +46,10 @@ public final class WriteOrder {
                             .formatted(write.readWriteCount()));
         }
         CommandResult result = action.get();
+        if (result instanceof Refused refusal && refusal.reason() == Reason.VERSION_MISMATCH) {
+            // Counting these would make the losers of one race supersede each other.
+            return result;
+        }
         writeCount++;
         // The targets are listed again, because the action may have created campaigns.
         listTargets(campaignIds).forEach(target -> lastWrites.set(target, writeCount));
