@@ -1,6 +1,7 @@
 package com.saltmarsh.cli;
 
 import com.saltmarsh.http.ApiJson;
+import com.saltmarsh.load.ConnectionOptions;
 import com.saltmarsh.load.LoadGenerator;
 import com.saltmarsh.load.LoadOptions;
 import com.saltmarsh.load.LoadSummary;
@@ -69,8 +70,20 @@ final class LoadCommand implements Callable<Integer> {
             description = "Give the kth gateway the weight 1/k^S. Default: 0, which is even.")
     private double gatewaySkew;
 
-    @Option(names = "--threads", paramLabel = "N", description = "Event loops. Default: one per 30,000 requests/s.")
+    @Option(names = "--threads", paramLabel = "N", description = "Event loops. Default: one per 15,000 requests/s.")
     private int threadCount;
+
+    @Option(
+            names = "--connections",
+            paramLabel = "N",
+            description = "Opened before the first request, over all gateways. Default: 10 ms of requests.")
+    private int initialConnections;
+
+    @Option(
+            names = "--connection-reuse",
+            paramLabel = "ORDER",
+            description = "lifo (the newest idle connection) or fifo (all connections in turn). Default: lifo.")
+    private ConnectionOptions.Reuse connectionReuse = ConnectionOptions.DEFAULTS.reuse();
 
     @Option(
             names = "--max-connections",
@@ -108,7 +121,7 @@ final class LoadCommand implements Callable<Integer> {
                 startTime,
                 warmupSeconds,
                 threadCount,
-                maxConnections,
+                new ConnectionOptions(initialConnections, maxConnections, connectionReuse),
                 gatewaySkew,
                 routing,
                 Duration.ofMillis(responseTimeoutMillis),

@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
  * @param startTime common to all generators of a run; null starts a single generator as soon as it is ready
  * @param warmupSeconds the first seconds, which are recorded and verified but left out of the summary
  * @param threadCount the number of event loops; 0 derives it from the rate
- * @param maxConnections over all gateways and threads; 0 derives it from the rate
  * @param gatewaySkew see {@link com.saltmarsh.load.workload.GatewayWeights}
  * @param responseTimeout long by default, because the bid of a gateway that resumes after a pause is still charged
  * @param settleTimeout how long the final poll waits for reports that are current and show no money in doubt
@@ -23,7 +22,7 @@ public record LoadOptions(
         @Nullable Instant startTime,
         int warmupSeconds,
         int threadCount,
-        int maxConnections,
+        ConnectionOptions connections,
         double gatewaySkew,
         Routing routing,
         Duration responseTimeout,
@@ -33,13 +32,34 @@ public record LoadOptions(
 
     public LoadOptions {
         requireRange("threadCount", threadCount, 0, 256);
-        requireRange("maxConnections", maxConnections, 0, 1_000_000);
         requireRange("gatewaySkew", gatewaySkew, 0, 10);
         requireRange("responseTimeoutMillis", responseTimeout.toMillis(), 10, 300_000);
     }
 
     /** Returns the options of a run's only generator, which starts when it is ready and loads all gateways evenly. */
     public static LoadOptions createForSingleGenerator(int warmupSeconds, Routing routing, Duration responseTimeout) {
-        return new LoadOptions(0, null, warmupSeconds, 0, 0, 0, routing, responseTimeout, Duration.ofSeconds(15));
+        return new LoadOptions(
+                0,
+                null,
+                warmupSeconds,
+                0,
+                ConnectionOptions.DEFAULTS,
+                0,
+                routing,
+                responseTimeout,
+                Duration.ofSeconds(15));
+    }
+
+    public LoadOptions withConnections(ConnectionOptions newConnections) {
+        return new LoadOptions(
+                generatorIndex,
+                startTime,
+                warmupSeconds,
+                threadCount,
+                newConnections,
+                gatewaySkew,
+                routing,
+                responseTimeout,
+                settleTimeout);
     }
 }

@@ -18,7 +18,6 @@ final class TrafficDriver {
     static final Duration LEAD_TIME = Duration.ofSeconds(1);
 
     private static final Duration COMPLETION_POLL_INTERVAL = Duration.ofMillis(20);
-    private static final int MIN_DEFAULT_MAX_CONNECTIONS = 2_048;
 
     /** Receives a batch whose every request has an answer. */
     @FunctionalInterface
@@ -33,13 +32,9 @@ final class TrafficDriver {
     private final Sender.Context context;
     private final List<Sender> senders;
 
-    /** By default, connections suffice for latencies of 10 ms at the start, and of 30 ms at most. */
     TrafficDriver(
             Workload workload, LoadOptions options, RunClock clock, List<EventLoop> loops, SslContext tlsContext) {
-        int requestsPer10Millis = Math.ceilDiv(workload.getRequestsPerSecond(options.generatorIndex()), 100);
-        int maxConnections = options.maxConnections() > 0
-                ? options.maxConnections()
-                : Math.max(MIN_DEFAULT_MAX_CONNECTIONS, 3 * requestsPer10Millis);
+        int requestsPerSecond = workload.getRequestsPerSecond(options.generatorIndex());
         context = new Sender.Context(
                 workload,
                 options,
@@ -48,8 +43,7 @@ final class TrafficDriver {
                 statistics,
                 senderFailure::set,
                 loops.size(),
-                Math.ceilDiv(Math.min(requestsPer10Millis, maxConnections), loops.size()),
-                Math.ceilDiv(maxConnections, loops.size()));
+                options.connections().resolveForSender(requestsPerSecond, loops.size()));
         senders = IntStream.range(0, loops.size())
                 .mapToObj(index -> new Sender(context, loops.get(index), index))
                 .toList();

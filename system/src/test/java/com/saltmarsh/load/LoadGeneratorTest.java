@@ -25,10 +25,14 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LoadGeneratorTest {
     /** What a gateway does in the first three seconds of the run. */
@@ -46,6 +50,7 @@ class LoadGeneratorTest {
     private final Workload workload = new Workload(WorkloadSpec.createZipf(1, 200, 300, 8));
     private final ReferenceAuction auction = new ReferenceAuction(200);
     private final List<HttpServer> servers = new ArrayList<>();
+    private final Set<Integer> callerPorts = ConcurrentHashMap.newKeySet();
     private volatile Instant startTime = Instant.now().plusSeconds(3_600);
 
     @AfterEach
@@ -113,6 +118,18 @@ class LoadGeneratorTest {
         assertThat(directory).isEmptyDirectory();
     }
 
+    @ParameterizedTest
+    @CsvSource({"FIFO, 40, 40", "LIFO, 1, 39"})
+    void reusesConnectionsInTheGivenOrder(ConnectionOptions.Reuse reuse, int minUsedCount, int maxUsedCount)
+            throws Exception {
+        var target = LoadTarget.forUrls(List.of(startGateway(Behavior.HEALTHY)), "token", List.of(), "");
+        LoadOptions options = LoadOptions.DEFAULTS.withConnections(new ConnectionOptions(40, 40, reuse));
+
+        new LoadGenerator(new Workload(WorkloadSpec.createZipf(1, 200, 60, 2)), target, options, _ -> {}).runLoad(null);
+
+        assertThat(callerPorts).hasSizeBetween(minUsedCount, maxUsedCount);
+    }
+
     private long getElapsedSeconds() {
         return Duration.between(startTime, Instant.now()).toSeconds();
     }
@@ -156,6 +173,9 @@ class LoadGeneratorTest {
 
     private synchronized void answerRequest(HttpExchange exchange, byte[] body)
             throws IOException, InvalidRequestException {
+        if (exchange.getRequestHeaders().containsKey("X-OpenRTB-Version")) {
+            callerPorts.add(exchange.getRemoteAddress().getPort());
+        }
         var result = auction.runAuction(body, 0, _ -> 0);
         if (result.outcome() != RequestOutcome.BID) {
             sendNoBid(exchange, result.outcome());
