@@ -243,9 +243,14 @@ paths:
     post:
       operationId: writeOffLease
       tags: [cluster]
-      summary: Charge all that an in-doubt lease holds as presumed spend. This cannot be undone.
+      summary: Charge all that an in-doubt lease could have spent as presumed spend. This cannot be undone.
       security: [{adminToken: []}]
-      parameters: [{$ref: "#/components/parameters/LeaseId"}]
+      parameters:
+        - {$ref: "#/components/parameters/LeaseId"}
+        - name: expected_micros
+          in: query
+          description: "The `write_off_micros` that `/v1/cluster` showed. Any other charge is refused with 409."
+          schema: {type: integer, minimum: 0}
       responses:
         "200": {$ref: "#/components/responses/Cluster"}
         default: {$ref: "#/components/responses/Problem"}

@@ -61,7 +61,7 @@ public final class AdminApi {
                 .addRoute("GET", "/v1/campaigns/{id}/explain", READ_ONLY, explain::explainCampaign)
                 .addRoute("GET", "/v1/spend{?allow_stale}", READ_ONLY, spend::listReports)
                 .addRoute("GET", "/v1/cluster", READ_ONLY, cluster::getCluster)
-                .addRoute("POST", "/v1/leases/{id}:write-off", ADMIN, cluster::writeOffLease)
+                .addRoute("POST", "/v1/leases/{id}:write-off{?expected_micros}", ADMIN, cluster::writeOffLease)
                 .addRoute("POST", "/v1/leases/{id}:confirm-log", ADMIN, cluster::confirmLog)
                 .addRoute("DELETE", "/v1/nodes/{name}", ADMIN, cluster::removeNode);
     }

@@ -45,7 +45,7 @@ final class ClusterEndpoints {
         Map<String, NodeInfo> nodesByName = new LinkedHashMap<>();
         ledger.getNodes().forEach(node -> nodesByName.put(node.name(), node));
         for (CellLease lease : ledger.getLeaseTable().getLeases()) {
-            describeLease(lease, ledger.getCampaigns().size(), leases.addObject());
+            describeLease(lease, ledger, leases.addObject());
             lease.getStreams()
                     .forEach(stream -> nodesByName.put(stream.getBidder().name(), stream.getBidder()));
         }
@@ -61,7 +61,15 @@ final class ClusterEndpoints {
     }
 
     void writeOffLease(HttpExchange exchange) {
-        applyCommand(exchange, new AdminCommand.WriteOffLease(parseLeaseId(exchange)));
+        long leaseId = parseLeaseId(exchange);
+        String expected = exchange.getQueryParameter("expected_micros");
+        long expectedMicros = expected != null
+                ? Exchanges.parseInteger("expected_micros", expected, 0, Long.MAX_VALUE)
+                : ledgerClient.readLedger(ledger -> {
+                    CellLease lease = ledger.getLeaseTable().findLease(leaseId);
+                    return lease == null ? 0L : ledger.computeWriteOffMicros(lease);
+                });
+        applyCommand(exchange, new AdminCommand.WriteOffLease(leaseId, expectedMicros));
     }
 
     void confirmLog(HttpExchange exchange) {
@@ -84,9 +92,9 @@ final class ClusterEndpoints {
         getCluster(exchange);
     }
 
-    private static void describeLease(CellLease lease, int campaignCount, ObjectNode description) {
+    private static void describeLease(CellLease lease, Ledger ledger, ObjectNode description) {
         long heldMicros = 0;
-        for (int index = 0; index < campaignCount; index++) {
+        for (int index = 0; index < ledger.getCampaigns().size(); index++) {
             heldMicros += Math.min(lease.getHeldMicros(index), Long.MAX_VALUE - heldMicros);
         }
         ArrayNode bidders = description
@@ -101,6 +109,9 @@ final class ClusterEndpoints {
                         Instant.ofEpochMilli(lease.getProgress().asOfMillis()).toString())
                 .putArray("bidders");
         lease.getStreams().forEach(stream -> bidders.add(stream.getBidder().name()));
+        if (!lease.isOpen()) {
+            description.put("write_off_micros", ledger.computeWriteOffMicros(lease));
+        }
     }
 
     private static long parseLeaseId(HttpExchange exchange) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.saltmarsh.admin.client.AdminClient;
 import java.io.IOException;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -51,7 +52,7 @@ final class LeaseCommand {
     @Command(
             name = "write-off",
             description =
-                    "Charge all that an in-doubt lease holds as presumed spend. Use it only when the lease's gateway disk and bidders are permanently lost.",
+                    "Charge all that an in-doubt lease could have spent as presumed spend. Use it only when the lease's gateway disk and bidders are permanently lost.",
             footer = {"", "Example:", "  saltmarsh lease write-off 17 --yes"})
     static final class WriteOff extends Subcommand {
         @Parameters(paramLabel = "LEASE", description = "The lease's id.")
@@ -60,15 +61,35 @@ final class LeaseCommand {
         @Option(names = "--yes", description = "Confirm the charge, which cannot be undone.")
         private boolean isConfirmed;
 
+        @Option(
+                names = "--expected-micros",
+                paramLabel = "MICROS",
+                description =
+                        "Refuse unless the charge is exactly this amount. Default: the amount that this command prints.")
+        private @Nullable Long expectedMicros;
+
         @Override
         void runCommand(AdminClient client) throws IOException {
+            JsonNode charge = client.getJson("/v1/cluster")
+                    .path("leases")
+                    .valueStream()
+                    .filter(lease -> lease.path("id").asLong() == leaseId && lease.has("write_off_micros"))
+                    .findFirst()
+                    .orElseThrow(() -> new IllegalArgumentException(
+                            "lease %d is not in doubt; see `saltmarsh lease list`".formatted(leaseId)))
+                    .path("write_off_micros");
+            String summary = "a write-off of lease %d charges %s (%d micros)"
+                    .formatted(leaseId, CampaignText.formatDollars(charge), charge.asLong());
             if (!isConfirmed) {
-                printLeases(client.getJson("/v1/cluster"));
-                throw new IllegalArgumentException(
-                        "this charges all that lease %d holds, and cannot be undone; add --yes to confirm"
-                                .formatted(leaseId));
+                throw new IllegalArgumentException("%s, and cannot be undone; add --yes --expected-micros %d to confirm"
+                        .formatted(summary, charge.asLong()));
             }
-            printLeases(client.sendJson("POST", "/v1/leases/" + leaseId + ":write-off", Map.of()));
+            if (!isJson) {
+                output.println(summary);
+            }
+            long chargeMicros = expectedMicros != null ? expectedMicros : charge.asLong();
+            printLeases(client.sendJson(
+                    "POST", "/v1/leases/" + leaseId + ":write-off?expected_micros=" + chargeMicros, Map.of()));
         }
     }
 

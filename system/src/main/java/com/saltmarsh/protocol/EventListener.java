@@ -10,6 +10,7 @@ public interface EventListener {
         STREAM_ENDED(false),
         LEASE_IN_DOUBT(true),
         LOG_REFUSED(true),
+        INVALID_REPORT(true),
         LOG_LOST_WRITES(true),
         WALLET_REGRESSED(true),
         DUPLICATE_NAME(true);

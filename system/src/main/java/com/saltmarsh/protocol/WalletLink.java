@@ -11,14 +11,23 @@ import org.jspecify.annotations.Nullable;
 public final class WalletLink {
     private @Nullable Connection leader;
     private long term;
+    private long restoreId;
 
-    /** Follows the announcing leader, unless a later term is known or it is followed already. */
+    /** Returns whether the wallet was restored since this node first followed a leader, so that its state is invalid. */
+    public boolean isFromOtherRestore(LeaderAnnouncement announcement) {
+        return term != 0 && announcement.restoreId() != restoreId;
+    }
+
+    /** Follows the announcing leader, unless it was restored, a later term is known, or it is followed already. */
     public boolean tryFollow(Connection connection, LeaderAnnouncement announcement) {
-        if (announcement.term() < term || (announcement.term() == term && isLeader(connection))) {
+        if (isFromOtherRestore(announcement)
+                || announcement.term() < term
+                || (announcement.term() == term && isLeader(connection))) {
             return false;
         }
         leader = connection;
         term = announcement.term();
+        restoreId = announcement.restoreId();
         return true;
     }
 

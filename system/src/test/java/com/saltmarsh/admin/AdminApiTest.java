@@ -257,6 +257,13 @@ class AdminApiTest {
                 .isEqualTo(40_000);
         assertThat(explainCampaign("sale").findValuesAsText("code")).containsExactly("in_doubt", "no_traffic");
         putBudget(39_999).expectStatus(409);
+        admin.sendRequest("POST", writeOffPath, "").expectStatus(409);
+        wallet.applyCommand(new LeaderCommand.MarkExpired(leaseId));
+        assertThat(reader.getJson("/v1/cluster")
+                        .at("/leases/0/write_off_micros")
+                        .asLong())
+                .isEqualTo(40_000);
+        admin.sendRequest("POST", writeOffPath + "?expected_micros=39999", "").expectStatus(409);
         admin.sendRequest("DELETE", "/v1/nodes/gateway-0", "").expectStatus(409);
         assertThat(admin.sendRequest("POST", writeOffPath, "").expectStatus(200).path("leases"))
                 .isEmpty();

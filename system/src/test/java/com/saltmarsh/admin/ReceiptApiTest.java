@@ -184,7 +184,7 @@ class ReceiptApiTest {
 
     private void restoreBackup(byte[] bytes) throws IOException {
         WalletBackup decoded = readBackup(bytes);
-        wallet.restoreSnapshot(PendingRestore.prepareSnapshot(decoded.snapshot(), decoded.timeMillis()));
+        wallet.restoreSnapshot(PendingRestore.prepareSnapshot(decoded.snapshot(), decoded.timeMillis(), 1));
         wallet.epochMillis = getBidTime(60_000).toEpochMilli();
     }
 

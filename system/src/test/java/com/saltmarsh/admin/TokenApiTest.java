@@ -222,7 +222,7 @@ class TokenApiTest {
         addToken("name=exchange&scope=bid", 201);
         revokeToken("bid", 200);
 
-        wallet.restoreSnapshot(PendingRestore.prepareSnapshot(backup, wallet.epochMillis));
+        wallet.restoreSnapshot(PendingRestore.prepareSnapshot(backup, wallet.epochMillis, 1));
         syncReplica(new ReplicaTokens(new TokenFile(directory.resolve("wallet-0")), new NodeTokens()));
 
         assertThat(listNames()).containsExactly("read-only", "admin", "exchange");

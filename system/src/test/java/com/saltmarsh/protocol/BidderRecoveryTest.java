@@ -31,12 +31,12 @@ class BidderRecoveryTest {
 
     @BeforeEach
     void followLeader() {
-        bidder.onMessage(leader, new LeaderAnnouncement(2, 0));
+        bidder.onMessage(leader, new LeaderAnnouncement(2, 0, 0));
     }
 
     @Test
     void rule2ReportedStreamAndEarlierOnesNeverStart() {
-        bidder.onMessage(leader, new RecoveryRequest(7));
+        bidder.onMessage(leader, new RecoveryRequest(7, 0));
         assertThat(leader.takeMessages(RecoveryReport.class)).containsExactly(new RecoveryReport(7, 1, 0, List.of()));
 
         bidder.onMessage(leader, new StreamAssignment(1, 7, "fenced"));
@@ -49,7 +49,7 @@ class BidderRecoveryTest {
     @Test
     void rule2AssignmentOfADeposedLeaderIsIgnored() {
         var deposedLeader = new RecordingConnection();
-        bidder.onMessage(deposedLeader, new LeaderAnnouncement(1, 0));
+        bidder.onMessage(deposedLeader, new LeaderAnnouncement(1, 0, 0));
         bidder.onMessage(deposedLeader, new StreamAssignment(1, 7, "fenced"));
 
         assertThat(dialedAddresses).isEmpty();

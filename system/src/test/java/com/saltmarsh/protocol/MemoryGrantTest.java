@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.saltmarsh.protocol.ledger.Accounts;
 import com.saltmarsh.protocol.ledger.AdminCommand.CampaignChange;
 import com.saltmarsh.protocol.ledger.AdminCommand.PutCampaigns;
+import com.saltmarsh.protocol.ledger.LeaderCommand;
 import com.saltmarsh.protocol.ledger.LeaderCommand.ApplyReport;
 import com.saltmarsh.protocol.ledger.LeaderCommand.FenceLease;
 import com.saltmarsh.protocol.ledger.LedgerStream;
@@ -18,6 +19,7 @@ import com.saltmarsh.protocol.model.LeaseTerms.GrantMode;
 import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** The wallet's rules for grants that the leader answers before their commit. */
@@ -31,6 +33,11 @@ class MemoryGrantTest {
     private final LedgerStream firstStream = first.openStream("first-bidder");
     private final LedgerStream siblingStream = first.openStream("sibling-bidder");
     private final LedgerStream secondStream = second.openStream("second-bidder");
+
+    @BeforeEach
+    void setAllowance() {
+        wallet.applyCommand(new LeaderCommand.SetAllowances(WalletFixture.createAmounts(256 * PRICE)));
+    }
 
     @Test
     void uncommittedGrantsOfACellTotalAtMost256Prices() {

@@ -37,6 +37,7 @@ import com.saltmarsh.transport.Transport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -128,7 +129,7 @@ public final class WalletNode {
         Path auditDirectory = Files.createTempDirectory(PrivateFiles.createDirectory(dataDirectory), "restore-");
         try {
             WalletBackup backup = WalletBackup.read(backupFile, auditDirectory);
-            LedgerSnapshot snapshot = PendingRestore.prepareSnapshot(backup.snapshot(), backup.timeMillis());
+            LedgerSnapshot snapshot = PendingRestore.prepareSnapshot(backup.snapshot(), backup.timeMillis(), new SecureRandom().nextLong());
             RaftBootstrap.formatWithSnapshot(
                     dataDirectory,
                     replicas,

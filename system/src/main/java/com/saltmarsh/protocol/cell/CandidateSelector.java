@@ -21,7 +21,11 @@ final class CandidateSelector {
     @Nullable
     CellAccount findCurrentAccount(Candidate candidate) {
         CellAccount account = wallet.findAccount(candidate.campaignIndex());
-        return account != null && account.revision == candidate.revision() ? account : null;
+        return account != null
+                        && account.revision == candidate.revision()
+                        && candidate.priceMicros() <= account.maxPriceMicros
+                ? account
+                : null;
     }
 
     /** Returns the index of the first candidate that the cell can pay for, or the number of candidates. */

@@ -1,5 +1,6 @@
 package com.saltmarsh.protocol.ledger;
 
+import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.InvariantViolation;
 import com.saltmarsh.protocol.model.LongColumn;
 import com.saltmarsh.wire.WireReader;
@@ -26,12 +27,18 @@ public final class Accounts implements Writable {
     }
 
     private static final int FIELD_COUNT = Field.values().length;
-    private static final int UNCOMMITTED_PRICE_COUNT = 256;
 
     private final LongColumn values;
 
-    Accounts(LongColumn values) {
+    private final LongColumn allowances;
+
+    Accounts() {
+        this(new LongColumn(), new LongColumn());
+    }
+
+    private Accounts(LongColumn values, LongColumn allowances) {
         this.values = values;
+        this.allowances = allowances;
     }
 
     public long get(int campaignIndex, Field field) {
@@ -50,8 +57,17 @@ public final class Accounts implements Writable {
     }
 
     /** Returns the most that a leader may grant to one cell ahead of the commit. */
-    public long getUncommittedLimitMicros(int campaignIndex) {
-        return Math.multiplyExact(get(campaignIndex, Field.PEAK_PRICE), UNCOMMITTED_PRICE_COUNT);
+    public long getAllowanceMicros(int campaignIndex) {
+        return allowances.get(campaignIndex);
+    }
+
+    public LongColumn copyAllowances() {
+        return allowances.copy();
+    }
+
+    CommandResult setAllowances(Amounts changes) {
+        changes.forEach(allowances::set);
+        return new CommandResult.Applied();
     }
 
     void add(int campaignIndex, Field field, long delta) {
@@ -67,15 +83,17 @@ public final class Accounts implements Writable {
     }
 
     Accounts copy() {
-        return new Accounts(values.copy());
+        return new Accounts(values.copy(), allowances.copy());
     }
 
     @Override
     public void write(WireWriter output) {
         values.write(output);
+        allowances.write(output);
     }
 
     public static Accounts read(WireReader input) {
-        return new Accounts(LongColumn.read(input));
+        return new Accounts(
+                LongColumn.read(input), input.getFormatVersion() >= 2 ? LongColumn.read(input) : new LongColumn());
     }
 }

@@ -63,8 +63,8 @@ public sealed interface AdminCommand extends Command {
     record PutCampaigns(long importId, int stagedCount, List<CampaignChange> changes, String tokenName, long timeMillis)
             implements AdminCommand {}
 
-    /** Charges all that an in-doubt lease holds as presumed spend, and closes it. */
-    record WriteOffLease(long leaseId) implements AdminCommand {}
+    /** Closes an expired lease, if presuming all that it could have spent charges exactly {@code expectedMicros}. */
+    record WriteOffLease(long leaseId, @Since(2) long expectedMicros) implements AdminCommand {}
 
     /** States that a copied or restored log of a fenced lease is complete, and that its writer has stopped. */
     record ConfirmLog(long leaseId) implements AdminCommand {}

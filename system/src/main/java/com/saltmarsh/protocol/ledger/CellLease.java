@@ -12,6 +12,8 @@ import java.util.Map;
 
 /** A cell lease as the ledger knows it. Its id is its epoch: ids only increase. */
 public final class CellLease {
+    private static final int VERSION_1_ALLOWANCE_PRICES = 256;
+
     final long id;
     final LeaseTerms terms;
     /** Slices and on-demand grants, less reported spend and returns, by campaign. */
@@ -28,6 +30,12 @@ public final class CellLease {
     long grantTerm;
 
     boolean logConfirmed;
+    /** False for a lease that was opened in format version 1, whose allowance is a fixed number of peak prices. */
+    private final boolean usesAllowances;
+    /** The allowances at the fence, if an election may have lost grants. Later changes do not apply to this lease. */
+    LongColumn fenceAllowances;
+    /** A lease TTL has passed since the fence, so the cell can no longer bid. */
+    boolean expired;
 
     CellLease(LedgerSnapshot.Lease snapshot) {
         id = snapshot.id();
@@ -39,6 +47,9 @@ public final class CellLease {
         lastRefills = snapshot.lastRefills();
         grantTerm = snapshot.grantTerm();
         logConfirmed = snapshot.logConfirmed();
+        usesAllowances = snapshot.usesAllowances();
+        fenceAllowances = snapshot.fenceAllowances().copy();
+        expired = snapshot.expired();
         snapshot.streams().forEach(stream -> streams.put(stream.id(), new LedgerStream(this, stream)));
     }
 
@@ -70,6 +81,26 @@ public final class CellLease {
         return holdings.get(campaignIndex);
     }
 
+    public boolean isExpired() {
+        return expired;
+    }
+
+    /** Returns the most that recovery may still charge beyond the holding, for grants that an election lost. */
+    public long getOverdraftLimitMicros(int campaignIndex, Accounts accounts) {
+        if (grantTerm == 0) {
+            return 0;
+        }
+        return getAllowanceMicros(campaignIndex, accounts) - overdrafts.get(campaignIndex);
+    }
+
+    private long getAllowanceMicros(int campaignIndex, Accounts accounts) {
+        if (!usesAllowances) {
+            return Math.multiplyExact(
+                    accounts.get(campaignIndex, Accounts.Field.PEAK_PRICE), VERSION_1_ALLOWANCE_PRICES);
+        }
+        return isOpen() ? accounts.getAllowanceMicros(campaignIndex) : fenceAllowances.get(campaignIndex);
+    }
+
     public LongColumn copyHoldings() {
         return holdings.copy();
     }
@@ -81,7 +112,7 @@ public final class CellLease {
     /** Returns whether the cell can have sent, or can still send, an unreported bid for the campaign. */
     boolean couldHoldMoney(int campaignIndex, Accounts accounts) {
         // The presumed spend of one recovered stream can take the money that funded the bids of another.
-        return grantTerm != 0
+        return (grantTerm != 0 && (isOpen() || getAllowanceMicros(campaignIndex, accounts) > 0))
                 || holdings.get(campaignIndex) > 0
                 || (!isOpen() && accounts.get(campaignIndex, Accounts.Field.PRESUMED) > 0);
     }
@@ -108,6 +139,9 @@ public final class CellLease {
                 logConfirmed,
                 holdings.copy(),
                 overdrafts.copy(),
-                streams.values().stream().map(LedgerStream::captureSnapshot).toList());
+                streams.values().stream().map(LedgerStream::captureSnapshot).toList(),
+                usesAllowances,
+                fenceAllowances.copy(),
+                expired);
     }
 }

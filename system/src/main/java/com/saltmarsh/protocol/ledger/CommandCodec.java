@@ -28,7 +28,9 @@ public final class CommandCodec {
             AdminCommand.Conditional.class,
             AdminCommand.InitializeTokens.class,
             AdminCommand.AddToken.class,
-            AdminCommand.MergeTokens.class));
+            AdminCommand.MergeTokens.class,
+            LeaderCommand.SetAllowances.class,
+            LeaderCommand.MarkExpired.class));
 
     private CommandCodec() {}
 }

@@ -15,7 +15,8 @@ public sealed interface CommandResult {
         DEFINITION_CHANGED,
         BUDGET_BELOW_SPEND,
         IMPORT_INCOMPLETE,
-        LOG_NOT_TRUSTED
+        LOG_NOT_TRUSTED,
+        INVALID_REPORT
     }
 
     /** The command took effect. */

@@ -72,6 +72,33 @@ final class Escrow {
         recoveredReceipts.add(recovered);
     }
 
+    /** Returns the most that recovery can still charge to a fenced lease. */
+    long getChargeableMicros(CellLease lease, int campaignIndex) {
+        return lease.getHeldMicros(campaignIndex)
+                + Math.min(
+                        lease.getOverdraftLimitMicros(campaignIndex, accounts),
+                        accounts.getAvailableMicros(campaignIndex));
+    }
+
+    /** The sum saturates at {@link Long#MAX_VALUE}. */
+    long sumChargeableMicros(CellLease lease, int campaignCount) {
+        long totalMicros = 0;
+        for (int campaignIndex = 0; campaignIndex < campaignCount; campaignIndex++) {
+            totalMicros += Math.min(getChargeableMicros(lease, campaignIndex), Long.MAX_VALUE - totalMicros);
+        }
+        return totalMicros;
+    }
+
+    /** Ends the lease's grants. Those that the leader of {@code term} answered precede its fence in the log. */
+    void markFenced(CellLease lease, long term) {
+        lease.state = LeaseState.FENCED;
+        if (lease.grantTerm == term) {
+            lease.grantTerm = 0;
+        } else if (lease.grantTerm != 0) {
+            lease.fenceAllowances = accounts.copyAllowances();
+        }
+    }
+
     /** Presumes that the cell spent all that it could. */
     void writeOff(CellLease lease, int campaignIndex) {
         adjustPresumed(lease, campaignIndex, chargeUpToLimit(lease, campaignIndex, Long.MAX_VALUE));
@@ -80,9 +107,8 @@ final class Escrow {
     /** The limit on a cell's total charge is its holding, plus the grants that an election may have lost. */
     private long chargeUpToLimit(CellLease lease, int campaignIndex, long micros) {
         long shortfallMicros = micros - lease.getHeldMicros(campaignIndex);
-        if (shortfallMicros > 0 && lease.grantTerm != 0) {
-            long allowedMicros =
-                    accounts.getUncommittedLimitMicros(campaignIndex) - lease.overdrafts.get(campaignIndex);
+        if (shortfallMicros > 0) {
+            long allowedMicros = lease.getOverdraftLimitMicros(campaignIndex, accounts);
             lease.overdrafts.add(
                     campaignIndex, leaseMoney(lease, campaignIndex, Math.min(shortfallMicros, allowedMicros)));
         }

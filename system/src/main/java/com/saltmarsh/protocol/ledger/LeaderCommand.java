@@ -40,4 +40,10 @@ public sealed interface LeaderCommand extends Command {
 
     /** Moves budgets toward their requested values, by at most {@code decreases}. */
     record LowerBudgets(Amounts decreases) implements LeaderCommand {}
+
+    /** Sets the most that a leader may grant to one cell ahead of the commit, for each listed campaign. */
+    record SetAllowances(Amounts allowances) implements LeaderCommand {}
+
+    /** States that a fenced lease can no longer bid, which permits its write-off. */
+    record MarkExpired(long leaseId) implements LeaderCommand {}
 }

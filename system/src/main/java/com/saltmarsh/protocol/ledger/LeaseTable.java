@@ -24,18 +24,24 @@ public final class LeaseTable {
     private final Map<Long, ClosedStream> closedStreams = new LinkedHashMap<>();
     private final Escrow escrow;
     private final EventListener listener;
+    private final long restoreId;
     private long lastId;
 
     LeaseTable(LedgerSnapshot.Leases snapshot, Escrow escrow, EventListener listener) {
         this.escrow = escrow;
         this.listener = listener;
         this.lastId = snapshot.lastId();
+        this.restoreId = snapshot.restoreId();
         for (LedgerSnapshot.Lease leaseSnapshot : snapshot.leases()) {
             var lease = new CellLease(leaseSnapshot);
             leases.put(lease.id, lease);
             openStreams.putAll(lease.streams);
         }
         snapshot.closedStreams().forEach(stream -> closedStreams.put(stream.streamId(), stream));
+    }
+
+    public long getRestoreId() {
+        return restoreId;
     }
 
     /** Returns every lease that is not closed, oldest first. */
@@ -68,7 +74,7 @@ public final class LeaseTable {
         return closedStreams.get(streamId);
     }
 
-    long openLease(LeaseTerms terms, long timeMillis) {
+    long openLease(LeaseTerms terms, long timeMillis, boolean usesAllowances) {
         var lease = new CellLease(new LedgerSnapshot.Lease(
                 ++lastId,
                 terms,
@@ -79,14 +85,18 @@ public final class LeaseTable {
                 false,
                 new LongColumn(),
                 new LongColumn(),
-                List.of()));
+                List.of(),
+                usesAllowances,
+                new LongColumn(),
+                false));
         leases.put(lease.id, lease);
         publishEvent(Event.LEASE_OPENED, lease);
         return lease.id;
     }
 
     long openStream(CellLease lease, NodeInfo bidder) {
-        var stream = new LedgerStream(lease, new LedgerSnapshot.Stream(++lastId, bidder, 0, List.of(), List.of()));
+        var stream = new LedgerStream(
+                lease, new LedgerSnapshot.Stream(++lastId, bidder, 0, List.of(), List.of(), List.of()));
         lease.streams.put(stream.id, stream);
         openStreams.put(stream.id, stream);
         return stream.id;
@@ -152,6 +162,7 @@ public final class LeaseTable {
         return new LedgerSnapshot.Leases(
                 lastId,
                 leases.values().stream().map(CellLease::captureSnapshot).toList(),
-                List.copyOf(closedStreams.values()));
+                List.copyOf(closedStreams.values()),
+                restoreId);
     }
 }

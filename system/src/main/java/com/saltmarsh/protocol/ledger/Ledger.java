@@ -30,6 +30,8 @@ public final class Ledger {
     private final LeaseTable leases;
     private final PagedList<RecoveredReceipt> recoveredReceipts;
     private final Map<String, NodeInfo> nodes = new TreeMap<>();
+    private final Escrow escrow;
+    private final ReportValidator validator;
     private final ReportRules reportRules;
     private final RecoveryRules recoveryRules;
     private final TokenRules tokenRules;
@@ -48,8 +50,9 @@ public final class Ledger {
         campaigns = new CampaignTable(snapshot.campaigns(), campaignListener);
         writeOrder = new WriteOrder(snapshot.writes(), campaigns);
         recoveredReceipts = PagedList.copyOf(snapshot.recoveredReceipts());
-        var escrow = new Escrow(campaigns.getAccounts(), recoveredReceipts, campaignListener);
+        escrow = new Escrow(campaigns.getAccounts(), recoveredReceipts, campaignListener);
         leases = new LeaseTable(snapshot.leases(), escrow, listener);
+        validator = new ReportValidator(campaigns, leases, escrow);
         reportRules = new ReportRules(campaigns, leases, escrow);
         recoveryRules = new RecoveryRules(leases, escrow, listener);
         tokenRules = new TokenRules(snapshot.tokens());
@@ -69,6 +72,11 @@ public final class Ledger {
      */
     public CommandResult applyCommand(long index, long term, int formatVersion, Command command) {
         appliedIndex = index;
+        // The leader has checked the report too, but without the entries that were uncommitted then.
+        Refused invalid = formatVersion >= 2 ? validator.checkCommand(command) : null;
+        if (invalid != null) {
+            return invalid;
+        }
         return switch (command) {
             case LeaderCommand.ApplyReport(var report, var refills) ->
                 applyToLease(report.leaseId(), ANY_STATE, lease -> reportRules.applyReport(lease, report, refills));
@@ -76,7 +84,11 @@ public final class Ledger {
                 applyToLease(grants.leaseId(), OPEN, lease -> reportRules.recordGrants(lease, grants));
             case LeaderCommand.RecordPending(long leaseId, var receipts) ->
                 applyToLease(leaseId, OPEN, lease -> reportRules.recordPending(lease, receipts));
-            case LeaderCommand.OpenLease open -> openLease(open, term);
+            case LeaderCommand.OpenLease open -> openLease(open, term, formatVersion);
+            case LeaderCommand.SetAllowances(var allowances) ->
+                campaigns.getAccounts().setAllowances(allowances);
+            case LeaderCommand.MarkExpired(long leaseId) ->
+                applyToLease(leaseId, RECOVERING, recoveryRules::markExpired);
             case LeaderCommand.OpenStream(long leaseId, var bidder) ->
                 applyToLease(leaseId, OPEN, lease -> new Opened(leases.openStream(lease, bidder)));
             case LeaderCommand.FenceLease(long leaseId) ->
@@ -94,11 +106,13 @@ public final class Ledger {
                 campaigns.putCampaigns(put, !getPendingRestore().isPending());
             case AdminCommand.PruneReceipts prune -> pruneRules.pruneReceipts(prune);
             case AdminCommand.FinishRestore finish -> restoreRules.finishRestore(finish);
-            case AdminCommand.WriteOffLease(long leaseId) ->
+            case AdminCommand.WriteOffLease(long leaseId, long expectedMicros) ->
                 applyToLease(
                         leaseId,
                         List.of(LeaseState.IN_DOUBT),
-                        lease -> recoveryRules.writeOffLease(lease, campaigns.size()));
+                        lease -> formatVersion >= 2
+                                ? recoveryRules.writeOffExactly(lease, campaigns.size(), expectedMicros)
+                                : recoveryRules.writeOffLease(lease, campaigns.size()));
             case AdminCommand.ConfirmLog(long leaseId) -> applyToLease(leaseId, RECOVERING, recoveryRules::confirmLog);
             case AdminCommand.InitializeTokens(var tokens) -> tokenRules.initializeTokens(tokens);
             case AdminCommand.AddToken(var token) -> tokenRules.addToken(token);
@@ -128,7 +142,7 @@ public final class Ledger {
         return action.apply(lease);
     }
 
-    private CommandResult openLease(LeaderCommand.OpenLease command, long term) {
+    private CommandResult openLease(LeaderCommand.OpenLease command, long term, int formatVersion) {
         NodeInfo gateway = command.terms().gateway();
         for (CellLease lease : List.copyOf(leases.getLeases())) {
             if (lease.isOpen() && lease.terms.gateway().name().equals(gateway.name())) {
@@ -139,7 +153,16 @@ public final class Ledger {
         if (getPendingRestore().isPending()) {
             return PendingRestore.REFUSAL;
         }
-        return new Opened(leases.openLease(command.terms(), command.timeMillis()));
+        return new Opened(leases.openLease(command.terms(), command.timeMillis(), formatVersion >= 2));
+    }
+
+    /** Returns what a write-off of {@code lease} would charge now. */
+    public long computeWriteOffMicros(CellLease lease) {
+        return escrow.sumChargeableMicros(lease, campaigns.size());
+    }
+
+    public ReportValidator getValidator() {
+        return validator;
     }
 
     public long getAppliedIndex() {

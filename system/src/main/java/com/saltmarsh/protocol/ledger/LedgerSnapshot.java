@@ -43,8 +43,16 @@ public record LedgerSnapshot(
     /** The state of a {@link WriteOrder}. */
     public record Writes(long writeCount, LongColumn lastWrites) {}
 
-    /** The state of a {@link LeaseTable}. */
-    public record Leases(long lastId, List<Lease> leases, List<ClosedStream> closedStreams) {}
+    /**
+     * The state of a {@link LeaseTable}.
+     *
+     * @param restoreId a random number drawn at the latest restore; 0 if there was none
+     */
+    public record Leases(
+            long lastId,
+            List<Lease> leases,
+            List<ClosedStream> closedStreams,
+            @Since(2) long restoreId) {}
 
     /** The state of a {@link CellLease}. */
     public record Lease(
@@ -57,23 +65,31 @@ public record LedgerSnapshot(
             boolean logConfirmed,
             LongColumn holdings,
             LongColumn overdrafts,
-            List<Stream> streams) {}
+            List<Stream> streams,
+            @Since(2) boolean usesAllowances,
+            @Since(2) LongColumn fenceAllowances,
+            @Since(2) boolean expired) {}
 
     /** The state of a {@link LedgerStream}. */
     public record Stream(
-            long id, NodeInfo bidder, long reportedSequence, List<Grant> grants, List<Receipt> pendingReceipts) {}
+            long id,
+            NodeInfo bidder,
+            long reportedSequence,
+            List<Grant> grants,
+            List<Receipt> pendingReceipts,
+            @Since(2) List<RecoveredReceipt> stagedReceipts) {}
 
     public static LedgerSnapshot createEmpty() {
         return new LedgerSnapshot(
                 0,
                 new Campaigns(
                         new Catalog(),
-                        new Accounts(new LongColumn()),
+                        new Accounts(),
                         new LongColumn(),
                         new AuditLog(new LongColumn(), 0, List.of()),
                         List.of()),
                 new Writes(0, new LongColumn()),
-                new Leases(0, List.of(), List.of()),
+                new Leases(0, List.of(), List.of(), 0),
                 List.of(),
                 List.of(),
                 PrunedReceipts.createEmpty(),

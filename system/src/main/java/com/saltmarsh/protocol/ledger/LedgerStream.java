@@ -15,6 +15,8 @@ public final class LedgerStream {
     final GrantQueue grants;
     /** Under quorum durability, the receipts of unreported offers and of sent bids without a backup, by sequence. */
     final NavigableMap<Long, Receipt> pendingReceipts = new TreeMap<>();
+
+    final StagedReceipts stagedReceipts;
     /** Every offer below it is charged or void. */
     long reportedSequence;
 
@@ -24,6 +26,7 @@ public final class LedgerStream {
         this.bidder = snapshot.bidder();
         this.reportedSequence = snapshot.reportedSequence();
         this.grants = new GrantQueue(snapshot.grants());
+        this.stagedReceipts = new StagedReceipts(snapshot.stagedReceipts());
         snapshot.pendingReceipts().forEach(receipt -> pendingReceipts.put(receipt.sequence(), receipt));
     }
 
@@ -45,6 +48,11 @@ public final class LedgerStream {
 
     LedgerSnapshot.Stream captureSnapshot() {
         return new LedgerSnapshot.Stream(
-                id, bidder, reportedSequence, grants.listGrants(), List.copyOf(pendingReceipts.values()));
+                id,
+                bidder,
+                reportedSequence,
+                grants.listGrants(),
+                List.copyOf(pendingReceipts.values()),
+                stagedReceipts.listReceipts());
     }
 }

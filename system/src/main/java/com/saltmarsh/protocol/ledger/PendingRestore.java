@@ -19,10 +19,8 @@ public record PendingRestore(long asOfMillis, long lastId, List<LedgerSnapshot.L
             "a restored ledger creates no lease or campaign before `saltmarsh wallet finish-restore`");
 
     /** Returns the first state of a cluster that is restored from {@code backup}, taken at {@code backupMillis}. */
-    public static LedgerSnapshot prepareSnapshot(LedgerSnapshot backup, long backupMillis) {
-        if (backup.pendingRestore().isPending()) {
-            return backup;
-        }
+    public static LedgerSnapshot prepareSnapshot(LedgerSnapshot backup, long backupMillis, long restoreId) {
+
         LedgerSnapshot.Campaigns campaigns = backup.campaigns();
         Accounts accounts = campaigns.accounts().copy();
         for (int campaignIndex = 0; campaignIndex < campaigns.catalog().size(); campaignIndex++) {
@@ -38,13 +36,15 @@ public record PendingRestore(long asOfMillis, long lastId, List<LedgerSnapshot.L
                 new LedgerSnapshot.Campaigns(
                         campaigns.catalog(), accounts, campaigns.budgetDecreases(), campaigns.auditLog(), List.of()),
                 backup.writes(),
-                new LedgerSnapshot.Leases(leases.lastId(), List.of(), leases.closedStreams()),
+                new LedgerSnapshot.Leases(leases.lastId(), List.of(), leases.closedStreams(), restoreId),
                 backup.recoveredReceipts(),
                 backup.nodes().stream()
                         .filter(node -> node.role() == NodeInfo.Role.GATEWAY)
                         .toList(),
                 backup.prunedReceipts(),
-                new PendingRestore(asOfMillis, leases.lastId(), leases.leases()),
+                backup.pendingRestore().isPending()
+                        ? backup.pendingRestore()
+                        : new PendingRestore(asOfMillis, leases.lastId(), leases.leases()),
                 backup.tokens());
     }
 

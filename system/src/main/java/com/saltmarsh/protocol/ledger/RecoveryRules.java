@@ -9,7 +9,6 @@ import com.saltmarsh.protocol.ledger.CommandResult.Refused;
 import com.saltmarsh.protocol.message.BidderMessage.RecoveryReport;
 import com.saltmarsh.protocol.message.CellMessage.LogOrigin;
 import com.saltmarsh.protocol.message.CellMessage.LogReport;
-import com.saltmarsh.protocol.model.LeaseState;
 import com.saltmarsh.protocol.model.LeaseTerms;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;
@@ -28,11 +27,9 @@ final class RecoveryRules {
     }
 
     CommandResult fenceLease(CellLease lease, long term) {
-        lease.state = LeaseState.FENCED;
+        escrow.markFenced(lease, term);
         leases.publishEvent(Event.LEASE_FENCED, lease);
-        if (lease.grantTerm == term) {
-            lease.grantTerm = 0; // Every grant that this term's leader answered precedes its fence in the log.
-        }
+
         if (lease.terms.durability() == LeaseTerms.Durability.QUORUM) {
             for (LedgerStream stream : lease.streams.values()) {
                 stream.pendingReceipts
@@ -73,10 +70,12 @@ final class RecoveryRules {
         }
         CellLease lease = stream.lease;
         lease.updateProgress(lease.progress, report.logPosition());
-        storeReportedReceipts(report, stream.reportedSequence);
-        chargeUnreportedReceipts(lease, report.receipts());
-        leases.closeStream(stream, Closer.BIDDER);
-        leases.closeLeaseIfSettled(lease);
+        report.receipts().forEach(stream.stagedReceipts::addReceipt);
+        if (report.part().isLast()) {
+            chargeStagedReceipts(stream);
+            leases.closeStream(stream, Closer.BIDDER);
+            leases.closeLeaseIfSettled(lease);
+        }
         return new Applied();
     }
 
@@ -85,6 +84,9 @@ final class RecoveryRules {
             return;
         }
         storeReportedReceipts(report, stream.reportedSequence());
+        if (!report.part().isLast()) {
+            return;
+        }
         leases.markReplicated(stream);
         if (stream.closer() == Closer.LOG && report.logPosition() > stream.logPosition()) {
             listener.onEvent(
@@ -103,11 +105,22 @@ final class RecoveryRules {
         }
     }
 
-    private void chargeUnreportedReceipts(CellLease lease, List<RecoveredReceipt> receipts) {
+    /** Charges the unreported offers, and stores the receipts of the reported bids. */
+    private void chargeStagedReceipts(LedgerStream stream) {
+        for (RecoveredReceipt recovered : stream.stagedReceipts.listReceipts()) {
+            if (recovered.receipt().sequence() >= stream.reportedSequence) {
+                escrow.chargeRecovered(stream.lease, recovered);
+            } else if (recovered.kind() == Kind.CONFIRMED) {
+                escrow.storeReceipt(recovered);
+            }
+        }
+    }
+
+    private static void stageUnreportedReceipts(CellLease lease, List<RecoveredReceipt> receipts) {
         for (RecoveredReceipt recovered : receipts) {
             LedgerStream stream = lease.streams.get(recovered.receipt().streamId());
             if (stream != null && recovered.receipt().sequence() >= stream.reportedSequence) {
-                escrow.chargeRecovered(lease, recovered);
+                stream.stagedReceipts.addReceipt(recovered);
             }
         }
     }
@@ -129,14 +142,38 @@ final class RecoveryRules {
             return new Refused(Reason.LOG_NOT_TRUSTED, detail);
         }
         lease.updateProgress(lease.progress, report.logPosition());
-        chargeUnreportedReceipts(lease, report.receipts());
-        leases.closeLease(lease, Closer.LOG);
+        stageUnreportedReceipts(lease, report.receipts());
+        if (report.part().isLast()) {
+            lease.streams.values().forEach(this::chargeStagedReceipts);
+            leases.closeLease(lease, Closer.LOG);
+        }
         return new Applied();
     }
 
     CommandResult confirmLog(CellLease lease) {
         lease.logConfirmed = true;
         return new Applied();
+    }
+
+    CommandResult markExpired(CellLease lease) {
+        lease.expired = true;
+        return new Applied();
+    }
+
+    CommandResult writeOffExactly(CellLease lease, int campaignCount, long expectedMicros) {
+        if (!lease.expired) {
+            return new Refused(
+                    Reason.WRONG_STATE,
+                    "lease %d can still bid until one lease TTL after its fence; retry then".formatted(lease.id));
+        }
+        long chargeMicros = escrow.sumChargeableMicros(lease, campaignCount);
+        if (chargeMicros != expectedMicros) {
+            return new Refused(
+                    Reason.WRONG_STATE,
+                    "lease %d has write_off_micros=%d, not expected_micros=%d"
+                            .formatted(lease.id, chargeMicros, expectedMicros));
+        }
+        return writeOffLease(lease, campaignCount);
     }
 
     CommandResult writeOffLease(CellLease lease, int campaignCount) {

@@ -2,6 +2,7 @@ package com.saltmarsh.protocol.message;
 
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
+import com.saltmarsh.wire.Since;
 import java.util.List;
 
 /** Messages between a bidder and the wallet leader. */
@@ -44,15 +45,30 @@ public sealed interface BidderMessage extends Message {
     record LeaveRequest(long streamId) implements BidderMessage {}
 
     /** The stream's lease is fenced: the bidder must stop the stream and send a {@link RecoveryReport}. */
-    record RecoveryRequest(long streamId) implements BidderMessage {}
+    record RecoveryRequest(long streamId, int firstIndex) implements BidderMessage {}
 
     /**
      * Every retained offer of a stream that is not known to be void.
      *
      * @param logPosition the highest position of the gateway's log that the bidder knows
      */
-    record RecoveryReport(long streamId, long incarnation, long logPosition, List<RecoveredReceipt> receipts)
-            implements BidderMessage {}
+    record RecoveryReport(
+            long streamId,
+            long incarnation,
+            long logPosition,
+            List<RecoveredReceipt> receipts,
+            @Since(2) ReportPart part)
+            implements BidderMessage {
+        public RecoveryReport(long streamId, long incarnation, long logPosition, List<RecoveredReceipt> receipts) {
+            this(streamId, incarnation, logPosition, receipts, ReportPart.WHOLE);
+        }
+
+        /** Returns the part of this whole report that starts at {@code firstIndex}. */
+        public RecoveryReport createPart(int firstIndex) {
+            ReportPart next = ReportPart.findPart(receipts, firstIndex);
+            return new RecoveryReport(streamId, incarnation, logPosition, next.selectReceipts(receipts), next);
+        }
+    }
 
     /** The stream's close is committed and its receipts are on two disks, so the bidder may forget it. */
     record StreamRelease(long streamId) implements BidderMessage {}

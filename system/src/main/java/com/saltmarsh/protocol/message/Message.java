@@ -25,8 +25,12 @@ public sealed interface Message
                 Message.ProbeReply,
                 Message.CatalogRequest,
                 Message.CatalogDelta {
-    /** Wallet leader to every gateway and bidder, after an election and on each new connection. */
-    record LeaderAnnouncement(long term, long commitIndex) implements Message {}
+    /**
+     * Wallet leader to every gateway and bidder, after an election and on each new connection.
+     *
+     * @param restoreId changes with each restore, after which terms, campaign indexes and revisions are used again
+     */
+    record LeaderAnnouncement(long term, long commitIndex, long restoreId) implements Message {}
 
     /** Wallet leader to every gateway and bidder, before its {@link LeaderAnnouncement} and on a change. */
     record TokenList(TokenTable tokens) implements Message {}

@@ -13,6 +13,7 @@ import com.saltmarsh.protocol.message.BidderMessage.BidderPhase;
 import com.saltmarsh.protocol.message.BidderMessage.BidderStatus;
 import com.saltmarsh.protocol.message.BidderMessage.CrashedBidders;
 import com.saltmarsh.protocol.message.BidderMessage.RecoveryReport;
+import com.saltmarsh.protocol.message.BidderMessage.RecoveryRequest;
 import com.saltmarsh.protocol.message.BidderMessage.StreamAssignment;
 import com.saltmarsh.protocol.message.BidderMessage.StreamRelease;
 import com.saltmarsh.protocol.model.NodeInfo;
@@ -28,6 +29,7 @@ final class BidderService {
 
     private final LeaseTable leases;
     private final CommandPipeline pipeline;
+    private final ReportGate gate;
     private final CellSessions cells;
     private final Ticker ticker;
     private final Timeouts timeouts;
@@ -40,9 +42,16 @@ final class BidderService {
     private long lastRebalanceNanos;
     private int rebalanceCount;
 
-    BidderService(LeaseTable leases, CommandPipeline pipeline, CellSessions cells, Ticker ticker, Timeouts timeouts) {
+    BidderService(
+            LeaseTable leases,
+            CommandPipeline pipeline,
+            ReportGate gate,
+            CellSessions cells,
+            Ticker ticker,
+            Timeouts timeouts) {
         this.leases = leases;
         this.pipeline = pipeline;
+        this.gate = gate;
         this.cells = cells;
         this.ticker = ticker;
         this.timeouts = timeouts;
@@ -60,6 +69,7 @@ final class BidderService {
             session.assignedStreamId = 0;
             session.moving = false;
             session.requestedRecoveries.clear();
+            session.recoveryParts = new PartSequencer();
             byConnection.put(connection, session);
         }
         if (status.activeStreamId() > session.status.activeStreamId()) {
@@ -87,11 +97,20 @@ final class BidderService {
     }
 
     void onRecoveryReport(Connection connection, RecoveryReport report) {
-        pipeline.appendCommand(new LeaderCommand.RecoverStream(report), _ -> {
-            BidderSession session = byConnection.get(connection);
-            if (session != null) {
-                settleIfClosed(session, report.streamId());
-            }
+        BidderSession session = byConnection.get(connection);
+        long streamId = report.streamId();
+        if (session == null || !session.recoveryParts.isContiguous(streamId, report.part())) {
+            return; // It answers the leader of an earlier term.
+        }
+        PartSequencer parts = session.recoveryParts;
+        gate.appendIfValid(new LeaderCommand.RecoverStream(report), session.getNode(), result -> {
+            parts.onResult(
+                    streamId,
+                    report.part(),
+                    report.receipts().size(),
+                    result,
+                    firstIndex -> connection.send(new RecoveryRequest(streamId, firstIndex)));
+            settleIfClosed(session, streamId);
         });
     }
 

@@ -18,6 +18,9 @@ final class BidderSession {
     @Nullable
     Connection connection;
 
+    /** The recovery reports in progress on the present connection. */
+    PartSequencer recoveryParts = new PartSequencer();
+
     BidderStatus status;
     long lastContactNanos;
     /** The cell that the bidder is in or is moving to; 0 if there is none. */
@@ -53,7 +56,7 @@ final class BidderSession {
 
     void requestRecovery(long streamId) {
         if (connection != null && requestedRecoveries.add(streamId)) {
-            connection.send(new RecoveryRequest(streamId));
+            connection.send(new RecoveryRequest(streamId, 0));
         }
     }
 }

@@ -126,6 +126,7 @@ final class BudgetReviewer {
             reserveDecrease(index, decreases);
         }
         oversized.andNot(scheduled);
+        allocator.allowances.reviewCampaigns(scheduled, cellCount);
         scheduled.clear();
         contended.clear();
         if (!decreases.isEmpty()) {

@@ -56,6 +56,7 @@ final class CellSessions {
             detachConnection(session.connection);
         }
         session.connection = connection;
+        session.logParts = new PartSequencer();
         session.backupStores = List.of();
         byConnection.put(connection, session);
     }

@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 
 /** The commands that the leader of one term has appended and not yet applied, each with its continuation. */
 final class CommandPipeline {
-    /** For each cell, a quarter of the limit on uncommitted grants, so that deferral does not make a burst wait for commits. */
+    /** For each cell, a quarter of the largest allowance, so that deferral does not make a burst wait for commits. */
     private static final int MAX_DEFERRED_GRANTS = 64;
 
     /** Grants wait while a group of commands is appended or applied. */

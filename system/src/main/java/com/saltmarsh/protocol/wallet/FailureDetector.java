@@ -79,6 +79,12 @@ final class FailureDetector {
             session.inDoubtAppended = true;
             pipeline.appendCommand(new LeaderCommand.MarkInDoubt(lease.getId()), _ -> {});
         }
+        if (!lease.isExpired()
+                && !session.expiryAppended
+                && ticker.hasElapsed(session.lastOpenNanos, timeouts.leaseTtl())) {
+            session.expiryAppended = true;
+            pipeline.appendCommand(new LeaderCommand.MarkExpired(lease.getId()), _ -> {});
+        }
         // The log is the weaker evidence, so it is used only when no remaining bidder can report.
         if (ticker.getRunningNanos() < session.nextLogRequestNanos
                 || !lease.getStreams().stream().allMatch(bidders::isGone)) {
@@ -91,7 +97,7 @@ final class FailureDetector {
                     && !successor.backupStores.isEmpty()
                     && candidate.name().equals(gateway.name())
                     && successor.leaseId != lease.getId()) {
-                successor.send(new LogRequest(lease.getId(), lease.getProgress().replayPosition()));
+                successor.send(new LogRequest(lease.getId(), lease.getProgress().replayPosition(), 0));
                 session.nextLogRequestNanos = ticker.getRunningNanos() + LOG_REQUEST_INTERVAL_NANOS;
             }
         }

@@ -49,7 +49,7 @@ final class OnDemandGranter {
         boolean answered = switched
                 && grants.stream()
                         .allMatch(grant -> session.uncommittedGrants.get(grant.campaignIndex())
-                                <= campaigns.getAccounts().getUncommittedLimitMicros(grant.campaignIndex()));
+                                <= allocator.allowances.getLimitMicros(grant.campaignIndex()));
         allocator.appendReserved(
                 new LeaderCommand.RecordGrants(batch.leaseId(), grants, answered), reserved, result -> {
                     reserved.forEach((campaignIndex, micros) -> {
@@ -75,7 +75,8 @@ final class OnDemandGranter {
         for (int index = 0; index < prices.size(); index++) {
             int campaignIndex = prices.getCampaignIndex(index);
             long priceMicros = prices.getMicros(index);
-            if (campaigns.getDefinition(campaignIndex).isPaused()) {
+            if (!allocator.isActive(campaignIndex)
+                    || priceMicros > campaigns.getDefinition(campaignIndex).maxPriceMicros()) {
                 continue;
             }
             long remainingMicros = allocator.getGrantableMicros(campaignIndex) - priceMicros;

@@ -1,0 +1,80 @@
+package com.saltmarsh.protocol.wallet;
+
+import com.saltmarsh.protocol.ledger.Accounts;
+import com.saltmarsh.protocol.ledger.Accounts.Field;
+import com.saltmarsh.protocol.ledger.CampaignTable;
+import com.saltmarsh.protocol.ledger.CellLease;
+import com.saltmarsh.protocol.ledger.LeaderCommand;
+import com.saltmarsh.protocol.model.Amounts;
+import com.saltmarsh.protocol.model.LongColumn;
+import java.util.BitSet;
+
+/**
+ * Keeps each campaign's allowance, the most that one cell is granted ahead of the commit, near a cell's share of the
+ * remainder. The next leader holds back the committed figure, so this one stays within every figure that can be it.
+ */
+final class Allowances {
+    private static final int MAX_PRICE_COUNT = 256;
+    /** The sweep of all campaigns finds the changes that did not fit in a command. */
+    private static final int MAX_CHANGES_PER_COMMAND = 65_536;
+
+    private final CampaignTable campaigns;
+    private final Allocator allocator;
+    private final CommandPipeline pipeline;
+    /** The lower of the committed and the appended allowance. */
+    private final LongColumn limits;
+
+    private final BitSet uncommitted = new BitSet();
+
+    Allowances(CampaignTable campaigns, Allocator allocator, CommandPipeline pipeline) {
+        this.campaigns = campaigns;
+        this.allocator = allocator;
+        this.pipeline = pipeline;
+        this.limits = campaigns.getAccounts().copyAllowances();
+    }
+
+    long getLimitMicros(int campaignIndex) {
+        return limits.get(campaignIndex);
+    }
+
+    /** Changes nothing while an open lease has not switched terms, because the committed figures bound its lost grants. */
+    void reviewCampaigns(BitSet campaignIndexes, int cellCount) {
+        if (allocator.listUnswitchedLeases().stream().anyMatch(CellLease::isOpen)) {
+            return;
+        }
+        var changes = new Amounts();
+        for (int index = campaignIndexes.nextSetBit(0);
+                index >= 0 && changes.size() < MAX_CHANGES_PER_COMMAND;
+                index = campaignIndexes.nextSetBit(index + 1)) {
+            long targetMicros = computeTargetMicros(index, cellCount);
+            if (targetMicros != limits.get(index) && !uncommitted.get(index)) {
+                changes.add(index, targetMicros);
+                uncommitted.set(index);
+                limits.set(index, Math.min(targetMicros, limits.get(index)));
+            }
+        }
+        if (!changes.isEmpty()) {
+            pipeline.appendCommand(new LeaderCommand.SetAllowances(changes), _ -> changes.forEach(this::onCommitted));
+        }
+    }
+
+    private void onCommitted(int campaignIndex, long micros) {
+        limits.set(campaignIndex, micros);
+        uncommitted.clear(campaignIndex);
+    }
+
+    /** One share is left for a lost cell's successor. Powers of two make a draining budget change its figure 8 times. */
+    private long computeTargetMicros(int campaignIndex, int cellCount) {
+        Accounts accounts = campaigns.getAccounts();
+        long remainingMicros = accounts.get(campaignIndex, Field.REQUESTED_BUDGET)
+                - accounts.get(campaignIndex, Field.SPENT)
+                - accounts.get(campaignIndex, Field.IN_DOUBT);
+        if (remainingMicros <= 0 || !allocator.isActive(campaignIndex)) {
+            return 0;
+        }
+        long priceMicros = campaigns.getDefinition(campaignIndex).maxPriceMicros();
+        return priceMicros
+                * Integer.highestOneBit(
+                        Math.clamp(remainingMicros / (cellCount + 1) / priceMicros, 1, MAX_PRICE_COUNT));
+    }
+}
