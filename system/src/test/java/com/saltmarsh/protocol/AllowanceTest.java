@@ -1,0 +1,146 @@
+package com.saltmarsh.protocol;
+
+import static com.saltmarsh.protocol.WalletFixture.PRICE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.saltmarsh.protocol.ledger.AdminCommand;
+import com.saltmarsh.protocol.ledger.AdminCommand.CampaignChange;
+import com.saltmarsh.protocol.ledger.AdminCommand.PutCampaigns;
+import com.saltmarsh.protocol.ledger.CommandResult;
+import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerStream;
+import com.saltmarsh.protocol.model.CampaignDefinition;
+import com.saltmarsh.protocol.model.LeaseState;
+import com.saltmarsh.protocol.model.LeaseTerms.GrantMode;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The committed allowance, and the holdback and write-off that it limits. Two cells start with 64 prices each. */
+class AllowanceTest {
+    private static final Duration TICK = Duration.ofNanos(Timeouts.TICK_NANOS);
+    private final WalletFixture wallet = new WalletFixture(200 * PRICE);
+    private final WalletFixture.Gateway lost = wallet.openLease("lost", GrantMode.MEMORY);
+    private final WalletFixture.Gateway live = wallet.openLease("live", GrantMode.MEMORY);
+    private final LedgerStream lostStream = lost.openStream("lost-bidder");
+    private final LedgerStream liveStream = live.openStream("live-bidder");
+
+    @BeforeEach
+    void commitAllowance() {
+        wallet.startTerm();
+        lost.sendSwitchReport(List.of());
+        runLiveCell(TICK);
+    }
+
+    @Test
+    void increaseAppliesOnceCommitted() {
+        wallet.setBudget(400 * PRICE);
+        wallet.runFor(TICK);
+        assertThat(lost.requestGrants(lostStream, 64)).hasSize(64);
+        assertThat(lost.requestGrants(lostStream, 1)).isEmpty();
+        wallet.commitAll();
+        assertThat(live.requestGrants(liveStream, 128)).hasSize(128);
+    }
+
+    @Test
+    void decreaseAppliesOnceAppended() {
+        wallet.setBudget(100 * PRICE);
+        wallet.runFor(TICK);
+        assertThat(lost.requestGrants(lostStream, 32)).hasSize(32);
+        assertThat(lost.requestGrants(lostStream, 1)).isEmpty();
+    }
+
+    @Test
+    void holdbackOfAnOpenLeaseFollowsNeitherTheRemainderNorTheCellCount() {
+        assertThat(lost.requestGrants(lostStream, 64)).hasSize(64);
+        wallet.replica.onLeaderStop();
+        wallet.openLease("third", GrantMode.MEMORY);
+        wallet.startTerm();
+        assertThat(exhaustBudget()).isEqualTo(200 - 64);
+    }
+
+    @Test
+    void holdbackDoesNotFollowALowerPrice() {
+        putCampaign("campaign", 150 * PRICE, Long.MAX_VALUE);
+        runLiveCell(TICK);
+        assertThat(lost.requestGrants(lostStream, 150)).hasSize(150);
+        wallet.startTerm();
+        putCampaign("campaign", PRICE, Long.MAX_VALUE);
+        assertThat(exhaustBudget()).isEqualTo(200 - 150);
+    }
+
+    @Test
+    void leaseInDoubtHoldsBackOnlyItsAllowanceAtTheFence() {
+        wallet.startTerm();
+        runLiveCell(Duration.ofSeconds(3));
+        assertThat(lost.lease.getState()).isEqualTo(LeaseState.IN_DOUBT);
+        assertThat(exhaustBudget()).isEqualTo(200 - 64);
+    }
+
+    @Test
+    void writeOffChargesTheShownAmountOnceAndOnlyAfterExpiry() {
+        putCampaign("paused", PRICE, Long.MAX_VALUE);
+        runLiveCell(TICK);
+        putCampaign("paused", PRICE, 0);
+        runLiveCell(TICK);
+        wallet.startTerm();
+        putCampaign("before-fence", PRICE, Long.MAX_VALUE);
+        runLiveCell(Duration.ofSeconds(3));
+        putCampaign("after-fence", PRICE, Long.MAX_VALUE);
+        var writeOff = new AdminCommand.WriteOffLease(lost.lease.getId(), 64 * PRICE);
+        assertThat(wallet.applyCommand(writeOff)).isInstanceOf(CommandResult.Refused.class);
+
+        runLiveCell(Timeouts.DEFAULT.leaseTtl());
+        Ledger ledger = wallet.replica.getLedger();
+        assertThat(ledger.computeWriteOffMicros(lost.lease)).isEqualTo(64 * PRICE);
+        assertThat(wallet.applyCommand(new AdminCommand.WriteOffLease(lost.lease.getId(), PRICE)))
+                .isInstanceOf(CommandResult.Refused.class);
+        assertThat(wallet.applyCommand(writeOff)).isInstanceOf(CommandResult.Applied.class);
+        assertThat(wallet.applyCommand(writeOff)).isInstanceOf(CommandResult.Refused.class);
+        assertThat(IntStream.range(0, 4)
+                        .mapToLong(index -> ledger.getSpendReport(index, 0).spentMicros()))
+                .containsExactly(64 * PRICE, 0L, 0L, 0L);
+    }
+
+    @Test
+    void endedCampaignGetsNoGrant() {
+        putCampaign("campaign", PRICE, 5);
+        assertThat(exhaustBudget()).isZero();
+    }
+
+    @Test
+    void priceAboveTheMaximumGetsNoGrant() {
+        putCampaign("campaign", PRICE - 1, Long.MAX_VALUE);
+        assertThat(exhaustBudget()).isZero();
+    }
+
+    /** Returns the number of grants that the live cell gets. */
+    private int exhaustBudget() {
+        runLiveCell(TICK);
+        int grantCount = 0;
+        for (int batch = 0; batch < 25; batch++) {
+            grantCount += live.requestGrants(liveStream, 10).size();
+            runLiveCell(TICK);
+            grantCount += live.takeGrants().size();
+        }
+        return grantCount;
+    }
+
+    private void runLiveCell(Duration duration) {
+        for (long tick = 0; tick < duration.dividedBy(TICK); tick++) {
+            live.sendSwitchReport(List.of());
+            wallet.runFor(TICK);
+            wallet.commitAll();
+        }
+    }
+
+    private void putCampaign(String id, long priceMicros, long activeUntilMillis) {
+        byte[] markup = (priceMicros + " " + activeUntilMillis).getBytes(StandardCharsets.UTF_8);
+        var definition = new CampaignDefinition(id, priceMicros, priceMicros, activeUntilMillis, new byte[0], markup);
+        wallet.applyCommand(new PutCampaigns(
+                0, 0, List.of(new CampaignChange(definition, 200 * PRICE, CampaignChange.ANY_VERSION)), "test", 0));
+    }
+}
