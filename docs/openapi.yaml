@@ -727,6 +727,9 @@ components:
               state: {enum: [open, fenced, in_doubt]}
               receipt_durability: {enum: [local, quorum]}
               held_micros: {$ref: "#/components/schemas/Micros"}
+              write_off_micros:
+                $ref: "#/components/schemas/Micros"
+                description: What a write-off would charge now. Absent while the lease is open
               catalog_version: {type: integer}
               as_of: {$ref: "#/components/schemas/Time"}
               bidders: {type: array, items: {type: string}}

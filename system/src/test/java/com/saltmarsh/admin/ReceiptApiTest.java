@@ -280,10 +280,13 @@ class ReceiptApiTest {
                 .isEqualTo(4);
         assertThat(exportBids("")).isEqualTo(listConfirmedBids(4, 10));
 
-        // The presumed price exceeds what the cell holds, which adds an adjustment.
-        recoverStream(List.of(
-                new RecoveredReceipt(Kind.CONFIRMED, createReceipt(STREAM_ID, 3)),
-                new RecoveredReceipt(Kind.PRESUMED, new Receipt(STREAM_ID, 10, 0, 25_000, 0, "r", "1"))));
+        // The presumed prices exceed what the cell holds, which adds adjustments.
+        recoverStream(Stream.concat(
+                        Stream.of(new RecoveredReceipt(Kind.CONFIRMED, createReceipt(STREAM_ID, 3))),
+                        LongStream.range(10, 35)
+                                .mapToObj(sequence -> new RecoveredReceipt(
+                                        Kind.PRESUMED, new Receipt(STREAM_ID, sequence, 0, 1000, 0, "r", "1"))))
+                .toList());
         assertThat(exportBids("")).contains(" adjustment").doesNotContain("bid-2-3 confirmed");
         assertReconciled(26_000, 4000);
         sendPost("/v1/receipts:prune?before=" + getBidTime(1000), 200);

@@ -31,6 +31,8 @@ final class ValueGenerator {
 
     public record DeltaContent(List<CatalogEntry> entries) {}
 
+    public record AccountColumns(LongColumn values, LongColumn allowances) {}
+
     private ValueGenerator() {}
 
     /** Lists the records that implement a sealed interface, or the type itself if it is not sealed. */
@@ -82,8 +84,8 @@ final class ValueGenerator {
                         createValue(AuditEntry.class, seed)));
             case "LongColumn" -> createColumn(random);
             case "Accounts" ->
-                Accounts.read(
-                        new WireReader(Codecs.deriveCodec(LongColumn.class).encode(createColumn(random))));
+                Accounts.read(new WireReader(Codecs.deriveCodec(AccountColumns.class)
+                        .encode(new AccountColumns(createColumn(random), createColumn(random)))));
             case "Catalog" -> {
                 var catalog = new Catalog();
                 for (int revision = 1; revision <= 3; revision++) {

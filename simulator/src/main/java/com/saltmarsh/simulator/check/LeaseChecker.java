@@ -61,7 +61,10 @@ public final class LeaseChecker implements ClusterObserver {
     /** No simulated fault loses a commit, reuses a name, corrupts a report, or drops synced writes that only a bidder knows of. */
     @Override
     public void onEvent(SimulatedProcess process, Event event, String detail) {
-        if (event == Event.WALLET_REGRESSED || event == Event.DUPLICATE_NAME || event == Event.INVALID_REPORT || event == Event.LOG_LOST_WRITES) {
+        if (event == Event.WALLET_REGRESSED
+                || event == Event.DUPLICATE_NAME
+                || event == Event.INVALID_REPORT
+                || event == Event.LOG_LOST_WRITES) {
             throw new CheckFailure("false alarm: %s raised %s: %s", process.getNode(), event, detail);
         }
     }

@@ -209,7 +209,9 @@ public final class FaultSimulation {
             SimulatedDisk disk =
                     cluster.getNode(lease.getTerms().gateway().name()).getDisk();
             if (disk.hasLostRecords(lease.getId())) {
-                cluster.getConsensus().proposeCommand(new WriteOffLease(lease.getId(), cluster.getLedger().computeWriteOffMicros(lease)));
+                cluster.getConsensus()
+                        .proposeCommand(new WriteOffLease(
+                                lease.getId(), cluster.getLedger().computeWriteOffMicros(lease)));
             } else if (!lease.isOpen() && !disk.getLog(lease.getId()).original()) {
                 cluster.getConsensus().proposeCommand(new ConfirmLog(lease.getId()));
             }

@@ -196,7 +196,9 @@ final class MixedFaults implements ClusterObserver {
         cluster.getLedger().getLeaseTable().getLeases().stream()
                 .filter(lease -> !lease.isOpen())
                 .findFirst()
-                .ifPresent(lease -> cluster.getConsensus().proposeCommand(new WriteOffLease(lease.getId(), cluster.getLedger().computeWriteOffMicros(lease))));
+                .ifPresent(lease -> cluster.getConsensus()
+                        .proposeCommand(new WriteOffLease(
+                                lease.getId(), cluster.getLedger().computeWriteOffMicros(lease))));
     }
 
     /** Most durations are near the failure-detection timeouts, and some exceed the lease TTL. */

@@ -129,7 +129,8 @@ public final class WalletNode {
         Path auditDirectory = Files.createTempDirectory(PrivateFiles.createDirectory(dataDirectory), "restore-");
         try {
             WalletBackup backup = WalletBackup.read(backupFile, auditDirectory);
-            LedgerSnapshot snapshot = PendingRestore.prepareSnapshot(backup.snapshot(), backup.timeMillis(), new SecureRandom().nextLong());
+            LedgerSnapshot snapshot = PendingRestore.prepareSnapshot(
+                    backup.snapshot(), backup.timeMillis(), new SecureRandom().nextLong());
             RaftBootstrap.formatWithSnapshot(
                     dataDirectory,
                     replicas,

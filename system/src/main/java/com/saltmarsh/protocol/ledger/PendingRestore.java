@@ -20,7 +20,6 @@ public record PendingRestore(long asOfMillis, long lastId, List<LedgerSnapshot.L
 
     /** Returns the first state of a cluster that is restored from {@code backup}, taken at {@code backupMillis}. */
     public static LedgerSnapshot prepareSnapshot(LedgerSnapshot backup, long backupMillis, long restoreId) {
-
         LedgerSnapshot.Campaigns campaigns = backup.campaigns();
         Accounts accounts = campaigns.accounts().copy();
         for (int campaignIndex = 0; campaignIndex < campaigns.catalog().size(); campaignIndex++) {
