@@ -65,6 +65,11 @@ Unusual requests found two mistakes in the first version:
 - `String.toLowerCase` took 300-500 ms for a `bcat` of 6,000 capital sigmas and 6,000 dotted capital Is. Case is now
   converted one character at a time.
 - Converting 256 long non-ASCII domains to Punycode took 6-14 ms. Such domains are now limited to 4 KiB per request.
+- The first conversion loads tables, and stalled a bidder for 36 ms. The warm-up now includes one.
+- In `benchmarks/large-inputs`, 28,000 URLs in `badv` or 24,000 non-ASCII `bcat` entries moved other callers' p99 to 9-10 ms.
+  Deals times segments had no bound below 16 million index searches. Three limits now bound a request's work: 16,384 list
+  values, 4,096 deals, and 65,536 pairs of a segment with an impression or a deal.
+- An unpaired surrogate became `?`, so the response had another id than the request. It now becomes U+FFFF, which ids refuse.
 
 ## Decisions where OpenRTB is silent
 

@@ -10,8 +10,14 @@ public final class BidRequestParser {
     public static final int MAX_IMPRESSIONS = 128;
     public static final int MAX_ID_LENGTH = 256;
 
-    /** The limit on the segments of a request, and on the deals, sizes and durations of an impression. */
+    /** The limit on the segments and the deals of a request, and on the sizes and durations of an impression. */
     public static final int MAX_LIST_SIZE = 4096;
+
+    /** The limit on the values of all lists together. Each is normalized and hashed while other requests wait. */
+    public static final int MAX_ELEMENT_COUNT = 16_384;
+
+    /** The limit on segments times impressions and deals, because the index is searched once for each pair. */
+    public static final int MAX_SEGMENT_PAIRS = 65_536;
 
     /** The limit on one {@code durfloors} array, which is searched for each candidate. */
     public static final int MAX_DURATION_FLOORS = 64;
@@ -75,6 +81,14 @@ public final class BidRequestParser {
         values.checkId(request.id);
         if (request.impressions.isEmpty()) {
             throw json.createError("imp", "must have at least one impression");
+        }
+        int segmentCount = Spans.getLength(request.segments);
+        int auctionCount = request.impressions.size() + request.deals.size();
+        if (segmentCount * auctionCount > MAX_SEGMENT_PAIRS) {
+            throw json.createError(
+                    "user",
+                    "segments=%d times imps and deals=%d exceeds the limit of %d"
+                            .formatted(segmentCount, auctionCount, MAX_SEGMENT_PAIRS));
         }
     }
 

@@ -163,9 +163,9 @@ final class ImpressionReader {
                 default -> json.skipValue();
             }
         }
-        request.elements.add(minSeconds);
-        request.elements.add(maxSeconds > 0 ? maxSeconds : Integer.MAX_VALUE);
-        request.elements.add(floorMicros);
+        values.appendElement(minSeconds);
+        values.appendElement(maxSeconds > 0 ? maxSeconds : Integer.MAX_VALUE);
+        values.appendElement(floorMicros);
     }
 
     private void readMarketplace(Impression impression) throws InvalidRequestException {
@@ -183,7 +183,7 @@ final class ImpressionReader {
         int start = request.deals.size();
         json.enterArray();
         while (json.nextElement()) {
-            values.checkCapacity(request.deals.size() - start, MAX_LIST_SIZE);
+            values.checkCapacity(request.deals.size(), MAX_LIST_SIZE);
             readDeal(request.deals.appendElement());
         }
         return Spans.createSpan(start, request.deals.size());

@@ -10,6 +10,9 @@ public interface JsonCursor {
     int MAX_NESTING_DEPTH = 64;
     int MAX_QUOTED_NUMBER_LENGTH = 100;
 
+    /** The noncharacter that replaces an unpaired surrogate in a string. */
+    char UNPAIRED_SURROGATE = 0xFFFF;
+
     /** The result of {@link #tryReadDecimal} for a value that is no number. */
     long NOT_A_NUMBER = Long.MIN_VALUE;
 

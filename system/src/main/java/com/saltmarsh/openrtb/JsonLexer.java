@@ -96,7 +96,7 @@ final class JsonLexer {
 
     /**
      * Replaces the escape sequences in the content of a skipped string, and returns the content's new end. An unpaired
-     * surrogate has no UTF-8 form and becomes a question mark, as in {@link String#getBytes}.
+     * surrogate has no UTF-8 form and becomes {@link JsonCursor#UNPAIRED_SURROGATE}.
      */
     static int decodeInPlace(byte[] text, int start, int end) throws SyntaxException {
         int outputIndex = start;
@@ -112,7 +112,7 @@ final class JsonLexer {
                 char first = decodeUnicodeEscape(text, index);
                 index += UNICODE_ESCAPE_LENGTH;
                 char second = text[index] == '\\' && text[index + 1] == 'u' ? decodeUnicodeEscape(text, index) : 0;
-                int codePoint = Character.isSurrogate(first) ? '?' : first;
+                int codePoint = Character.isSurrogate(first) ? JsonCursor.UNPAIRED_SURROGATE : first;
                 if (Character.isSurrogatePair(first, second)) {
                     codePoint = Character.toCodePoint(first, second);
                     index += UNICODE_ESCAPE_LENGTH;

@@ -1,5 +1,6 @@
 package com.saltmarsh.openrtb;
 
+import static com.saltmarsh.openrtb.BidRequestParser.MAX_ID_LENGTH;
 import static com.saltmarsh.openrtb.JsonCursor.DECIMAL_ONE;
 import static com.saltmarsh.openrtb.JsonCursor.NOT_A_NUMBER;
 
@@ -149,7 +150,7 @@ final class ValueReader {
         json.enterArray();
         while (json.nextElement()) {
             checkCapacity(elements.size() - start, maxSize);
-            elements.add(reader.readElement(this));
+            appendElement(reader.readElement(this));
         }
         return Spans.createSpan(start, elements.size());
     }
@@ -167,9 +168,16 @@ final class ValueReader {
         if (id == Spans.EMPTY) {
             throw json.createError("id", "is required");
         }
-        int maxLength = BidRequestParser.MAX_ID_LENGTH;
-        if (Spans.getLength(id) > maxLength && decodeString(id).length() > maxLength) {
-            throw json.createError("id", "length=" + decodeString(id).length() + " must be at most " + maxLength);
+        if (Spans.getLength(id) <= MAX_ID_LENGTH && Words.isAscii(json.getText(), id)) {
+            return;
+        }
+        String text = decodeString(id);
+        int length = text.codePointCount(0, text.length());
+        if (length > MAX_ID_LENGTH) {
+            throw json.createError("id", "length=" + length + " must be at most " + MAX_ID_LENGTH);
+        }
+        if (text.indexOf(JsonCursor.UNPAIRED_SURROGATE) >= 0) {
+            throw json.createError("id", "must not contain an unpaired surrogate or U+FFFF");
         }
     }
 
@@ -191,7 +199,7 @@ final class ValueReader {
         int start = elements.size();
         long value = reader.readElement(this);
         if (value != 0) {
-            elements.add(value);
+            appendElement(value);
         }
         return Spans.createSpan(start, elements.size());
     }
@@ -199,8 +207,16 @@ final class ValueReader {
     private void appendString() throws InvalidRequestException {
         long value = json.readString();
         if (value != Spans.EMPTY) {
-            elements.add(value);
+            appendElement(value);
         }
+    }
+
+    void appendElement(long value) throws InvalidRequestException {
+        if (elements.size() >= BidRequestParser.MAX_ELEMENT_COUNT) {
+            throw json.createError(
+                    "", "exceeds the limit of " + BidRequestParser.MAX_ELEMENT_COUNT + " values in all lists together");
+        }
+        elements.add(value);
     }
 
     private static int truncateDecimal(long decimal) {

@@ -57,9 +57,45 @@ class BidRequestParserTest {
 
     @Test
     void decodesEscapesInNamesAndValues() throws Exception {
-        BidRequest request = parseRequest(createRequest("'\\u0069d': 'é\\/\\n\\u20ac\\ud83d\\ude00😀\\ud83d.'"));
+        BidRequest request = parseRequest(createRequest("'\\u0069d': 'é\\/\\n\\u20ac\\ud83d\\ude00😀.'"));
 
-        assertThat(request.id()).isEqualTo("é/\n€😀😀?.");
+        assertThat(request.id()).isEqualTo("é/\n€😀😀.");
+    }
+
+    @Test
+    void countsIdLengthInCodePoints() throws Exception {
+        String id = "😀".repeat(256);
+        BidRequest request = parseRequest(createRequest("'id': '%s', 'imp': [{'id': '%1$s'}]".formatted(id)));
+
+        assertThat(request.id()).isEqualTo(id);
+        assertThat(request.impressions().getFirst().id()).isEqualTo(id);
+        assertRefused(createRequest("'id': '" + id + "😀'"), "id: length=257 must be at most 256");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"\\ud83d", "a\\ude00b", "\\ude00\\ud83d"})
+    void refusesUnpairedSurrogateOnlyInIds(String text) throws Exception {
+        assertRefused(createRequest("'id': '" + text + "'"), "id: must not contain an unpaired surrogate");
+        assertRefused(createRequest("'imp': [{'id': '" + text + "'}]"), "imp[0].id: must not contain an unpaired");
+
+        BidRequest request = parseRequest(createRequest("'site': {'page': '" + text + "'}"));
+        assertThat(request.decodeString(request.sitePage)).contains("\uFFFF").doesNotContain("?");
+    }
+
+    @Test
+    void limitsTheWorkOfAllListsTogether() throws Exception {
+        String advertisers = "'badv': [" + "'a',".repeat(16_383) + "'a']";
+        parseRequest(createRequest(advertisers));
+        assertRefused(createRequest(advertisers + ", 'bcat': ['a']"), "bcat[0]: exceeds the limit of 16384 values");
+
+        String impression = "{'id': '%d', 'pmp': {'deals': [" + "{},".repeat(2047) + "{}]}}";
+        String impressions = "'imp': [" + impression.formatted(1) + "," + impression.formatted(2);
+        String user = "], 'user': {'data': [{'segment': [" + "{},".repeat(14);
+        parseRequest(createRequest(impressions + user + "{}]}]}"));
+        assertRefused(createRequest(impressions + user + "{},{}]}]}"), "segments=16 times imps and deals=4098 exceeds");
+        assertRefused(
+                createRequest(impressions + "," + impression.formatted(3) + "]"),
+                "imp[2].pmp.deals[0]: exceeds the limit of 4096");
     }
 
     @ParameterizedTest

@@ -142,7 +142,7 @@ public final class JacksonCursor implements JsonCursor {
         if (peekType() != ValueType.STRING && peekType() != ValueType.NUMBER) {
             throw createValueError("must be a string");
         }
-        byte[] bytes = readTokenText().getBytes(UTF_8);
+        byte[] bytes = replaceUnpairedSurrogates(readTokenText()).getBytes(UTF_8);
         int start = textLength;
         textLength += bytes.length;
         if (text.length < textLength + Words.PADDING_BYTES) {
@@ -150,6 +150,15 @@ public final class JacksonCursor implements JsonCursor {
         }
         System.arraycopy(bytes, 0, text, start, bytes.length);
         return Spans.createSpan(start, textLength);
+    }
+
+    private static String replaceUnpairedSurrogates(String value) {
+        for (int index = 0; index < value.length(); index++) {
+            if (Character.isSurrogate(value.charAt(index))) {
+                return value.replaceAll("\\p{Cs}", String.valueOf(UNPAIRED_SURROGATE));
+            }
+        }
+        return value;
     }
 
     @Override

@@ -14,7 +14,7 @@ import java.util.List;
 record WarmUpTraffic(List<Campaign> campaigns, List<byte[]> bodies) {
     private static final int CAMPAIGN_COUNT = 600;
     private static final int BODY_COUNT = 512;
-    private static final int IRREGULAR_BODY_INTERVAL = 32;
+    private static final int IRREGULAR_BODY_INTERVAL = 24;
     private static final int SMALL_BUDGET_INTERVAL = 16;
 
     /** A cascade of small budgets, which on-demand grants fund. It fills several chunks of one list of the index. */
@@ -38,6 +38,9 @@ record WarmUpTraffic(List<Campaign> campaigns, List<byte[]> bodies) {
                      {"id": "4", "banner": {"w": 300, "h": 250},
                       "pmp": {"private_auction": 1, "deals": [{"id": "warm-up", "bidfloor": 0.0125}]}}]}""",
             "{\"id\":\"a\"," + BANNER + "}",
+            // The first conversion to Punycode loads tables for 30 ms.
+            "{\"id\":\"a\",\"badv\":[" + "\"Bücher.中国\",\"https://a.example/\",".repeat(32) + "\"\"]," + "\"bcat\":["
+                    + "\"É\",".repeat(64) + "\"\"]," + BANNER + "}",
             "{\"id\":\"a\",\"test\":1," + BANNER + "}",
             "{\"id\":\"a\",\"tmax\":1," + BANNER + "}",
             "{\"id\":\"a\",\"cur\":[\"EUR\"]," + BANNER + "}",
