@@ -11,7 +11,7 @@ import picocli.CommandLine.TypeConversionException;
 
 /** Parses {@code NAME[,KEY=VALUE...]}, the argument of {@code saltmarsh load --phase}. */
 final class PhaseConverter implements ITypeConverter<Phase> {
-    static final String NAMES = "flash-crowd, cascade, near-exhaustion, single-winner or edits";
+    static final String NAMES = "flash-crowd, moving-crowd, cascade, floors, near-exhaustion, single-winner or edits";
     private static final List<String> KEYS = List.of("start", "end", "share", "campaigns", "budget");
 
     @Override
@@ -39,6 +39,8 @@ final class PhaseConverter implements ITypeConverter<Phase> {
         Phase defaults = switch (name) {
             case "flash-crowd" -> Phase.createFlashCrowd(startSecond, endSecond, 500_000_000);
             case "cascade" -> Phase.createCascade(startSecond, endSecond, 8_000);
+            case "moving-crowd" -> Phase.createMovingCrowd(startSecond, endSecond, 20);
+            case "floors" -> Phase.createVaryingFloors(startSecond, endSecond, 50);
             case "near-exhaustion" -> Phase.createNearExhaustion(startSecond, endSecond, 50);
             case "single-winner" -> Phase.createSingleWinner(startSecond, endSecond);
             case "edits" -> Phase.createEdits(startSecond, endSecond, 20);

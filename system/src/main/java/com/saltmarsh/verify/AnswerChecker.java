@@ -6,34 +6,29 @@ import com.saltmarsh.load.record.Exchange;
 import com.saltmarsh.load.record.RequestOutcome;
 import com.saltmarsh.load.workload.Workload;
 import com.saltmarsh.verify.CandidateIndex.Candidate;
-import com.saltmarsh.verify.Judgement.Entitlement;
+import com.saltmarsh.verify.MissJudge.Entitlements;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Compares answers with the auction rule. A campaign's remainder is read at the time of the response: when the request
- * was sent, the bids of a flash crowd that exhaust it may already have been in flight.
- */
+/** Compares answers with the auction rule. */
 final class AnswerChecker {
     private final Workload workload;
     private final List<CampaignHistory> campaigns;
-    private final long clockSkewMicros;
     private final CandidateIndex allCampaigns;
-    private final CandidateIndex undepletedCampaigns;
+    private final MissJudge missJudge;
 
     AnswerChecker(Workload workload, List<CampaignHistory> campaigns, long clockSkewMicros) {
         this.workload = workload;
         this.campaigns = campaigns;
-        this.clockSkewMicros = clockSkewMicros;
         allCampaigns = new CandidateIndex(campaigns);
-        undepletedCampaigns = new CandidateIndex(campaigns);
+        missJudge = new MissJudge(campaigns, clockSkewMicros);
     }
 
     /** Must be called for one second after another. */
     List<Judgement> judgeSecond(List<Exchange> exchanges, int second) {
-        undepletedCampaigns.removeDepletedCampaigns(second * 1_000_000L);
+        missJudge.advanceTime(second * 1_000_000L);
         return exchanges.parallelStream().map(this::judgeExchange).toList();
     }
 
@@ -48,76 +43,12 @@ final class AnswerChecker {
         int winnerIndex = workload.findCampaignIndex(exchange.answer().getWinnerId());
         String error = bid == null ? findNoBidError(exchange) : findBidError(exchange, bid, winnerIndex);
         if (error != null || (bid == null && exchange.answer().outcome() != RequestOutcome.BUDGET)) {
-            return new Judgement(exchange, error, null, null, null, null);
+            return new Judgement(exchange, error, Entitlements.NONE, null);
         }
-        long priceMicros = bid == null ? 0 : bid.priceMicros();
-        if (findOutrankingCampaign(exchange, priceMicros, Remainder.ANY) == null) {
-            Entitlement win = findWin(exchange, winnerIndex, Remainder.FIVE_PERCENT_STRICT);
-            return new Judgement(
-                    exchange, null, win, win, findWin(exchange, winnerIndex, Remainder.ONE_PERCENT_LINEARIZED), null);
-        }
-        Candidate refused = undepletedCampaigns.findBest(
-                exchange.request(),
-                exchange.receivedMicros(),
-                priceMicros,
-                candidate -> hasRemainder(
-                        candidate.campaign(),
-                        exchange,
-                        candidate.campaign().campaign.maxBidPriceMicros() + 1,
-                        0,
-                        /* includesBidsInFlight= */ false));
+        Entitlements entitlements = missJudge.findEntitlements(exchange, winnerIndex);
+        boolean isOutranked = entitlements.isMissed(MissDefinition.STRICT_AT_ANY_REMAINDER);
         return new Judgement(
-                exchange,
-                null,
-                findEntitlement(exchange, winnerIndex, priceMicros, Remainder.FIVE_PERCENT_LINEARIZED),
-                findEntitlement(exchange, winnerIndex, priceMicros, Remainder.FIVE_PERCENT_STRICT),
-                findEntitlement(exchange, winnerIndex, priceMicros, Remainder.ONE_PERCENT_LINEARIZED),
-                refused == null ? null : refused.campaign());
-    }
-
-    private @Nullable Entitlement findEntitlement(
-            Exchange exchange, int winnerIndex, long priceMicros, Remainder remainder) {
-        Candidate missed = findOutrankingCampaign(exchange, priceMicros, remainder);
-        return missed == null
-                ? findWin(exchange, winnerIndex, remainder)
-                : new Entitlement(missed.campaign().index, true);
-    }
-
-    private @Nullable Entitlement findWin(Exchange exchange, int winnerIndex, Remainder remainder) {
-        return winnerIndex >= 0
-                        && hasRemainder(
-                                campaigns.get(winnerIndex),
-                                exchange,
-                                1,
-                                remainder.percent,
-                                /* includesBidsInFlight= */ false)
-                ? new Entitlement(winnerIndex, false)
-                : null;
-    }
-
-    private @Nullable Candidate findOutrankingCampaign(Exchange exchange, long priceMicros, Remainder remainder) {
-        return undepletedCampaigns.findBest(
-                exchange.request(),
-                exchange.receivedMicros(),
-                priceMicros,
-                candidate -> hasRemainder(
-                        candidate.campaign(),
-                        exchange,
-                        candidate.priceMicros(),
-                        remainder.percent,
-                        remainder.includesBidsInFlight));
-    }
-
-    /** Whether the campaign was active, and had at least {@code minimumMicros} and {@code percent} of its budget. */
-    private boolean hasRemainder(
-            CampaignHistory campaign,
-            Exchange exchange,
-            long minimumMicros,
-            int percent,
-            boolean includesBidsInFlight) {
-        long budgetMicros = campaign.getCertainBudgetMicros(exchange.sentMicros(), exchange.receivedMicros());
-        long limitMicros = budgetMicros - Math.max(minimumMicros, Math.ceilDiv(budgetMicros, 100) * percent);
-        return campaign.isChargedAtMost(limitMicros, exchange.receivedMicros() + clockSkewMicros, includesBidsInFlight);
+                exchange, null, entitlements, isOutranked ? missJudge.findRefusedCampaign(exchange) : null);
     }
 
     private @Nullable String findNoBidError(Exchange exchange) {

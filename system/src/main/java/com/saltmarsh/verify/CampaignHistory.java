@@ -3,21 +3,25 @@ package com.saltmarsh.verify;
 import static com.saltmarsh.verify.Incident.NEVER;
 
 import com.saltmarsh.campaign.Campaign;
+import com.saltmarsh.load.record.Answer;
 import com.saltmarsh.load.record.EditResult;
 import com.saltmarsh.load.record.Exchange;
 import com.saltmarsh.load.record.History;
 import com.saltmarsh.load.record.SpendPoll;
 import com.saltmarsh.load.workload.CampaignEdit;
 import com.saltmarsh.load.workload.Workload;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What callers know about one campaign's budget, status and spend over time. While an edit takes effect, a bid is
  * allowed if either version allows it, and none is required.
  */
-final class CampaignHistory {
+public final class CampaignHistory {
     /** How long after its acknowledgement an edit that does not bind at once may take to reach every bidder. */
     private static final long PROPAGATION_MICROS = 2_000_000;
 
@@ -32,8 +36,14 @@ final class CampaignHistory {
     final Campaign campaign;
     /** By the time at which callers received the bids. */
     final SpendSeries spend = new SpendSeries();
-    /** By the time at which callers sent the requests, which is the earliest at which a bid can have been funded. */
-    private final SpendSeries earliestSpend = new SpendSeries();
+    /**
+     * By the time at which callers sent the requests, which is the earliest at which a bid can have been funded. It is
+     * null unless the campaign comes so near its budget that the two series can give different verdicts.
+     */
+    private @Nullable SpendSeries earliestSpend;
+
+    /** Of each bid, in the order of {@link #addBid}. It is released by {@link #finishRecording}. */
+    private IntArrayList latenciesMicros = new IntArrayList(0);
 
     private final List<Version> versions = new ArrayList<>(1);
     /** Spend that the wallet reported at the end and no caller saw. {@link AccountingChecker} bounds it. */
@@ -47,14 +57,18 @@ final class CampaignHistory {
         versions.add(new Version(campaign.budgetMicros(), true, -NEVER, -NEVER, -NEVER));
     }
 
-    /** Returns the history of each of the workload's campaigns. */
-    static List<CampaignHistory> buildHistories(History history, long clockSkewMicros) {
-        Workload workload = history.getWorkload();
-        List<CampaignHistory> campaigns = IntStream.range(
-                        0, workload.getCampaigns().size())
+    /** Returns a history without bids or edits for each of the workload's campaigns. */
+    public static List<CampaignHistory> createHistories(Workload workload) {
+        return IntStream.range(0, workload.getCampaigns().size())
                 .mapToObj(index ->
                         new CampaignHistory(index, workload.getCampaigns().get(index)))
                 .toList();
+    }
+
+    /** Returns the finished history of each of the workload's campaigns. */
+    static List<CampaignHistory> buildHistories(History history, long clockSkewMicros) {
+        Workload workload = history.getWorkload();
+        List<CampaignHistory> campaigns = createHistories(workload);
         history.forEachSecond((exchanges, _) -> {
             int[] winnerIndexes = exchanges.parallelStream()
                     .mapToInt(exchange ->
@@ -63,34 +77,43 @@ final class CampaignHistory {
             for (int index = 0; index < winnerIndexes.length; index++) {
                 Exchange exchange = exchanges.get(index);
                 if (winnerIndexes[index] >= 0) {
-                    CampaignHistory winner = campaigns.get(winnerIndexes[index]);
-                    long priceMicros = exchange.answer().getSpentMicros();
-                    winner.spend.addBid(exchange.receivedMicros(), priceMicros);
-                    winner.earliestSpend.addBid(exchange.sentMicros(), priceMicros);
+                    campaigns.get(winnerIndexes[index]).addBid(exchange.sentMicros(), exchange.answer());
                 }
             }
-        });
-        campaigns.parallelStream().forEach(campaign -> {
-            campaign.spend.accumulateBids();
-            campaign.earliestSpend.accumulateBids();
         });
         List<CampaignEdit> edits = workload.getEdits();
         for (EditResult result : history.getEditResults()) {
             CampaignEdit edit = edits.get(result.editIndex());
-            campaigns.get(edit.campaignIndex()).addVersion(edit, result, clockSkewMicros);
+            campaigns.get(edit.campaignIndex()).addEdit(edit, result, clockSkewMicros, PROPAGATION_MICROS);
         }
         for (SpendPoll.Report report :
                 history.findFinalPoll().map(SpendPoll::reports).orElse(List.of())) {
             CampaignHistory campaign = campaigns.get(report.campaignIndex());
             campaign.unseenMicros = Math.max(0, report.spentMicros() - campaign.spend.getTotalMicros());
         }
-        for (CampaignHistory entry : campaigns) {
-            long remainderMicros = entry.campaign.budgetMicros() - entry.spend.getTotalMicros();
-            if (entry.versions.size() == 1 && remainderMicros < entry.campaign.bidPriceMicros()) {
-                entry.depletionMicros = entry.spend.getLastBidMicros();
-            }
-        }
+        campaigns.parallelStream().forEach(CampaignHistory::finishRecording);
         return campaigns;
+    }
+
+    public void addBid(long sentMicros, Answer answer) {
+        spend.addBid(sentMicros + answer.latencyMicros(), answer.getSpentMicros());
+        latenciesMicros.add(answer.latencyMicros());
+    }
+
+    /** Called once, between the last bid or edit and the first query. */
+    public void finishRecording() {
+        long minBudgetMicros =
+                versions.stream().mapToLong(Version::budgetMicros).min().orElseThrow();
+        // A query asks for at most 5% of a budget, or for one maximum price.
+        if (spend.getTotalMicros() + unseenMicros >= minBudgetMicros / 2 - campaign.maxBidPriceMicros()) {
+            earliestSpend = spend.createEarlierCopy(latenciesMicros);
+            earliestSpend.accumulateBids();
+        }
+        latenciesMicros = new IntArrayList(0);
+        spend.accumulateBids();
+        if (versions.size() == 1 && campaign.budgetMicros() - spend.getTotalMicros() < campaign.bidPriceMicros()) {
+            depletionMicros = spend.getLastBidMicros();
+        }
     }
 
     /** Whether the campaign may have been active at some time in the interval. */
@@ -113,7 +136,11 @@ final class CampaignHistory {
         return spend.getSpendAt(timeMicros) + unseenMicros;
     }
 
-    long getFinalRemainderMicros() {
+    long getRemainderMicros(long timeMicros) {
+        return getCertainBudgetMicros(timeMicros, timeMicros) - getChargedMicros(timeMicros);
+    }
+
+    public long getFinalRemainderMicros() {
         return versions.getLast().budgetMicros() - spend.getTotalMicros() - unseenMicros;
     }
 
@@ -128,12 +155,18 @@ final class CampaignHistory {
 
     /** Whether at most {@code limitMicros} had been charged. Most campaigns stay below it, and need no search. */
     boolean isChargedAtMost(long limitMicros, long timeMicros, boolean includesBidsInFlight) {
-        return spend.getTotalMicros() + unseenMicros <= limitMicros
-                || (includesBidsInFlight ? earliestSpend : spend).getSpendAt(timeMicros) + unseenMicros <= limitMicros;
+        if (spend.getTotalMicros() + unseenMicros <= limitMicros) {
+            return true;
+        }
+        if (limitMicros < 0) {
+            return false;
+        }
+        SpendSeries series = includesBidsInFlight ? Objects.requireNonNull(earliestSpend) : spend;
+        return series.getSpendAt(timeMicros) + unseenMicros <= limitMicros;
     }
 
     /** Returns the most by which received bids ever exceeded the budget. That is just before an edit, or at the end. */
-    long computeOverspendMicros() {
+    public long computeOverspendMicros() {
         long overspendMicros = 0;
         for (int next = 1; next <= versions.size(); next++) {
             long timeMicros = (next < versions.size() ? versions.get(next).earliestMicros() : NEVER) - 1;
@@ -159,7 +192,8 @@ final class CampaignHistory {
         return possible;
     }
 
-    private void addVersion(CampaignEdit edit, EditResult result, long clockSkewMicros) {
+    /** The campaign must bid as edited from {@code propagationMicros} after the edit's response. */
+    public void addEdit(CampaignEdit edit, EditResult result, long clockSkewMicros, long propagationMicros) {
         boolean isRefused = result.status() == EditResult.Status.REFUSED;
         Version last = versions.getLast();
         boolean isActive = switch (edit.kind()) {
@@ -174,7 +208,7 @@ final class CampaignHistory {
                 isRefused ? last.budgetMicros() : edit.budgetMicros(),
                 isRefused ? last.isActive() : isActive,
                 result.sentMicros() - clockSkewMicros,
-                decidedMicros + (bindsAtOnce ? 0 : PROPAGATION_MICROS),
-                decidedMicros + PROPAGATION_MICROS));
+                decidedMicros + (bindsAtOnce ? 0 : propagationMicros),
+                decidedMicros + propagationMicros));
     }
 }

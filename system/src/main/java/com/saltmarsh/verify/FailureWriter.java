@@ -1,7 +1,6 @@
 package com.saltmarsh.verify;
 
 import com.saltmarsh.load.record.Exchange;
-import com.saltmarsh.verify.Judgement.Entitlement;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.io.Writer;
@@ -34,7 +33,7 @@ final class FailureWriter {
     }
 
     private String formatMiss(Judgement judgement) {
-        Entitlement entitlement = judgement.atFivePercent();
+        Entitlement entitlement = judgement.entitlements().get(MissDefinition.LINEARIZED);
         if (entitlement == null || !entitlement.isMissed()) {
             return ",,";
         }

@@ -1,30 +1,50 @@
 package com.saltmarsh.verify;
 
-import com.saltmarsh.verify.Judgement.Entitlement;
+import com.saltmarsh.campaign.Campaign;
 import com.saltmarsh.verify.VerificationReport.Misses;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Counts, for each campaign, the impressions that it should have won and those of them that it lost. */
-final class MissCounter {
-    private static final int MIN_IMPRESSIONS = 100;
-    private static final double MAX_CAMPAIGN_MISS_SHARE = 0.01;
+public final class MissCounter {
+    /** P5's limit for each campaign. */
+    public static final double MAX_CAMPAIGN_MISS_SHARE = 0.01;
 
-    private final List<CampaignHistory> campaigns;
+    private static final int MIN_IMPRESSIONS = 100;
+
+    /** The counts of one campaign. */
+    public record CampaignMisses(Campaign campaign, long missCount, long impressionCount) {
+        public double computeMissShare() {
+            return (double) missCount / impressionCount;
+        }
+
+        public String formatText() {
+            return "%s with budgetMicros=%d and maxBidPriceMicros=%d missed %d of %d impressions"
+                    .formatted(
+                            campaign.id(),
+                            campaign.budgetMicros(),
+                            campaign.maxBidPriceMicros(),
+                            missCount,
+                            impressionCount);
+        }
+    }
+
+    private final List<Campaign> campaigns;
     private final long[] impressionCounts;
     private final long[] missCounts;
     private long budgetNoBidCount;
 
-    MissCounter(List<CampaignHistory> campaigns) {
+    public MissCounter(List<Campaign> campaigns) {
         this.campaigns = campaigns;
         impressionCounts = new long[campaigns.size()];
         missCounts = new long[campaigns.size()];
     }
 
-    void countImpression(@Nullable Entitlement entitlement, boolean hasBid) {
+    public void countImpression(@Nullable Entitlement entitlement, boolean hasBid) {
         if (entitlement != null) {
             impressionCounts[entitlement.campaignIndex()]++;
             missCounts[entitlement.campaignIndex()] += entitlement.isMissed() ? 1 : 0;
@@ -32,17 +52,24 @@ final class MissCounter {
         }
     }
 
-    Misses summarizeMisses() {
+    public Misses summarizeMisses() {
         long impressionCount = Arrays.stream(impressionCounts).sum();
         long missCount = Arrays.stream(missCounts).sum();
-        List<CampaignHistory> ranked = rankCampaignsWithMisses();
+        CampaignMisses worst = rankCampaigns().stream().findFirst().orElse(null);
         return new Misses(
                 impressionCount,
                 missCount,
                 budgetNoBidCount,
                 (double) missCount / Math.max(1, impressionCount),
-                ranked.isEmpty() ? null : ranked.getFirst().campaign.id(),
-                ranked.isEmpty() ? 0 : computeMissShare(ranked.getFirst()));
+                worst == null ? null : worst.campaign().id(),
+                worst == null ? 0 : worst.computeMissShare());
+    }
+
+    /** Returns the campaigns with at least 100 impressions that reach P5's limit, the worst first. */
+    public List<CampaignMisses> listViolatingCampaigns() {
+        return rankCampaigns().stream()
+                .filter(misses -> misses.computeMissShare() >= MAX_CAMPAIGN_MISS_SHARE)
+                .toList();
     }
 
     Check checkNoStall(double maxOverallMissShare) {
@@ -53,29 +80,16 @@ final class MissCounter {
             violations.addViolation(
                     String.format(Locale.ROOT, "overall misses must be under %.4f%%", 100 * maxOverallMissShare));
         }
-        for (CampaignHistory entry : rankCampaignsWithMisses()) {
-            if (computeMissShare(entry) >= MAX_CAMPAIGN_MISS_SHARE) {
-                violations.addViolation("%s with budgetMicros=%d and maxBidPriceMicros=%d missed %d of %d impressions"
-                        .formatted(
-                                entry.campaign.id(),
-                                entry.campaign.budgetMicros(),
-                                entry.campaign.maxBidPriceMicros(),
-                                missCounts[entry.index],
-                                impressionCounts[entry.index]));
-            }
-        }
+        listViolatingCampaigns().forEach(campaign -> violations.addViolation(campaign.formatText()));
         return violations.toCheck(isExercised, misses.formatText());
     }
 
-    private List<CampaignHistory> rankCampaignsWithMisses() {
-        return campaigns.stream()
-                .filter(campaign ->
-                        missCounts[campaign.index] > 0 && impressionCounts[campaign.index] >= MIN_IMPRESSIONS)
-                .sorted(Comparator.comparingDouble(this::computeMissShare).reversed())
+    private List<CampaignMisses> rankCampaigns() {
+        return IntStream.range(0, campaigns.size())
+                .filter(index -> missCounts[index] > 0 && impressionCounts[index] >= MIN_IMPRESSIONS)
+                .mapToObj(index -> new CampaignMisses(campaigns.get(index), missCounts[index], impressionCounts[index]))
+                .sorted(Comparator.comparingDouble(CampaignMisses::computeMissShare)
+                        .reversed())
                 .toList();
-    }
-
-    private double computeMissShare(CampaignHistory campaign) {
-        return (double) missCounts[campaign.index] / impressionCounts[campaign.index];
     }
 }

@@ -1,5 +1,6 @@
 package com.saltmarsh.verify;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 
 /** A campaign's spend over time. */
@@ -9,24 +10,35 @@ final class SpendSeries {
     private long[] amountsMicros = LongArrays.EMPTY_ARRAY;
 
     private int bidCount;
+    private long totalMicros;
 
-    void addBid(long receivedMicros, long priceMicros) {
+    void addBid(long timeMicros, long priceMicros) {
         timesMicros = LongArrays.grow(timesMicros, bidCount + 1);
         amountsMicros = LongArrays.grow(amountsMicros, bidCount + 1);
-        timesMicros[bidCount] = receivedMicros;
+        timesMicros[bidCount] = timeMicros;
         amountsMicros[bidCount++] = priceMicros;
+        totalMicros = Math.addExact(totalMicros, priceMicros);
+    }
+
+    /** Returns the same bids, each earlier by its element of {@code delaysMicros}. Precedes {@link #accumulateBids}. */
+    SpendSeries createEarlierCopy(IntList delaysMicros) {
+        var copy = new SpendSeries();
+        for (int index = 0; index < bidCount; index++) {
+            copy.addBid(timesMicros[index] - delaysMicros.getInt(index), amountsMicros[index]);
+        }
+        return copy;
     }
 
     /** Called once, between the last {@link #addBid} and the first query. */
     void accumulateBids() {
         LongArrays.radixSort(timesMicros, amountsMicros, 0, bidCount);
         for (int index = 1; index < bidCount; index++) {
-            amountsMicros[index] = Math.addExact(amountsMicros[index], amountsMicros[index - 1]);
+            amountsMicros[index] += amountsMicros[index - 1];
         }
     }
 
     long getTotalMicros() {
-        return bidCount == 0 ? 0 : amountsMicros[bidCount - 1];
+        return totalMicros;
     }
 
     long getLastBidMicros() {

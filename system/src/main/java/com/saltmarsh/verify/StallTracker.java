@@ -38,7 +38,7 @@ final class StallTracker {
                     startMicros / 1_000,
                     endMicros / 1_000,
                     refusalCount,
-                    campaign.getCertainBudgetMicros(endMicros, endMicros) - campaign.getChargedMicros(endMicros));
+                    campaign.getRemainderMicros(endMicros));
         }
 
         private Stall mergeWith(Stall other) {

@@ -42,7 +42,7 @@ public record VerificationReport(
             double missShare,
             @Nullable String worstCampaignId,
             double worstMissShare) {
-        String formatText() {
+        public String formatText() {
             return String.format(
                             Locale.ROOT,
                             "%d of %d impressions missed (%.4f%%), %d as budget no-bids, worst campaign %.2f%%",

@@ -51,9 +51,9 @@ public final class Verifier {
         campaigns = CampaignHistory.buildHistories(history, clockSkewMicros);
         answerChecker = new AnswerChecker(history.getWorkload(), campaigns, clockSkewMicros);
         timeline = new Timeline(history, MICROSECONDS.convert(options.latencyLimit()));
-        missesAtFivePercent = new MissCounter(campaigns);
-        strictMisses = new MissCounter(campaigns);
-        missesAtOnePercent = new MissCounter(campaigns);
+        missesAtFivePercent = new MissCounter(history.getWorkload().getCampaigns());
+        strictMisses = new MissCounter(history.getWorkload().getCampaigns());
+        missesAtOnePercent = new MissCounter(history.getWorkload().getCampaigns());
         cutOffs = new CutOffChecker(schedule, history.getLeaseTtlMicros(), clockSkewMicros);
         reports = new ReportChecker(history, campaigns, schedule, clockSkewMicros);
         failures = failureOutput == null ? null : new FailureWriter(failureOutput, campaigns);
@@ -107,9 +107,10 @@ public final class Verifier {
         }
         if (schedule.isHealthy(exchange.sentMicros(), exchange.receivedMicros())) {
             boolean hasBid = exchange.answer().bid() != null;
-            missesAtFivePercent.countImpression(judgement.atFivePercent(), hasBid);
-            strictMisses.countImpression(judgement.strictAtFivePercent(), hasBid);
-            missesAtOnePercent.countImpression(judgement.atOnePercent(), hasBid);
+            missesAtFivePercent.countImpression(judgement.entitlements().get(MissDefinition.LINEARIZED), hasBid);
+            strictMisses.countImpression(judgement.entitlements().get(MissDefinition.STRICT), hasBid);
+            missesAtOnePercent.countImpression(
+                    judgement.entitlements().get(MissDefinition.LINEARIZED_AT_ONE_PERCENT), hasBid);
         }
     }
 

@@ -1,7 +1,19 @@
 package com.saltmarsh.simulator.cluster;
 
+import java.util.ArrayDeque;
+
 /** One thread that forwards every packet of a node, in both directions, as a user-space tunnel does. */
 final class PacketQueue {
+    private static final int CONGESTION_WINDOW_PACKETS = 4;
+
+    /** One direction of a connection. The messages of one flush share a packet, as do those behind a full window. */
+    static final class Flow {
+        /** When each packet that waits in the queue leaves it. */
+        private final ArrayDeque<Long> departureNanos = new ArrayDeque<>();
+
+        private long lastFlushNanos;
+    }
+
     private final long serviceNanos;
     private long idleNanos;
 
@@ -9,9 +21,15 @@ final class PacketQueue {
         serviceNanos = 1_000_000_000L / packetsPerSecond;
     }
 
-    /** Adds a packet, and returns the delay until it is forwarded. */
-    long enqueuePacket(long nowNanos) {
-        idleNanos = Math.max(idleNanos, nowNanos) + serviceNanos;
-        return idleNanos - nowNanos;
+    /** Adds a message, and returns the time at which it is forwarded. */
+    long enqueueMessage(Flow flow, long nowNanos) {
+        flow.departureNanos.removeIf(nanos -> nanos <= nowNanos);
+        if (flow.departureNanos.isEmpty()
+                || (nowNanos > flow.lastFlushNanos && flow.departureNanos.size() < CONGESTION_WINDOW_PACKETS)) {
+            idleNanos = Math.max(idleNanos, nowNanos) + serviceNanos;
+            flow.departureNanos.add(idleNanos);
+        }
+        flow.lastFlushNanos = nowNanos;
+        return flow.departureNanos.getLast();
     }
 }

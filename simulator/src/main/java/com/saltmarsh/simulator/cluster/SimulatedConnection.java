@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedConnection implements Connection {
     static final Duration PING_INTERVAL = Duration.ofMillis(500);
     private static final int MAX_MISSED_PINGS = 4;
-    private static final int CONGESTION_WINDOW_PACKETS = 4;
     private static final long MAX_RETRANSMISSION_DELAY_NANOS = 400_000_000;
 
     private final SimulatedCluster cluster;
@@ -25,10 +24,8 @@ public final class SimulatedConnection implements Connection {
     /** Null before the connection is accepted, and after this end is closed. */
     private @Nullable SimulatedProcess owner;
 
-    /** When each packet that waits in a {@link PacketQueue} leaves it. */
-    private final ArrayDeque<Long> departureNanos = new ArrayDeque<>();
+    private final PacketQueue.Flow flow = new PacketQueue.Flow();
 
-    private long lastFlushNanos;
     private long lastArrivalNanos;
     private int blockedPacketCount;
     private int missedPingCount;
@@ -146,19 +143,9 @@ public final class SimulatedConnection implements Connection {
         });
     }
 
-    /** Under a packet rate limit, the messages of one flush share a packet, as do those behind a full window. */
     private long computeDepartureNanos(long nowNanos) {
         PacketQueue queue = localNode.packetQueue == null ? peer.localNode.packetQueue : localNode.packetQueue;
-        if (queue == null) {
-            return nowNanos;
-        }
-        departureNanos.removeIf(nanos -> nanos <= nowNanos);
-        if (departureNanos.isEmpty()
-                || (nowNanos > lastFlushNanos && departureNanos.size() < CONGESTION_WINDOW_PACKETS)) {
-            departureNanos.add(nowNanos + queue.enqueuePacket(nowNanos));
-        }
-        lastFlushNanos = nowNanos;
-        return departureNanos.getLast();
+        return queue == null ? nowNanos : queue.enqueueMessage(flow, nowNanos);
     }
 
     private void deliverPackets() {

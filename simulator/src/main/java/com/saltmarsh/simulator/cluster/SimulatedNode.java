@@ -3,7 +3,9 @@ package com.saltmarsh.simulator.cluster;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.NodeInfo.Role;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What outlives a process: its name, which is also its address, its host and its disk. */
@@ -19,6 +21,9 @@ public final class SimulatedNode {
     /** Null if the node's packet rate is unlimited. */
     @Nullable
     PacketQueue packetQueue;
+
+    /** An append and its acknowledgement for each follower that the simulation omits. */
+    private List<PacketQueue.Flow> raftFlows = List.of();
 
     long extraWalletDelayNanos;
 
@@ -40,8 +45,21 @@ public final class SimulatedNode {
         return disk;
     }
 
-    public void limitPacketRate(int packetsPerSecond) {
+    /** The Raft packets of a leader with {@code followerCount} followers count against the limit. */
+    public void limitPacketRate(int packetsPerSecond, int followerCount) {
         packetQueue = new PacketQueue(packetsPerSecond);
+        raftFlows =
+                Stream.generate(PacketQueue.Flow::new).limit(2L * followerCount).toList();
+    }
+
+    /** Adds the packets that replicate a log entry, and returns their delay in the node's queue. */
+    long enqueueRaftPackets(long nowNanos) {
+        long departureNanos = nowNanos;
+        for (PacketQueue.Flow flow : raftFlows) {
+            departureNanos = Objects.requireNonNull(packetQueue).enqueueMessage(flow, nowNanos);
+        }
+        // The append and its acknowledgement pass the queue one after the other.
+        return 2 * (departureNanos - nowNanos);
     }
 
     /** Adds {@code delay} to each packet between this node and a wallet replica. */

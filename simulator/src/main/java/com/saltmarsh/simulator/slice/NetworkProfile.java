@@ -17,8 +17,10 @@ enum NetworkProfile {
     UNIFORM,
     /** As {@link #UNIFORM}, but every eighth gateway is so far from the wallet that grants barely fit the deadline. */
     DISTANT,
-    /** As {@link #DISTANT}, with a long tail on every delay, and a limit on the wallet's packet rate. */
+    /** Fitted to shared virtual machines behind user-space tunnels: processes stall, and the leader's packets queue. */
     TUNNELED,
+    /** As {@link #DISTANT}, with a long tail on every delay, and a third of the packet rate of {@link #TUNNELED}. */
+    CONGESTED,
     /** Every delay has a long tail, and each process and disk stalls at random, as on a busy virtual machine. */
     STALLING,
     /** As {@link #STALLING}, but no stall exceeds 7 ms, as on a quiet host. */
@@ -30,8 +32,10 @@ enum NetworkProfile {
     private static final long SYNC_MICROS = 500;
     private static final int GATEWAYS_PER_DISTANT_GATEWAY = 8;
     private static final Duration DISTANT_EXTRA_DELAY = Duration.ofMillis(2);
-    /** 8,000 at full size, for both directions together. */
-    private static final int WALLET_PACKETS_PER_CELL_SECOND = 250;
+    /** 26,000 at full size, for both directions and Raft together. */
+    private static final int TUNNELED_PACKETS_PER_CELL_SECOND = 812;
+    /** 8,000 at full size, without Raft's. */
+    private static final int CONGESTED_PACKETS_PER_CELL_SECOND = 250;
 
     private static final double STALL_PROBABILITY = 0.01;
 
@@ -57,21 +61,25 @@ enum NetworkProfile {
 
     void configureWallet(SimulatedNode wallet, int cellCount) {
         if (this == TUNNELED) {
-            wallet.limitPacketRate(WALLET_PACKETS_PER_CELL_SECOND * cellCount);
+            wallet.limitPacketRate(TUNNELED_PACKETS_PER_CELL_SECOND * cellCount, /* followerCount= */ 2);
+        } else if (this == CONGESTED) {
+            wallet.limitPacketRate(CONGESTED_PACKETS_PER_CELL_SECOND * cellCount, /* followerCount= */ 0);
         }
     }
 
     void configureGateway(SimulatedNode gateway, int gatewayIndex) {
-        if ((this == DISTANT || this == TUNNELED) && gatewayIndex % GATEWAYS_PER_DISTANT_GATEWAY == 0) {
+        if ((this == DISTANT || this == CONGESTED) && gatewayIndex % GATEWAYS_PER_DISTANT_GATEWAY == 0) {
             gateway.setExtraWalletDelay(DISTANT_EXTRA_DELAY);
         }
     }
 
     /** {@code random} is not the scheduler's, so that two versions of the protocol get the same stalls. */
     void scheduleStalls(SimulatedNode node, Scheduler scheduler, RandomGenerator random) {
-        if (this == STALLING || this == SHORT_STALLS) {
+        if (this == STALLING || this == SHORT_STALLS || this == TUNNELED) {
             scheduleNextStall(
                     node, scheduler, random, nanos -> node.getProcess().pauseFor(Duration.ofNanos(nanos)));
+        }
+        if (this == STALLING || this == SHORT_STALLS) {
             scheduleNextStall(
                     node, scheduler, random, nanos -> node.getDisk().stallUntil(scheduler.getNanos() + nanos));
         }
@@ -114,7 +122,8 @@ enum NetworkProfile {
         return switch (this) {
             case CONSTANT -> _ -> micros * 1000;
             case UNIFORM, DISTANT -> Distribution.createUniform(micros * 9 / 10, micros * 11 / 10);
-            case TUNNELED, STALLING, SHORT_STALLS, SHARED_HOST ->
+            case TUNNELED -> random -> (long) (micros * 500 * (1 + random.nextExponential()));
+            case CONGESTED, STALLING, SHORT_STALLS, SHARED_HOST ->
                 random -> {
                     double tailScale = random.nextDouble() < STALL_PROBABILITY ? 2 : 0.25;
                     return (long) (micros * 1000 * (1 + tailScale * random.nextExponential()));

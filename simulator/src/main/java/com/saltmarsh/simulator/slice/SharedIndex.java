@@ -39,11 +39,9 @@ final class SharedIndex {
     }
 
     /** Parses a valid {@code body}, and keeps the result for the bidders until {@link #removeRequest}. */
-    BidRequest addRequest(byte[] body) {
+    void addRequest(byte[] body) {
         try {
-            BidRequest request = new BidRequestParser().parse(body, 0, body.length);
-            parsedRequests.put(body, request);
-            return request;
+            parsedRequests.put(body, new BidRequestParser().parse(body, 0, body.length));
         } catch (InvalidRequestException exception) {
             throw new IllegalArgumentException("body is not a valid bid request", exception);
         }

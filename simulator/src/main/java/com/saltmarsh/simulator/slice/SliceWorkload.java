@@ -17,7 +17,11 @@ enum SliceWorkload {
     FLASH_5,
     FLASH_500,
     FLASH_1M,
+    /** A flash crowd moves between 20 campaigns of 2 to 20 USD. */
+    MOVING_CROWD,
     CASCADE,
+    /** Floors make the prices of small campaigns vary by a factor of 20. */
+    FLOORS,
     /** A quarter more bidders and one gateway join, and later as many drain, each while 2 USD campaigns have 10% left. */
     SCALING,
     EDITS;
@@ -45,6 +49,8 @@ enum SliceWorkload {
             case FLASH_500 -> zipf.withPhases(Phase.createFlashCrowd(1, seconds, 500_000_000));
             case FLASH_1M -> zipf.withPhases(Phase.createFlashCrowd(1, seconds, 1_000_000_000_000L));
             case CASCADE -> zipf.withPhases(Phase.createCascade(1, seconds, config.campaignCount() / 5));
+            case MOVING_CROWD -> zipf.withPhases(Phase.createMovingCrowd(1, seconds, 20));
+            case FLOORS -> zipf.withPhases(Phase.createVaryingFloors(1, seconds, Math.max(4, pacedCount / 4)));
             case SCALING ->
                 zipf.withPhases(
                         Phase.createNearExhaustion(0, seconds, pacedCount),

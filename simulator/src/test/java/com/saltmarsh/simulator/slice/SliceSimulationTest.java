@@ -17,12 +17,12 @@ class SliceSimulationTest {
     }
 
     private static void assertStrictMissesMeetTargets(SliceResult result) {
-        assertThat(result.missesAtFivePercent().overallPercent())
+        assertThat(result.strictMissesWithLostRequests().missShare())
+                .as(result::formatReport)
+                .isLessThan(0.0001);
+        assertThat(result.strictMissesWithLostRequests().worstMissShare())
                 .as(result::formatReport)
                 .isLessThan(0.01);
-        assertThat(result.missesAtFivePercent().worstPercent())
-                .as(result::formatReport)
-                .isLessThan(1);
     }
 
     @ParameterizedTest
@@ -42,7 +42,7 @@ class SliceSimulationTest {
         var config = new SliceConfig(1, GrantMode.MEMORY, 15_000, 5, 3, 12, 400, 2000, 5000, NetworkProfile.CONSTANT);
         SliceResult result = new SliceSimulation(SliceWorkload.CASCADE, config).runWorkload();
         assertThat(result.exhaustedCount()).isPositive();
-        assertThat(result.missesAtFivePercent().missCount())
+        assertThat(result.strictMissesWithLostRequests().missCount())
                 .as(result::formatReport)
                 .isZero();
     }
@@ -67,7 +67,7 @@ class SliceSimulationTest {
 
     @Test
     void keepsBiddingInCascadeThatSaturatesWalletNetwork() {
-        var config = new SliceConfig(1, GrantMode.MEMORY, 15_000, 3, 3, 12, 400, 2000, 5000, NetworkProfile.TUNNELED);
+        var config = new SliceConfig(1, GrantMode.MEMORY, 15_000, 3, 3, 12, 400, 2000, 5000, NetworkProfile.CONGESTED);
         SliceResult result = new SliceSimulation(SliceWorkload.CASCADE, config).runWorkload();
         assertThat(result.countBids()).as(result::formatReport).isGreaterThan(result.requestCount() * 97 / 100);
         assertThat(result.exhaustedCount()).isPositive();
@@ -81,9 +81,7 @@ class SliceSimulationTest {
         SliceResult result = new SliceSimulation(SliceWorkload.CASCADE, config).runWorkload();
 
         assertThat(result.exhaustedCount()).isPositive();
-        assertThat(result.missesWithoutTimeouts().missCount())
-                .as(result::formatReport)
-                .isLessThan(result.lostRequestCount());
+        assertThat(result.strictMisses().missCount()).as(result::formatReport).isLessThan(result.lostRequestCount());
         assertThat(result.maxRemainingPrices()).isLessThanOrEqualTo(1);
     }
 

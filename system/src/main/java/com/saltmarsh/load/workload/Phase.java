@@ -21,7 +21,11 @@ public record Phase(
         /** All campaigns bid on one deal, so they take all requests one after another, in price order. */
         CASCADE,
         /** As {@link #PARALLEL}, while the campaigns are edited. */
-        EDITS
+        EDITS,
+        /** Each campaign has a deal of its own, and all requests move to the next deal every 50 ms, in a cycle. */
+        MOVING,
+        /** As {@link #PARALLEL}, with floors from 1 to 20 times the campaigns' price. */
+        FLOORS
     }
 
     public Phase {
@@ -34,6 +38,16 @@ public record Phase(
     /** An idle campaign jumps to 40% of all traffic. */
     public static Phase createFlashCrowd(int startSecond, int endSecond, long budgetMicros) {
         return new Phase(Kind.PARALLEL, startSecond, endSecond, 0.4, 1, budgetMicros);
+    }
+
+    /** 40% of all traffic moves between campaigns of 2 to 20 USD. */
+    public static Phase createMovingCrowd(int startSecond, int endSecond, int campaignCount) {
+        return new Phase(Kind.MOVING, startSecond, endSecond, 0.4, campaignCount, 0);
+    }
+
+    /** Campaigns of 2 to 20 USD share 10% of all traffic, at prices from 1 to 20 USD CPM. */
+    public static Phase createVaryingFloors(int startSecond, int endSecond, int campaignCount) {
+        return new Phase(Kind.FLOORS, startSecond, endSecond, 0.1, campaignCount, 0);
     }
 
     /** Campaigns of 2 to 20 USD take all traffic, one after another. */

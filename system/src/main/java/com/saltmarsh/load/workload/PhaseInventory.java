@@ -13,6 +13,10 @@ final class PhaseInventory {
     private static final long PRICE_MICROS = 2_500;
     private static final long BACKFILL_PRICE_MICROS = 500;
     private static final long BACKFILL_BUDGET_MICROS = 20_000_000_000_000L;
+    private static final long MIN_FLOOR_MICROS = 1_000;
+    private static final long MAX_FLOOR_MICROS = 20_000;
+    private static final int FLOORS_PER_CAMPAIGN = 8;
+    private static final long MOVE_INTERVAL_MILLIS = 50;
     private static final Size SIZE = Market.BANNER_SIZES.getFirst();
 
     final Phase phase;
@@ -35,23 +39,41 @@ final class PhaseInventory {
         durationSeconds = Math.min(phase.endSecond(), spec.durationSeconds()) - phase.startSecond();
         SplittableRandom random = Sampling.createRandom(spec.seed(), Sampling.Purpose.PHASE, 0, phaseIndex);
         for (int index = 0; index < phase.campaignCount(); index++) {
-            if (index == 0 || phase.kind() != Phase.Kind.CASCADE) {
-                addPlacement();
-            }
             String id = idPrefix + "-c" + index;
-            String dealId = placements.getLast().deals().getFirst().id();
+            String dealId = idPrefix + "-deal" + (phase.kind() == Phase.Kind.CASCADE ? 0 : index);
+            if (phase.kind() == Phase.Kind.FLOORS) {
+                for (int count = 0; count < FLOORS_PER_CAMPAIGN; count++) {
+                    addPlacement(dealId, Sampling.drawLogUniform(random, MIN_FLOOR_MICROS, MAX_FLOOR_MICROS) / 10 * 10);
+                }
+            } else if (index == 0 || phase.kind() != Phase.Kind.CASCADE) {
+                addPlacement(dealId, BACKFILL_PRICE_MICROS);
+            }
             switch (phase.kind()) {
                 case PARALLEL -> addCampaign(id, dealId, phase.budgetMicros(), PRICE_MICROS);
                 case CASCADE ->
                     addCampaign(
                             id,
                             dealId,
-                            Sampling.drawLogUniform(random, 2_000_000, 20_000_000),
+                            drawSmallBudgetMicros(random),
                             2 * BACKFILL_PRICE_MICROS + phase.campaignCount() - index);
                 case EDITS -> addEditedCampaign(id, dealId, index % 4);
+                case MOVING -> addCampaign(id, dealId, drawSmallBudgetMicros(random), PRICE_MICROS);
+                case FLOORS ->
+                    addCampaign(id, dealId, drawSmallBudgetMicros(random), MIN_FLOOR_MICROS, MAX_FLOOR_MICROS);
             }
         }
         addCampaign(formatBackfillId(), formatBackfillId(), BACKFILL_BUDGET_MICROS, BACKFILL_PRICE_MICROS);
+    }
+
+    /** Returns the placement of a request that is due about {@code offsetMillis} after the start of the run. */
+    AdPlacement drawPlacement(SplittableRandom random, long offsetMillis) {
+        return phase.kind() == Phase.Kind.MOVING
+                ? placements.get((int) (offsetMillis / MOVE_INTERVAL_MILLIS % placements.size()))
+                : Sampling.drawElement(random, placements);
+    }
+
+    private static long drawSmallBudgetMicros(SplittableRandom random) {
+        return Sampling.drawLogUniform(random, 2_000_000, 20_000_000);
     }
 
     /** Both budget edits set 60% of the phase's demand, so that the new budget is reached. */
@@ -75,10 +97,8 @@ final class PhaseInventory {
         edits.add(new CampaignEdit(offsetMillis, firstCampaignIndex + campaigns.size() - 1, kind, budgetMicros));
     }
 
-    private void addPlacement() {
-        List<Deal> deals = List.of(
-                new Deal(idPrefix + "-deal" + placements.size(), BACKFILL_PRICE_MICROS),
-                new Deal(formatBackfillId(), BACKFILL_PRICE_MICROS));
+    private void addPlacement(String dealId, long floorMicros) {
+        List<Deal> deals = List.of(new Deal(dealId, floorMicros), new Deal(formatBackfillId(), BACKFILL_PRICE_MICROS));
         placements.add(new AdPlacement(
                 firstPlacementIndex + placements.size(),
                 idPrefix + ".example",
@@ -94,13 +114,17 @@ final class PhaseInventory {
     }
 
     private void addCampaign(String id, String dealId, long budgetMicros, long priceMicros) {
+        addCampaign(id, dealId, budgetMicros, priceMicros, priceMicros);
+    }
+
+    private void addCampaign(String id, String dealId, long budgetMicros, long priceMicros, long maxPriceMicros) {
         campaigns.add(new Campaign(
                 id,
                 "direct",
                 Campaign.Status.ACTIVE,
                 budgetMicros,
                 priceMicros,
-                priceMicros,
+                maxPriceMicros,
                 null,
                 null,
                 new Targeting(List.of(dealId), List.of(), List.of(), List.of(), List.of()),

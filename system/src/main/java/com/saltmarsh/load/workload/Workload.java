@@ -94,10 +94,11 @@ public final class Workload {
     public GeneratedRequest createRequest(int generatorIndex, long requestIndex) {
         SplittableRandom random =
                 Sampling.createRandom(spec.seed(), Sampling.Purpose.REQUEST, generatorIndex, requestIndex);
-        long second = requestIndex / getRequestsPerSecond(generatorIndex);
+        long offsetMillis = requestIndex * 1_000 / getRequestsPerSecond(generatorIndex);
+        long second = offsetMillis / 1_000;
         for (PhaseInventory inventory : phases) {
             if (Sampling.drawBoolean(random, inventory.phase.computeTrafficShare(second, spec.requestsPerSecond()))) {
-                return market.drawRequest(random, Sampling.drawElement(random, inventory.placements));
+                return market.drawRequest(random, inventory.drawPlacement(random, offsetMillis));
             }
         }
         return market.drawRequest(random, market.drawPlacement(random));

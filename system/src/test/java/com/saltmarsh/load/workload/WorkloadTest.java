@@ -53,6 +53,32 @@ class WorkloadTest {
         assertThat(countFlashRequests(4)).isZero();
     }
 
+    @Test
+    void movingCrowdVisitsOneCampaignEvery50Millis() {
+        var workload =
+                new Workload(WorkloadSpec.createZipf(1, 2, 1_000, 1).withPhases(Phase.createMovingCrowd(0, 1, 4)));
+        for (int index = 0; index < 1_000; index++) {
+            AdPlacement placement = workload.createRequest(0, index).placement();
+            if (placement.domain().equals("w-phase0.example")) {
+                assertThat(placement.deals().getFirst().id()).isEqualTo("w-phase0-deal" + index / 50 % 4);
+            }
+        }
+    }
+
+    @Test
+    void floorsOfOneCampaignVaryWithinItsPrices() {
+        var workload =
+                new Workload(WorkloadSpec.createZipf(1, 2, 1_000, 1).withPhases(Phase.createVaryingFloors(0, 1, 1)));
+        Campaign campaign = workload.getCampaigns().get(workload.findCampaignIndex("w-phase0-c0"));
+        var floors = IntStream.range(0, 1_000)
+                .mapToObj(index -> workload.createRequest(0, index).placement())
+                .filter(placement -> placement.domain().equals("w-phase0.example"))
+                .mapToLong(placement -> placement.deals().getFirst().floorMicros())
+                .summaryStatistics();
+        assertThat(floors.getMin()).isBetween(campaign.bidPriceMicros(), floors.getMax() / 4);
+        assertThat(floors.getMax()).isLessThanOrEqualTo(campaign.maxBidPriceMicros());
+    }
+
     private static long countFlashRequests(int second) {
         return IntStream.range(second * 5_000, (second + 1) * 5_000)
                 .filter(index ->
