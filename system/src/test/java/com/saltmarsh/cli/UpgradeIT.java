@@ -1,0 +1,170 @@
+package com.saltmarsh.cli;
+
+import static com.saltmarsh.receipt.TestNode.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.saltmarsh.admin.ApiCaller;
+import com.saltmarsh.cluster.ClusterManifest;
+import com.saltmarsh.cluster.ClusterNode;
+import com.saltmarsh.cluster.LocalCluster;
+import com.saltmarsh.cluster.NodeRole;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.AfterAll;
+import java.nio.channels.FileChannel;
+import java.nio.file.StandardOpenOption;
+import com.saltmarsh.receipt.storage.ExtractedSegments;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Opens the data that release 0.1.0 stored, and compares it with that release's own responses. */
+class UpgradeIT {
+    private static final ObjectMapper JSON = new ObjectMapper();
+    /** The fixture's Raft log holds its replicas' ports. They are neither ephemeral nor used by another test. */
+    private static final int FIXTURE_BASE_PORT = 11_930;
+
+    private static FileChannel portLock;
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path directory;
+
+    private LocalCluster cluster;
+    private ApiCaller wallet;
+
+    private void extractFixture(int basePort) throws Exception {
+        cluster = LocalCluster.create(directory, 3, 2, 2, basePort, _ -> {});
+        PathUtils.deleteDirectory(directory.resolve("wallet-0"));
+        CommandRun.runProcess(
+                        Map.of(), "tar", "xzf", "src/test/resources/release-0.1.0/cluster.tar.gz", "-C", directory)
+                .expectSuccess();
+        ExtractedSegments.restoreIdentities(directory.resolve("gateway-0"));
+        ExtractedSegments.restoreIdentities(directory.resolve("gateway-1"));
+    }
+
+    /** Waits for other builds on this machine that use the fixture's ports. */
+    @BeforeAll
+    static void lockFixturePorts() throws IOException {
+        portLock = FileChannel.open(
+                Path.of(System.getProperty("java.io.tmpdir"), "saltmarsh-upgrade-" + System.getProperty("user.name")),
+                StandardOpenOption.CREATE,
+                StandardOpenOption.WRITE);
+        var _ = portLock.lock();
+    }
+
+    @AfterAll
+    static void unlockFixturePorts() throws IOException {
+        portLock.close();
+    }
+
+    @AfterEach
+    void killCluster() throws Exception {
+        if (cluster != null) {
+            cluster.kill();
+        }
+    }
+
+    @Test
+    void opensDataDirectoryAndKeepsItThroughBackupAndRestore() throws Exception {
+        extractFixture(FIXTURE_BASE_PORT);
+        startCluster();
+        assertDataIsComplete();
+
+        Path backup = directory.resolve("new.backup");
+        runCommand("wallet", "backup", backup);
+        restoreBackup(backup);
+        assertDataIsComplete();
+        assertThat(directory.resolve("wallet-2/audit/audit-1")).exists();
+        receiveBid();
+    }
+
+    @Test
+    void restoresOldBackup() throws Exception {
+        extractFixture(LocalCluster.findFreeBasePort());
+        restoreBackup(directory.resolve("wallet.backup"));
+        assertDataIsComplete();
+        receiveBid();
+    }
+
+    @Test
+    void bidsAfterUpgrade() throws Exception {
+        extractFixture(FIXTURE_BASE_PORT);
+        startCluster();
+        receiveBid();
+    }
+
+    private void startCluster() throws Exception {
+        cluster.start(Map.of(
+                NodeRole.GATEWAY,
+                List.of("--deadline-ms=2000", "--warm-up-ms=0"),
+                NodeRole.BIDDER,
+                List.of("--warm-up-ms=0")));
+        ClusterManifest manifest = cluster.readManifest();
+        // After a restore, this replica has joined by snapshot.
+        wallet = new ApiCaller(manifest.getHttpUrls(NodeRole.WALLET).getLast(), manifest.adminToken());
+    }
+
+    private void restoreBackup(Path backup) throws Exception {
+        cluster.kill();
+        List<ClusterNode> replicas = cluster.readManifest().getNodes(NodeRole.WALLET);
+        for (ClusterNode replica : replicas) {
+            PathUtils.deleteDirectory(Path.of(replica.dataDir()));
+        }
+        String addresses =
+                replicas.stream().map(node -> "127.0.0.1:" + node.getRaftPort()).collect(Collectors.joining(","));
+        runCommand(
+                "wallet", "restore", backup, "--data-dir", replicas.getFirst().dataDir(), "--replicas", addresses);
+        startCluster();
+        waitUntil(() ->
+                wallet.sendRequest("POST", "/v1/wallet:finish-restore", "").getStatus() == 200);
+    }
+
+    private void assertDataIsComplete() throws IOException {
+        assertResponse("/v1/campaigns:export", "campaigns", "version");
+        assertResponse("/v1/spend?allow_stale=true", "spend", "leased_micros", "available_micros", "as_of", "stale");
+        assertResponse("/v1/audit?campaign_id=c0", "audit");
+        assertResponse("/v1/receipts", "receipts");
+        assertThat(wallet.getJson("/v1/receipts:reconcile").path("reconciled").asBoolean())
+                .isTrue();
+    }
+
+    private void assertResponse(String target, String fileName, String... ignoredFields) throws IOException {
+        String expected = Files.readString(directory.resolve("expected").resolve(fileName));
+        assertThat(parseLines(wallet.sendGet(target).getBody(), ignoredFields))
+                .isNotEmpty()
+                .containsExactlyInAnyOrderElementsOf(parseLines(expected, ignoredFields));
+    }
+
+    private static List<JsonNode> parseLines(String text, String... ignoredFields) throws IOException {
+        return JSON.readerFor(ObjectNode.class).<ObjectNode>readValues(text).readAll().stream()
+                .<JsonNode>map(line -> line.remove(List.of(ignoredFields)))
+                .toList();
+    }
+
+    private void receiveBid() throws IOException {
+        ClusterManifest manifest = cluster.readManifest();
+        var gateway = new ApiCaller(manifest.getHttpUrls(NodeRole.GATEWAY).getFirst(), manifest.bidToken());
+        waitUntil(() -> gateway.sendRequest("POST", "/openrtb2/bid", ApiCaller.formatBidRequest("news.example", "0"))
+                        .getStatus()
+                == 200);
+    }
+
+    private void runCommand(Object... arguments) throws IOException {
+        CommandRun.runProcess(
+                        Map.of("SALTMARSH_DATA_DIR", directory.toString()),
+                        Stream.concat(Stream.of("../bin/saltmarsh"), Stream.of(arguments))
+                                .toArray())
+                .expectSuccess();
+    }
+}
