@@ -16,8 +16,8 @@ public final class ExtractedSegments {
     public static void restoreIdentities(Path dataDirectory) throws IOException {
         try (Stream<Path> files = Files.walk(dataDirectory.resolve("receipts"))) {
             for (Path file : files.filter(Files::isRegularFile).toList()) {
-                long leaseId = Long.parseLong(
-                        file.getParent().getFileName().toString().substring("lease-".length()));
+                long leaseId =
+                        Long.parseLong(file.getParent().getFileName().toString().substring("lease-".length()));
                 try (var channel = FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
                     SegmentHeader header = SegmentHeader.read(channel, file, leaseId);
                     if (!header.identity().equals(FileIdentity.NONE)) {
