@@ -834,6 +834,12 @@ components:
               ledger_presumed_micros: {type: integer}
               receipt_presumed_micros: {type: integer}
         missing_extents: {$ref: "#/components/schemas/MissingExtents"}
+        write_offs:
+          type: array
+          description: The part of each write-off that no receipt accounts for
+          items:
+            type: object
+            properties: {lease_id: {type: integer}, unattributed_micros: {type: integer}}
     MissingExtents:
       type: array
       description: The parts of receipt logs that no reachable node has

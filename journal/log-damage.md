@@ -35,3 +35,17 @@ and the backup's lag, and a fence stores the sent receipts that remain.
 
 Old receipts must keep ids such as `2-10`. A boundary stream id in the ledger is lost by restoring an old backup.
 Starting new stream ids above all that 0.1.0 can issue takes five bytes in both records of a bid. A tag takes one.
+
+## Receipts of a written-off lease
+
+A check on real processes killed a cell, damaged its last block and wrote off its lease. The export then lacked 69 bids
+that callers had received. A write-off closed each stream at its reported sequence, and scans ignored every later record.
+
+| option | problem |
+|---|---|
+| Read the log as part of the write-off | A copy that returns later is missed, and the charge would depend on which nodes answer. |
+| Export the later records, and leave the ledger | Confirmed receipts would exceed the ledger's confirmed spend. |
+| **Each scan first commits the receipts that the ledger lacks** | A read-only call can commit an entry, which changes no spend. |
+
+The same review found three more ways to lose an intact receipt: a bidder's report after the write-off was ignored, a
+receipt whose outcome was in a lost block was skipped, and a crash during a quarantine left the valid blocks uncopied.

@@ -30,11 +30,13 @@ final class ReceiptEndpoints {
     private static final Logger LOG = LoggerFactory.getLogger(ReceiptEndpoints.class);
 
     private final LedgerClient ledgerClient;
+    private final CompleteLedgerReader ledgerReader;
     private final ReceiptScans scans;
     private final Clock clock;
 
     ReceiptEndpoints(LedgerClient ledgerClient, ReceiptScans scans, Clock clock) {
         this.ledgerClient = ledgerClient;
+        ledgerReader = new CompleteLedgerReader(ledgerClient);
         this.scans = scans;
         this.clock = clock;
     }
@@ -54,7 +56,7 @@ final class ReceiptEndpoints {
         String campaignId = exchange.getQueryParameter("campaign_id");
         int campaignIndex =
                 campaignId == null ? ReceiptFilter.ANY_CAMPAIGN : ledgerClient.requireCampaignIndex(campaignId);
-        Ledger ledger = copyCompleteLedger();
+        Ledger ledger = scans.runScan(_ -> {}, ledgerReader::copyLedger);
         if (!allowIncomplete) {
             requireUnpruned(timeRange, ledger.getPrunedReceipts());
         }
@@ -103,7 +105,7 @@ final class ReceiptEndpoints {
     }
 
     void reconcileReceipts(HttpExchange exchange) throws IOException {
-        Ledger ledger = copyCompleteLedger();
+        Ledger ledger = scans.runScan(_ -> {}, ledgerReader::copyLedger);
         scans.sendResult(
                 exchange, context -> ApiJson.MAPPER.valueToTree(Reconciliation.reconcileReceipts(ledger, context)));
     }
@@ -118,7 +120,7 @@ final class ReceiptEndpoints {
         }
         boolean isDryRun = Exchanges.getBoolean(exchange, "dry_run");
         boolean allowIncomplete = Exchanges.getBoolean(exchange, "allow_incomplete");
-        Ledger ledger = copyCompleteLedger();
+        Ledger ledger = scans.runScan(_ -> {}, ledgerReader::copyLedger);
         scans.sendResult(exchange, context -> {
             PrunePlanner.Plan plan = PrunePlanner.createPlan(ledger, context, beforeMillis);
             Reconciliation reconciliation = plan.reconciliation();
@@ -141,15 +143,6 @@ final class ReceiptEndpoints {
             }
             return result;
         });
-    }
-
-    private Ledger copyCompleteLedger() {
-        Ledger ledger = ledgerClient.copyLedger();
-        if (ledger.getPendingRestore().isPending()) {
-            throw new HttpProblem(
-                    409, "the ledger lacks the bids since its backup; run `saltmarsh wallet finish-restore`");
-        }
-        return ledger;
     }
 
     private static long getTimeMillis(HttpExchange exchange, String name, long defaultMillis) {

@@ -105,6 +105,11 @@ final class ReceiptsCommand {
                         "No reachable node has positions %s to %s of lease %s.%n",
                         extent.path("first_position"), extent.path("last_position"), extent.path("lease_id"));
             }
+            for (JsonNode writeOff : result.path("write_offs")) {
+                output.printf(
+                        "Lease %s was written off, and %s of that charge has no receipts.%n",
+                        writeOff.path("lease_id"), formatDollars(writeOff.path("unattributed_micros")));
+            }
             var table = new TextTable(
                     "CAMPAIGN", "LEDGER_CONFIRMED", "RECEIPTS_CONFIRMED", "LEDGER_PRESUMED", "RECEIPTS_PRESUMED");
             for (JsonNode mismatch : result.path("mismatches")) {

@@ -248,7 +248,9 @@ class ReceiptApiTest {
         gateway.close();
 
         admin.sendGet("/v1/receipts").expectStatus(503);
-        assertThat(exportBids("allow_incomplete=true")).isEqualTo(listConfirmedBids(0, 10));
+        assertThat(exportBids("allow_incomplete=true"))
+                .isEqualTo(Stream.concat(listConfirmedBids(0, 10).stream(), Stream.of("bid-2-10 presumed"))
+                        .toList());
         assertThat(admin.getJson(RECONCILE)
                         .at("/mismatches/0/ledger_confirmed_micros")
                         .asLong())
@@ -413,6 +415,82 @@ class ReceiptApiTest {
     void doesNotReconcileWithTruncatedLog() throws Exception {
         restartWithTruncatedLog();
         assertThat(admin.getJson(RECONCILE).path("reconciled").asBoolean()).isFalse();
+    }
+
+    @Test
+    void exportsUnreportedBidsOfWrittenOffLeaseFromEachCopyThatAppears() throws Exception {
+        // The backup gets receipt 12, but neither its outcome nor bid 13.
+        gateway.appendBids(STREAM_ID, 10, 12);
+        long position = gateway.log.appendReceipt(createReceipt(STREAM_ID, 12));
+        gateway.log.requestSync();
+        waitUntil(() -> gateway.backedUpPosition == position);
+        gateway.log.assignBackups(List.of());
+        gateway.log.appendOutcome(STREAM_ID, 12, true);
+        gateway.appendBids(STREAM_ID, 13, 14);
+        gateway.close();
+        writeOffLease();
+        assertThat(exportBids("from=" + getBidTime(10)))
+                .filteredOn(bid -> bid.startsWith("bid"))
+                .containsExactly("bid-2-10 confirmed", "bid-2-11 confirmed", "bid-2-12 presumed");
+        assertWriteOff(18_000, 17_000);
+
+        gateway = new TestNode(root, "gateway", NodeInfo.Role.GATEWAY);
+        openLease();
+        assertThat(exportBids(""))
+                .filteredOn(bid -> bid.startsWith("bid"))
+                .containsExactlyInAnyOrderElementsOf(listConfirmedBids(0, 14));
+        assertWriteOff(16_000, 16_000);
+
+        sendPost("/v1/receipts:prune?before=" + getBidTime(1000), 200);
+        assertThat(exportBids("")).isEmpty();
+        assertReconciled(0, 30_000);
+    }
+
+    @Test
+    void exportsBidsThatBidderReportsAfterWriteOff() throws IOException {
+        gateway.appendBids(STREAM_ID, 10, 11);
+        writeOffLease();
+        assertWriteOff(19_000, 19_000);
+        recoverStream(List.of(
+                new RecoveredReceipt(Kind.PRESUMED, createReceipt(STREAM_ID, 10)),
+                new RecoveredReceipt(Kind.CONFIRMED, createReceipt(STREAM_ID, 11))));
+        assertThat(exportBids(""))
+                .filteredOn(bid -> bid.startsWith("bid"))
+                .containsExactlyInAnyOrderElementsOf(listConfirmedBids(0, 12));
+        assertWriteOff(18_000, 18_000);
+    }
+
+    @Test
+    void exportsReceiptWhoseOutcomeIsLostAsPresumed() throws IOException {
+        long position = gateway.log.appendReceipt(createReceipt(STREAM_ID, 10));
+        gateway.log.requestSync();
+        waitUntil(() -> gateway.backedUpPosition == position);
+        gateway.log.assignBackups(List.of());
+        gateway.log.appendOutcome(STREAM_ID, 10, true);
+        gateway.appendBids(STREAM_ID, 11, 12);
+        reportRange(12, 2000);
+        gateway.close();
+        assertThat(exportBids("allow_incomplete=true&from=" + getBidTime(9)))
+                .containsExactly("bid-2-9 confirmed", "bid-2-10 presumed");
+    }
+
+    private void writeOffLease() {
+        wallet.applyCommand(new LeaderCommand.FenceLease(LEASE_ID));
+        wallet.applyCommand(new LeaderCommand.MarkInDoubt(LEASE_ID));
+        wallet.applyCommand(new LeaderCommand.MarkExpired(LEASE_ID));
+        sendPost("/v1/leases/" + LEASE_ID + ":write-off", 200);
+    }
+
+    private void assertWriteOff(long presumedMicros, long unattributedMicros) {
+        assertReconciled(30_000, 0);
+        assertThat(admin.getJson(RECONCILE)
+                        .at("/write_offs/0/unattributed_micros")
+                        .asLong())
+                .isEqualTo(unattributedMicros);
+        assertThat(admin.getJson("/v1/campaigns/sale/spend")
+                        .path("presumed_micros")
+                        .asLong())
+                .isEqualTo(presumedMicros);
     }
 
     /** Leaves the open segment as a crash does, without the end of a block that only the gateway knows of. */

@@ -3,6 +3,7 @@ package com.saltmarsh.cli;
 import static com.saltmarsh.receipt.TestNode.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.alibaba.fastjson2.JSON;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.saltmarsh.admin.ApiCaller;
@@ -11,8 +12,10 @@ import com.saltmarsh.cluster.ClusterNode;
 import com.saltmarsh.cluster.LocalCluster;
 import com.saltmarsh.cluster.NodeRole;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -80,6 +83,82 @@ class ReceiptsIT {
         receivedBidIds.clear();
 
         restoreDestroyedWallet();
+    }
+
+    @Test
+    void exportsSentBidsOfWrittenOffLeaseWithDamagedLog() throws Exception {
+        receiveBids(50);
+        // Without a wallet, the bids from the slices stay unreported.
+        signalWallets("STOP");
+        int reportedCount = receivedBidIds.size();
+        receiveBids(4);
+        sendRequests();
+        // Only the last request of each gateway can be in the damaged block.
+        Set<String> intactBidIds = Set.copyOf(receivedBidIds);
+        sendRequests();
+        cluster.kill();
+        assertThat(intactBidIds).hasSizeGreaterThan(reportedCount);
+        for (ClusterNode gateway : manifest.getNodes(NodeRole.GATEWAY)) {
+            damageLastBlocks(Path.of(gateway.dataDir()));
+        }
+
+        cluster.start();
+        waitUntil(() -> !listLeasesInDoubt().isEmpty());
+        for (long leaseId : listLeasesInDoubt()) {
+            waitUntil(() -> trySendRequest(wallet, "/v1/leases/" + leaseId + ":write-off", "")
+                    .isPresent());
+        }
+        waitUntil(() -> listLeasesInDoubt().isEmpty());
+        List<JsonNode> receipts = JSON.readerFor(JsonNode.class)
+                .<JsonNode>readValues(
+                        runCommand("receipts export --json --allow-incomplete").expectSuccess())
+                .readAll();
+        assertThat(receipts)
+                .map(receipt -> receipt.path("bid_id").asText())
+                .filteredOn(id -> !id.isEmpty())
+                .doesNotHaveDuplicates()
+                .containsAll(intactBidIds);
+        JsonNode reconciliation = wallet.getJson("/v1/receipts:reconcile");
+        assertThat(reconciliation.path("mismatches")).isEmpty();
+        assertThat(reconciliation.path("write_offs")).isNotEmpty();
+    }
+
+    private void signalWallets(String signal) throws IOException {
+        for (ClusterNode replica : manifest.getNodes(NodeRole.WALLET)) {
+            CommandRun.runProcess(
+                            Map.of(),
+                            "sh",
+                            "-c",
+                            "kill -%s %d"
+                                    .formatted(
+                                            signal,
+                                            replica.findProcess().orElseThrow().pid()))
+                    .expectSuccess();
+        }
+    }
+
+    /** Flips one bit in the last block of each segment that ends with an end marker. */
+    private static void damageLastBlocks(Path dataDirectory) throws IOException {
+        try (Stream<Path> files = Files.walk(dataDirectory)) {
+            for (Path file :
+                    files.filter(path -> path.toString().endsWith(".open")).toList()) {
+                byte[] bytes = Files.readAllBytes(file);
+                int markerOffset = new String(bytes, StandardCharsets.ISO_8859_1).lastIndexOf("SMRL-END");
+                if (markerOffset > 0) {
+                    bytes[markerOffset - 1] ^= 1;
+                    Files.write(file, bytes, StandardOpenOption.WRITE);
+                }
+            }
+        }
+    }
+
+    private List<Long> listLeasesInDoubt() {
+        return wallet.getJson("/v1/cluster")
+                .path("leases")
+                .valueStream()
+                .filter(lease -> !lease.path("state").asText().equals("open"))
+                .map(lease -> lease.path("id").asLong())
+                .toList();
     }
 
     private void destroyGatewayUnderLoad(ClusterNode gateway) throws Exception {

@@ -5,6 +5,7 @@ import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.CampaignDefinition;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.Receipt;
+import com.saltmarsh.protocol.model.RecoveredReceipt;
 import com.saltmarsh.protocol.model.TokenTable;
 import com.saltmarsh.wire.Since;
 import com.saltmarsh.wire.WireReader;
@@ -97,6 +98,9 @@ public sealed interface AdminCommand extends Command {
             Amounts confirmedSpend,
             Amounts presumedSpend)
             implements AdminCommand {}
+
+    /** Stores receipts from the logs of written-off leases. It is idempotent, and changes no campaign's spend. */
+    record RecordLateReceipts(List<RecoveredReceipt> receipts) implements AdminCommand {}
 
     /**
      * Charges the bids that a restored backup lacks, and allows leases again.

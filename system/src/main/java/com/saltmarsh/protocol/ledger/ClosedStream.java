@@ -1,5 +1,7 @@
 package com.saltmarsh.protocol.ledger;
 
+import com.saltmarsh.wire.Since;
+
 /**
  * A stream that can produce no uncharged bid.
  *
@@ -8,6 +10,7 @@ package com.saltmarsh.protocol.ledger;
  * @param logPosition for a stream closed from a log, the end of that log
  * @param backupPosition the log was on two disks up to this position, so a shorter log has lost receipts
  * @param replicated every receipt is on two disks, so the bidder's copy is not needed
+ * @param replayPosition every unreported receipt follows this position
  */
 public record ClosedStream(
         long streamId,
@@ -16,7 +19,8 @@ public record ClosedStream(
         Closer closer,
         long logPosition,
         long backupPosition,
-        boolean replicated) {
+        boolean replicated,
+        @Since(2) long replayPosition) {
     /** The evidence that closed a stream. */
     public enum Closer {
         GATEWAY,

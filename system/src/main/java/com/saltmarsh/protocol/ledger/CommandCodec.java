@@ -30,7 +30,8 @@ public final class CommandCodec {
             AdminCommand.AddToken.class,
             AdminCommand.MergeTokens.class,
             LeaderCommand.SetAllowances.class,
-            LeaderCommand.MarkExpired.class));
+            LeaderCommand.MarkExpired.class,
+            AdminCommand.RecordLateReceipts.class));
 
     private CommandCodec() {}
 }

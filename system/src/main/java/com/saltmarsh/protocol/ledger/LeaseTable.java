@@ -114,7 +114,8 @@ public final class LeaseTable {
                         closer,
                         stream.lease.progress.logPosition(),
                         stream.lease.progress.backupPosition(),
-                        closer == Closer.GATEWAY || closer == Closer.BIDDER));
+                        closer == Closer.GATEWAY || closer == Closer.BIDDER,
+                        stream.lease.progress.replayPosition()));
     }
 
     void adoptRestoredStreams(List<ClosedStream> streams, long lastIssuedId) {
@@ -132,7 +133,8 @@ public final class LeaseTable {
                         stream.closer(),
                         stream.logPosition(),
                         stream.backupPosition(),
-                        true));
+                        true,
+                        stream.replayPosition()));
     }
 
     /** Closes the remaining streams, whose bids must all be charged, and releases what the cell still holds. */

@@ -36,6 +36,7 @@ public final class Ledger {
     private final RecoveryRules recoveryRules;
     private final TokenRules tokenRules;
     private final PruneRules pruneRules;
+    private final LateReceiptRules lateReceiptRules;
     private final RestoreRules restoreRules;
     private long appliedIndex;
 
@@ -57,6 +58,7 @@ public final class Ledger {
         recoveryRules = new RecoveryRules(leases, escrow, listener);
         tokenRules = new TokenRules(snapshot.tokens());
         pruneRules = new PruneRules(snapshot.prunedReceipts(), recoveredReceipts);
+        lateReceiptRules = new LateReceiptRules(campaigns, leases, pruneRules, recoveredReceipts);
         restoreRules = new RestoreRules(snapshot.pendingRestore(), campaigns, leases, escrow);
         snapshot.nodes().forEach(node -> nodes.put(node.name(), node));
     }
@@ -95,7 +97,12 @@ public final class Ledger {
                 applyToLease(leaseId, OPEN, lease -> recoveryRules.fenceLease(lease, term));
             case LeaderCommand.MarkInDoubt(long leaseId) ->
                 applyToLease(leaseId, List.of(LeaseState.FENCED), recoveryRules::markInDoubt);
-            case LeaderCommand.RecoverStream(var report) -> recoveryRules.recoverStream(report);
+            case LeaderCommand.RecoverStream(var report) -> {
+                if (formatVersion >= 2) {
+                    lateReceiptRules.recordReceipts(report.receipts());
+                }
+                yield recoveryRules.recoverStream(report);
+            }
             case LeaderCommand.RecoverLog(var report) ->
                 applyToLease(report.leaseId(), RECOVERING, lease -> recoveryRules.recoverLog(lease, report));
             case LeaderCommand.LowerBudgets(var decreases) -> campaigns.lowerBudgets(decreases);
@@ -105,13 +112,14 @@ public final class Ledger {
             case AdminCommand.PutCampaigns put ->
                 campaigns.putCampaigns(put, !getPendingRestore().isPending());
             case AdminCommand.PruneReceipts prune -> pruneRules.pruneReceipts(prune);
+            case AdminCommand.RecordLateReceipts(var receipts) -> lateReceiptRules.recordReceipts(receipts);
             case AdminCommand.FinishRestore finish -> restoreRules.finishRestore(finish);
             case AdminCommand.WriteOffLease(long leaseId, long expectedMicros) ->
                 applyToLease(
                         leaseId,
                         List.of(LeaseState.IN_DOUBT),
                         lease -> formatVersion >= 2
-                                ? recoveryRules.writeOffExactly(lease, campaigns.size(), expectedMicros)
+                                ? writeOffLease(lease, expectedMicros)
                                 : recoveryRules.writeOffLease(lease, campaigns.size()));
             case AdminCommand.ConfirmLog(long leaseId) -> applyToLease(leaseId, RECOVERING, recoveryRules::confirmLog);
             case AdminCommand.InitializeTokens(var tokens) -> tokenRules.initializeTokens(tokens);
@@ -140,6 +148,16 @@ public final class Ledger {
                     "lease %d has state=%s, expected one of %s".formatted(leaseId, lease.state, expectedStates));
         }
         return action.apply(lease);
+    }
+
+    /** Keeps the receipts of the recovery reports whose last part never came. */
+    private CommandResult writeOffLease(CellLease lease, long expectedMicros) {
+        List<RecoveredReceipt> stagedReceipts = lease.streams.values().stream()
+                .flatMap(stream -> stream.stagedReceipts.listReceipts().stream())
+                .toList();
+        CommandResult result = recoveryRules.writeOffExactly(lease, campaigns.size(), expectedMicros);
+        lateReceiptRules.recordReceipts(stagedReceipts);
+        return result;
     }
 
     private CommandResult openLease(LeaderCommand.OpenLease command, long term, int formatVersion) {
@@ -188,6 +206,10 @@ public final class Ledger {
 
     public List<RecoveredReceipt> getRecoveredReceipts() {
         return Collections.unmodifiableList(recoveredReceipts);
+    }
+
+    public LateReceiptRules getLateReceiptRules() {
+        return lateReceiptRules;
     }
 
     public TokenTable getTokens() {

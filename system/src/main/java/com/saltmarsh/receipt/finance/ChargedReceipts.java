@@ -123,8 +123,14 @@ public final class ChargedReceipts {
         LogReader.readLogs(context, cursors, new LogReader.Visitor() {
             @Override
             public void onReceipt(long leaseId, LoggedReceipt logged) throws IOException {
-                if (logged.delivery() == LoggedReceipt.Delivery.SENT && isChargedFromLog(logged.receipt())) {
+                if (!isChargedFromLog(logged.receipt())) {
+                    return;
+                }
+                if (logged.delivery() == LoggedReceipt.Delivery.SENT) {
                     visitor.onLogReceipt(logged.receipt(), leaseId, logged.position());
+                } else if (logged.delivery() == LoggedReceipt.Delivery.UNKNOWN
+                        && isOutcomeLost(leaseId, logged.position())) {
+                    visitor.onReceipt(Kind.PRESUMED, logged.receipt());
                 }
             }
 
@@ -155,6 +161,12 @@ public final class ChargedReceipts {
         return !isPruned(receipt)
                 && receipt.sequence() < reportedSequences.get(receipt.streamId())
                 && !getRecoveredSequences(receipt.streamId()).contains(receipt.sequence());
+    }
+
+    /** A receipt without an outcome was void, unless a later part of its log is missing. */
+    private boolean isOutcomeLost(long leaseId, long receiptPosition) {
+        return listMissingExtents().stream()
+                .anyMatch(extent -> extent.leaseId() == leaseId && extent.firstPosition() > receiptPosition);
     }
 
     private boolean isPruned(Receipt receipt) {

@@ -2,13 +2,19 @@ package com.saltmarsh.receipt.finance;
 
 import com.saltmarsh.protocol.ledger.Accounts.Field;
 import com.saltmarsh.protocol.ledger.CampaignTable;
+import com.saltmarsh.protocol.ledger.ClosedStream;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.PrunedReceipts;
+import com.saltmarsh.protocol.model.RecoveredReceipt;
 import com.saltmarsh.receipt.storage.Extent;
 import com.saltmarsh.receipt.storage.ReceiptFilter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * The comparison of one state of the ledger with its receipts, campaign by campaign.
@@ -22,7 +28,11 @@ public record Reconciliation(
         long receiptMicros,
         long prunedMicros,
         List<Mismatch> mismatches,
-        List<Extent> missingExtents) {
+        List<Extent> missingExtents,
+        List<WriteOff> writeOffs) {
+    /** A written-off lease. No receipt shows whether it spent {@code unattributedMicros}. */
+    public record WriteOff(long leaseId, long unattributedMicros) {}
+
     /** A campaign whose receipts, pruned ones included, differ from the ledger. */
     public record Mismatch(
             String campaignId,
@@ -77,7 +87,27 @@ public record Reconciliation(
                 receiptMicros,
                 prunedMicros,
                 mismatches,
-                missingExtents);
+                missingExtents,
+                listWriteOffs(ledger));
+    }
+
+    private static List<WriteOff> listWriteOffs(Ledger ledger) {
+        Set<Long> leaseIds = ledger.getLeaseTable().getClosedStreams().stream()
+                .filter(stream -> stream.closer() == ClosedStream.Closer.OPERATOR)
+                .map(ClosedStream::leaseId)
+                .collect(Collectors.toSet());
+        Map<Long, Long> microsByLease = new TreeMap<>();
+        for (RecoveredReceipt recovered : ledger.getRecoveredReceipts()) {
+            // The stream id of an adjustment is the id of its lease.
+            if (leaseIds.contains(recovered.receipt().streamId())) {
+                microsByLease.merge(
+                        recovered.receipt().streamId(), recovered.receipt().priceMicros(), Math::addExact);
+            }
+        }
+        return microsByLease.entrySet().stream()
+                .filter(entry -> entry.getValue() > 0)
+                .map(entry -> new WriteOff(entry.getKey(), entry.getValue()))
+                .toList();
     }
 
     public boolean isReconciled() {

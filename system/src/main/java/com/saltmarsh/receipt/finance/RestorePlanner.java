@@ -200,7 +200,14 @@ public final class RestorePlanner {
             streams.put(
                     streamId,
                     new ClosedStream(
-                            streamId, leaseId, sequence, ClosedStream.Closer.LOG, logPosition, logPosition, true));
+                            streamId,
+                            leaseId,
+                            sequence,
+                            ClosedStream.Closer.LOG,
+                            logPosition,
+                            logPosition,
+                            true,
+                            logPosition));
         }
     }
 

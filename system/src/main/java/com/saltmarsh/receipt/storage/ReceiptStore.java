@@ -60,8 +60,12 @@ public final class ReceiptStore {
 
     private void loadLog(long leaseId) throws IOException {
         Map<Path, IOException> failures = new LinkedHashMap<>();
+        List<Path> quarantinedFiles = new ArrayList<>();
         for (Path file : FileAccess.listFiles(getLeaseDirectory(leaseId))) {
-            DamagedFile.parseName(file).ifPresent(getLog(leaseId).damagedFiles::add);
+            DamagedFile.parseName(file).ifPresent(damage -> {
+                getLog(leaseId).damagedFiles.add(damage);
+                quarantinedFiles.add(file);
+            });
             try {
                 Segment segment = Segment.load(file, leaseId);
                 if (segment != null) {
@@ -71,6 +75,8 @@ public final class ReceiptStore {
                 failures.put(file, exception);
             }
         }
+        // A crash or a full disk can have interrupted the first attempt.
+        quarantinedFiles.forEach(file -> copyValidBlocks(file, leaseId));
         for (Map.Entry<Path, IOException> failure : failures.entrySet()) {
             SegmentContents contents = SegmentContents.read(failure.getKey(), leaseId);
             Map.Entry<Long, Segment> last = getSegments(leaseId).lastEntry();
@@ -365,13 +371,19 @@ public final class ReceiptStore {
                 cause.toString());
         getLog(leaseId).damagedFiles.add(damage);
         if (Files.exists(file)) {
-            Path quarantinedFile = Files.move(file, damage.createPath(file));
-            try {
-                mergeBlocks(
-                        leaseId, SegmentContents.read(quarantinedFile, leaseId).blocks());
-            } catch (IOException exception) {
-                LOG.warn("Cannot copy the valid blocks of file={}: {}", quarantinedFile, exception.toString());
-            }
+            copyValidBlocks(Files.move(file, damage.createPath(file)), leaseId);
+        }
+    }
+
+    private void copyValidBlocks(Path quarantinedFile, long leaseId) {
+        try {
+            mergeBlocks(
+                    leaseId,
+                    SegmentContents.read(quarantinedFile, leaseId).blocks().stream()
+                            .filter(block -> findSegment(leaseId, block.firstPosition()) == null)
+                            .toList());
+        } catch (IOException exception) {
+            LOG.warn("Cannot copy the valid blocks of file={}: {}", quarantinedFile, exception.toString());
         }
     }
 }

@@ -89,6 +89,15 @@ class SegmentDamageTest {
     }
 
     @Test
+    void servesValidBlocksAfterCrashDuringQuarantine() throws IOException {
+        Path file = storeCopy();
+        damageSecondBlock(file);
+        Files.move(file, new DamagedFile(1, 3, true).createPath(file));
+        assertThat(ReceiptStore.open(directory).listExtents())
+                .containsExactly(new Extent(LEASE_ID, 1, 1), new Extent(LEASE_ID, 3, 3));
+    }
+
+    @Test
     void keepsDamagedCopyUnchangedAndServesItsValidBlocks() throws IOException {
         Path file = storeCopy();
         byte[] bytes = damageSecondBlock(file);

@@ -1,0 +1,137 @@
+package com.saltmarsh.protocol.ledger;
+
+import com.saltmarsh.protocol.ledger.Accounts.Field;
+import com.saltmarsh.protocol.model.Receipt;
+import com.saltmarsh.protocol.model.RecoveredReceipt;
+import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * Attributes a write-off to the receipts that are found after it. Spend does not change: each receipt is offset by a
+ * negative adjustment, so a confirmed one converts presumed spend.
+ */
+public final class LateReceiptRules {
+    private record OfferId(long streamId, long sequence) {
+        OfferId(Receipt receipt) {
+            this(receipt.streamId(), receipt.sequence());
+        }
+    }
+
+    private record CandidateId(OfferId offerId, int campaignIndex) {
+        CandidateId(Receipt receipt) {
+            this(new OfferId(receipt), receipt.campaignIndex());
+        }
+    }
+
+    private final CampaignTable campaigns;
+    private final LeaseTable leases;
+    private final PruneRules pruneRules;
+    private final List<RecoveredReceipt> recoveredReceipts;
+
+    LateReceiptRules(
+            CampaignTable campaigns,
+            LeaseTable leases,
+            PruneRules pruneRules,
+            List<RecoveredReceipt> recoveredReceipts) {
+        this.campaigns = campaigns;
+        this.leases = leases;
+        this.pruneRules = pruneRules;
+        this.recoveredReceipts = recoveredReceipts;
+    }
+
+    /** Returns those of {@code receipts} that a write-off covers, and that add to what the ledger knows of their offer. */
+    public List<RecoveredReceipt> selectNewReceipts(List<RecoveredReceipt> receipts) {
+        List<RecoveredReceipt> candidates =
+                receipts.stream().filter(this::isWrittenOff).toList();
+        if (candidates.isEmpty()) {
+            return candidates;
+        }
+        Set<Long> streamIds = new HashSet<>();
+        candidates.forEach(candidate -> streamIds.add(candidate.receipt().streamId()));
+        Set<OfferId> confirmedOffers = new HashSet<>();
+        Set<CandidateId> presumedCandidates = new HashSet<>();
+        Predicate<RecoveredReceipt> registration = recovered -> recovered.kind() == Kind.CONFIRMED
+                ? confirmedOffers.add(new OfferId(recovered.receipt()))
+                : !confirmedOffers.contains(new OfferId(recovered.receipt()))
+                        && presumedCandidates.add(new CandidateId(recovered.receipt()));
+        for (RecoveredReceipt recovered : recoveredReceipts) {
+            if (streamIds.contains(recovered.receipt().streamId())) {
+                var _ = registration.test(recovered);
+            }
+        }
+        Map<Long, Long> prunedSequences = pruneRules.getPrunedReceipts().mapSequencesByStream();
+        return candidates.stream()
+                .filter(late -> late.receipt().sequence()
+                        >= prunedSequences.getOrDefault(late.receipt().streamId(), 0L))
+                .filter(registration)
+                .toList();
+    }
+
+    private boolean isWrittenOff(RecoveredReceipt recovered) {
+        Receipt receipt = recovered.receipt();
+        ClosedStream stream = leases.findClosedStream(receipt.streamId());
+        return stream != null
+                && stream.closer() == ClosedStream.Closer.OPERATOR
+                && receipt.sequence() >= stream.reportedSequence()
+                && recovered.kind() != Kind.ADJUSTMENT
+                && receipt.campaignIndex() < campaigns.size();
+    }
+
+    /** Is idempotent, and ignores the receipts of other streams. */
+    CommandResult recordReceipts(List<RecoveredReceipt> receipts) {
+        List<RecoveredReceipt> newReceipts = selectNewReceipts(receipts);
+        if (!newReceipts.isEmpty()) {
+            newReceipts.forEach(this::recordReceipt);
+            removeConfirmedCandidates(newReceipts);
+        }
+        return new CommandResult.Applied();
+    }
+
+    private void recordReceipt(RecoveredReceipt recovered) {
+        Receipt receipt = recovered.receipt();
+        recoveredReceipts.add(recovered);
+        long offsetMicros = receipt.priceMicros();
+        if (recovered.kind() == Kind.CONFIRMED) {
+            // A write-off covers every sent bid. If it did not, reconciliation must report that, not halt the replicas.
+            offsetMicros = Math.min(offsetMicros, campaigns.getAccounts().get(receipt.campaignIndex(), Field.PRESUMED));
+            campaigns.getAccounts().add(receipt.campaignIndex(), Field.PRESUMED, -offsetMicros);
+        }
+        recoveredReceipts.add(createAdjustment(receipt, -offsetMicros));
+    }
+
+    /** Replaces each presumed receipt of an offer that is now confirmed by an adjustment that cancels its offset. */
+    private void removeConfirmedCandidates(List<RecoveredReceipt> newReceipts) {
+        Set<OfferId> confirmedOffers = newReceipts.stream()
+                .filter(recovered -> recovered.kind() == Kind.CONFIRMED)
+                .map(recovered -> new OfferId(recovered.receipt()))
+                .collect(Collectors.toSet());
+        for (int index = 0; index < recoveredReceipts.size(); index++) {
+            Receipt receipt = recoveredReceipts.get(index).receipt();
+            if (recoveredReceipts.get(index).kind() == Kind.PRESUMED
+                    && confirmedOffers.contains(new OfferId(receipt))) {
+                recoveredReceipts.set(index, createAdjustment(receipt, receipt.priceMicros()));
+            }
+        }
+    }
+
+    private RecoveredReceipt createAdjustment(Receipt receipt, long micros) {
+        long leaseId = Objects.requireNonNull(leases.findClosedStream(receipt.streamId()))
+                .leaseId();
+        return new RecoveredReceipt(
+                Kind.ADJUSTMENT,
+                new Receipt(
+                        leaseId,
+                        recoveredReceipts.size(),
+                        receipt.campaignIndex(),
+                        micros,
+                        receipt.timeMillis(),
+                        "",
+                        ""));
+    }
+}
