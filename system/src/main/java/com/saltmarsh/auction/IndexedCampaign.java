@@ -33,13 +33,26 @@ final class IndexedCampaign {
 
     private final @Nullable SharedTermList[] sharedLists;
 
-    IndexedCampaign(int campaignIndex, Campaign campaign, Terms terms) {
+    private IndexedCampaign(
+            int campaignIndex,
+            Campaign campaign,
+            IndexedCreative[] creatives,
+            long[] inlineTerms,
+            long endOffsets,
+            @Nullable SharedTermList[] sharedLists) {
         this.campaignIndex = campaignIndex;
         bidPriceMicros = campaign.bidPriceMicros();
         maxPriceMicros = campaign.maxBidPriceMicros();
         startMillis = roundUpToMillis(campaign.startTime(), Long.MIN_VALUE);
         endMillis = roundUpToMillis(campaign.endTime(), Long.MAX_VALUE);
-        creatives = new IndexedCreative[campaign.creatives().size()];
+        this.creatives = creatives;
+        this.inlineTerms = inlineTerms;
+        this.endOffsets = endOffsets;
+        this.sharedLists = sharedLists;
+    }
+
+    static IndexedCampaign of(int campaignIndex, Campaign campaign, Terms terms) {
+        var creatives = new IndexedCreative[campaign.creatives().size()];
         Arrays.setAll(creatives, index -> IndexedCreative.of(campaign, index, terms));
         var allInlineTerms = new LongArrayList();
         @Nullable SharedTermList[] lists = NO_SHARED_LISTS;
@@ -54,9 +67,12 @@ final class IndexedCampaign {
             }
             offsets |= (long) allInlineTerms.size() << (dimension * OFFSET_BITS);
         }
-        inlineTerms = allInlineTerms.toLongArray();
-        endOffsets = offsets;
-        sharedLists = lists;
+        return new IndexedCampaign(campaignIndex, campaign, creatives, allInlineTerms.toLongArray(), offsets, lists);
+    }
+
+    /** Returns a copy with the prices and schedule of {@code head}. */
+    IndexedCampaign withHead(Campaign head) {
+        return new IndexedCampaign(campaignIndex, head, creatives, inlineTerms, endOffsets, sharedLists);
     }
 
     boolean hasSchedule() {

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The binary form of a campaign. Equal campaigns have equal bytes. Version 1 lacks the seat, and each creative's
  * metadata and markup facts.
+ *
+ * <p>The <i>head</i> is the short prefix up to the end time. The <i>body</i> is the targeting, the creatives and the seat.
  */
 public final class CampaignCodec {
     private static final int FIRST_VERSION = 1;
@@ -39,12 +41,32 @@ public final class CampaignCodec {
     /** Decodes the result of {@link #encode}, and throws {@link WireFormatException} for malformed bytes. */
     public static Campaign decode(byte[] bytes) {
         var reader = new WireReader(bytes);
+        Campaign campaign = readCampaign(reader, /* hasBody= */ true);
+        if (reader.hasRemaining()) {
+            throw new WireFormatException(
+                    "campaign ends at position=%d, before length=%d".formatted(reader.position(), bytes.length));
+        }
+        return campaign;
+    }
+
+    /** Decodes only the head. The result has no targeting, creatives or seat. */
+    public static Campaign decodeHead(byte[] bytes) {
+        return readCampaign(new WireReader(bytes), /* hasBody= */ false);
+    }
+
+    public static int findHeadLength(byte[] bytes) {
+        var reader = new WireReader(bytes);
+        readCampaign(reader, /* hasBody= */ false);
+        return reader.position();
+    }
+
+    private static Campaign readCampaign(WireReader reader, boolean hasBody) {
         int version = reader.readInt();
         if (version < FIRST_VERSION || version > VERSION) {
             throw new WireFormatException(
                     "campaign format version=%d must be between %d and %d".formatted(version, FIRST_VERSION, VERSION));
         }
-        var campaign = new Campaign(
+        return new Campaign(
                 reader.readString(),
                 reader.readString(),
                 reader.readEnum(Campaign.Status.values()),
@@ -53,14 +75,9 @@ public final class CampaignCodec {
                 reader.readLong(),
                 readTime(reader),
                 readTime(reader),
-                readTargeting(reader),
-                reader.readList(input -> readCreative(input, version)),
-                version == FIRST_VERSION ? "" : reader.readString());
-        if (reader.hasRemaining()) {
-            throw new WireFormatException(
-                    "campaign ends at position=%d, before length=%d".formatted(reader.position(), bytes.length));
-        }
-        return campaign;
+                hasBody ? readTargeting(reader) : Targeting.ANY,
+                hasBody ? reader.readList(input -> readCreative(input, version)) : List.of(),
+                hasBody && version > FIRST_VERSION ? reader.readString() : "");
     }
 
     /** Returns whether {@code bytes} are the campaign {@code id} in a version that {@link #encode} no longer writes. */

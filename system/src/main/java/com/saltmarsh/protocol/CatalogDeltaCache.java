@@ -1,9 +1,12 @@
 package com.saltmarsh.protocol;
 
 import com.saltmarsh.protocol.message.Message.CatalogDelta;
+import com.saltmarsh.protocol.message.Message.CatalogRequest;
 import com.saltmarsh.protocol.model.Catalog;
 import com.saltmarsh.protocol.model.CatalogEntry;
-import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
@@ -16,34 +19,43 @@ public final class CatalogDeltaCache {
     private record CachedDelta(CatalogDelta delta, int maxCatalogVersion) {}
 
     private final int deltaSize;
+    private final int deltaBytes;
     private final UnaryOperator<CatalogEntry> entryMapper;
-    private final Int2ObjectLinkedOpenHashMap<CachedDelta> deltasByVersion = new Int2ObjectLinkedOpenHashMap<>();
+    private final LinkedHashMap<CatalogRequest, CachedDelta> deltasByRequest = new LinkedHashMap<>();
 
-    /** A delta has up to {@code deltaSize} entries, each the result of {@code entryMapper}. */
-    public CatalogDeltaCache(int deltaSize, UnaryOperator<CatalogEntry> entryMapper) {
+    /** A delta has up to {@code deltaSize} results of {@code entryMapper}, and ends once it has {@code deltaBytes}. */
+    public CatalogDeltaCache(int deltaSize, int deltaBytes, UnaryOperator<CatalogEntry> entryMapper) {
         this.deltaSize = deltaSize;
+        this.deltaBytes = deltaBytes;
         this.entryMapper = entryMapper;
     }
 
     /**
-     * Returns the delta that follows {@code afterVersion}, which must be below the catalog's version. Like a delta that
+     * Returns the delta that answers {@code request}, whose {@code afterVersion} must be below the catalog's version. Like a delta that
      * the network delayed, it can have entries that a later delta replaces.
      */
-    public CatalogDelta getDelta(Catalog catalog, int afterVersion) {
-        CachedDelta cached = deltasByVersion.get(afterVersion);
+    public CatalogDelta getDelta(Catalog catalog, CatalogRequest request) {
+        CachedDelta cached = deltasByRequest.get(request);
         if (cached == null || catalog.getVersion() > cached.maxCatalogVersion()) {
-            cached = createDelta(catalog, afterVersion);
-            deltasByVersion.putAndMoveToLast(afterVersion, cached);
-            if (deltasByVersion.size() > MAX_ENTRY_COUNT / deltaSize) {
-                deltasByVersion.removeFirst();
+            cached = createDelta(catalog, request);
+            deltasByRequest.putLast(request, cached);
+            if (deltasByRequest.size() > MAX_ENTRY_COUNT / deltaSize) {
+                deltasByRequest.pollFirstEntry();
             }
         }
         return cached.delta();
     }
 
     /** A delta ends at a multiple of {@code deltaSize} if it can, so that followers at different versions converge. */
-    private CachedDelta createDelta(Catalog catalog, int afterVersion) {
-        List<CatalogEntry> changes = catalog.listChanges(afterVersion, deltaSize);
+    private CachedDelta createDelta(Catalog catalog, CatalogRequest request) {
+        Iterator<CatalogEntry> iterator = catalog.streamChanges(request.afterVersion(), request.completeVersion())
+                .map(entryMapper)
+                .iterator();
+        List<CatalogEntry> changes = new ArrayList<>();
+        for (int byteCount = 0; changes.size() < deltaSize && byteCount < deltaBytes && iterator.hasNext(); ) {
+            changes.add(iterator.next());
+            byteCount += changes.getLast().definition().getByteCount();
+        }
         int lastRevision = changes.getLast().revision();
         int alignedRevision = lastRevision - lastRevision % deltaSize;
         boolean isLastDelta = lastRevision == catalog.getVersion();
@@ -51,8 +63,8 @@ public final class CatalogDeltaCache {
                 isLastDelta || alignedRevision < changes.getFirst().revision() ? lastRevision : alignedRevision;
         List<CatalogEntry> entries = changes.stream()
                 .filter(entry -> entry.revision() <= endRevision)
-                .map(entryMapper)
                 .toList();
-        return new CachedDelta(new CatalogDelta(entries), isLastDelta ? lastRevision : Integer.MAX_VALUE);
+        return new CachedDelta(
+                new CatalogDelta(entries, catalog.getLedgerVersion()), isLastDelta ? lastRevision : Integer.MAX_VALUE);
     }
 }

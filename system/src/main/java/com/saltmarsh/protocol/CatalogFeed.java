@@ -2,21 +2,23 @@ package com.saltmarsh.protocol;
 
 import com.saltmarsh.protocol.message.Message.CatalogRequest;
 import com.saltmarsh.protocol.model.Catalog;
-import com.saltmarsh.protocol.model.CatalogEntry;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** A gateway's end of catalog replication to one bidder. One delta is in flight at a time. */
 public final class CatalogFeed {
-    private static final int NO_REQUEST = -1;
-
     /** The gateway encodes a delta between two requests, which takes about 0.3 ms. */
     private static final int DELTA_SIZE = 128;
+
+    /** A bidder indexes this much of a targeting list in about the time that it takes for {@link #DELTA_SIZE} campaigns. */
+    private static final int DELTA_BYTES = 128 << 10;
 
     /** Spreads an import of 40,000 campaigns over 2 s, in which indexing takes a third of a bidder's time. */
     private static final long PACED_INTERVAL_NANOS = 6_000_000;
 
     private final Connection connection;
     private final CatalogDeltaCache deltaCache;
-    private int followerVersion = NO_REQUEST;
+    private @Nullable CatalogRequest request;
     private long lastSendNanos;
 
     public CatalogFeed(Connection connection, CatalogDeltaCache deltaCache, long nowNanos) {
@@ -29,30 +31,29 @@ public final class CatalogFeed {
     public static CatalogDeltaCache createDeltaCache() {
         return new CatalogDeltaCache(
                 DELTA_SIZE,
-                entry -> new CatalogEntry(
-                        entry.campaignIndex(),
-                        entry.revision(),
-                        entry.definition().withoutMarkup()));
+                DELTA_BYTES,
+                entry -> entry.withDefinition(entry.definition().withoutMarkup()));
     }
 
     public void onRequest(CatalogRequest request) {
-        followerVersion = request.afterVersion();
+        this.request = request;
     }
 
     public boolean isFollowerCurrent(Catalog catalog) {
-        return followerVersion >= catalog.getVersion();
+        return request != null && request.afterVersion() >= catalog.getVersion();
     }
 
-    /** Returns whether the bidder waits for a delta. A bidder that {@code isBidding} gets them at intervals. */
-    public boolean isDeltaDue(Catalog catalog, boolean isBidding, long nowNanos) {
-        return followerVersion != NO_REQUEST
-                && !isFollowerCurrent(catalog)
-                && (!isBidding || nowNanos - lastSendNanos >= PACED_INTERVAL_NANOS);
+    /** Returns the delay until the next delta, which is sent at once unless the feed {@code isPaced}. */
+    public long getNanosUntilDelta(Catalog catalog, boolean isPaced, long nowNanos) {
+        if (request == null || isFollowerCurrent(catalog)) {
+            return Long.MAX_VALUE;
+        }
+        return isPaced ? Math.max(0, lastSendNanos + PACED_INTERVAL_NANOS - nowNanos) : 0;
     }
 
     public void sendDelta(Catalog catalog, long nowNanos) {
         lastSendNanos = nowNanos;
-        connection.send(deltaCache.getDelta(catalog, followerVersion));
-        followerVersion = NO_REQUEST;
+        connection.send(deltaCache.getDelta(catalog, Objects.requireNonNull(request)));
+        request = null;
     }
 }

@@ -16,6 +16,8 @@ public final class CatalogFollower {
     private final ArrayDeque<CatalogEntry> pendingEntries = new ArrayDeque<>();
     private @Nullable Connection deltaSource;
     private int version;
+    private int ledgerVersion;
+    private int completeVersion;
 
     public CatalogFollower(Consumer<CatalogEntry> entryConsumer) {
         this.entryConsumer = entryConsumer;
@@ -25,14 +27,20 @@ public final class CatalogFollower {
         return version;
     }
 
+    /** See {@link CatalogDelta#getLedgerVersion}. */
+    public int getLedgerVersion() {
+        return ledgerVersion;
+    }
+
     public void requestChanges(Connection source) {
         pendingEntries.clear();
         deltaSource = null;
-        source.send(new CatalogRequest(version));
+        source.send(new CatalogRequest(version, completeVersion));
     }
 
     /** Queues the new entries for {@link #applyEntries}. */
     public void onDelta(Connection source, CatalogDelta delta) {
+        ledgerVersion = Math.max(ledgerVersion, delta.getLedgerVersion());
         for (CatalogEntry entry : delta.getEntries()) {
             if (entry.revision()
                     > (pendingEntries.isEmpty()
@@ -52,6 +60,9 @@ public final class CatalogFollower {
         for (int count = 0; count < maxCount && !pendingEntries.isEmpty(); count++) {
             CatalogEntry entry = pendingEntries.remove();
             version = entry.revision();
+            if (version >= ledgerVersion) {
+                completeVersion = version;
+            }
             entryConsumer.accept(entry);
             count += entry.definition().matchingBytes().length / BYTES_PER_COUNT;
         }

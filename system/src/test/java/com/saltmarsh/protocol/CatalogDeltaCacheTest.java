@@ -3,6 +3,7 @@ package com.saltmarsh.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.saltmarsh.protocol.message.Message.CatalogDelta;
+import com.saltmarsh.protocol.message.Message.CatalogRequest;
 import com.saltmarsh.protocol.message.MessageCodec;
 import com.saltmarsh.protocol.model.CampaignDefinition;
 import com.saltmarsh.protocol.model.Catalog;
@@ -18,7 +19,7 @@ class CatalogDeltaCacheTest {
     private static final CampaignDefinition DEFINITION = new CampaignDefinition("c", 1, 1, 1, new byte[0], new byte[0]);
 
     private final Catalog catalog = new Catalog();
-    private final CatalogDeltaCache cache = new CatalogDeltaCache(4, UnaryOperator.identity());
+    private final CatalogDeltaCache cache = new CatalogDeltaCache(4, 1000, UnaryOperator.identity());
 
     @Test
     void followersAtDifferentVersionsConvergeOnOneDelta() {
@@ -26,11 +27,11 @@ class CatalogDeltaCacheTest {
 
         assertThat(listRevisions(0)).containsExactly(1, 2, 3, 4);
         assertThat(listRevisions(2)).containsExactly(3, 4);
-        CatalogDelta delta = cache.getDelta(catalog, 4);
+        CatalogDelta delta = cache.getDelta(catalog, new CatalogRequest(4, 0));
         byte[] firstEncoding = MessageCodec.INSTANCE.encode(delta);
         putCampaign(10);
 
-        assertThat(cache.getDelta(catalog, 4)).isSameAs(delta);
+        assertThat(cache.getDelta(catalog, new CatalogRequest(4, 0))).isSameAs(delta);
         assertThat(MessageCodec.INSTANCE.encode(delta)).isEqualTo(firstEncoding);
     }
 
@@ -51,9 +52,12 @@ class CatalogDeltaCacheTest {
             random.ints(random.nextInt(20) == 0 ? 15 : 0, 0, 20).forEach(this::putCampaign);
             Catalog follower = followers.get(random.nextInt(followers.size()));
             if (follower.getVersion() < catalog.getVersion()) {
-                cache.getDelta(catalog, follower.getVersion()).getEntries().forEach(follower::putEntry);
+                cache.getDelta(catalog, new CatalogRequest(follower.getVersion(), 0))
+                        .getEntries()
+                        .forEach(follower::putEntry);
             } else {
-                assertThat(follower.listChanges(0, 20)).isEqualTo(catalog.listChanges(0, 20));
+                assertThat(follower.streamChanges(0, 0).toList())
+                        .isEqualTo(catalog.streamChanges(0, 0).toList());
                 comparisonCount++;
             }
         }
@@ -65,7 +69,7 @@ class CatalogDeltaCacheTest {
     }
 
     private List<Integer> listRevisions(int afterVersion) {
-        return cache.getDelta(catalog, afterVersion).getEntries().stream()
+        return cache.getDelta(catalog, new CatalogRequest(afterVersion, 0)).getEntries().stream()
                 .map(CatalogEntry::revision)
                 .toList();
     }

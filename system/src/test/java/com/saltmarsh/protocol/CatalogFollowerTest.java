@@ -23,7 +23,7 @@ class CatalogFollowerTest {
         assertThat(follower.applyEntries(2)).isTrue();
         assertThat(source.takeMessages(CatalogRequest.class)).isEmpty();
         assertThat(follower.applyEntries(2)).isFalse();
-        assertThat(source.takeMessages(CatalogRequest.class)).containsExactly(new CatalogRequest(3));
+        assertThat(source.takeMessages(CatalogRequest.class)).containsExactly(new CatalogRequest(3, 3));
     }
 
     @Test
@@ -38,7 +38,7 @@ class CatalogFollowerTest {
 
         assertThat(appliedRevisions).containsExactly(1, 2, 3, 4);
         assertThat(newSource.takeMessages(CatalogRequest.class))
-                .containsExactly(new CatalogRequest(1), new CatalogRequest(4));
+                .containsExactly(new CatalogRequest(1, 0), new CatalogRequest(4, 4));
     }
 
     @Test
@@ -55,8 +55,10 @@ class CatalogFollowerTest {
 
     private static CatalogDelta createDelta(int firstRevision, int lastRevision, int matchingByteCount) {
         var definition = new CampaignDefinition("c", 1, 1, 1, new byte[matchingByteCount], new byte[0]);
-        return new CatalogDelta(IntStream.rangeClosed(firstRevision, lastRevision)
-                .mapToObj(revision -> new CatalogEntry(revision, revision, definition))
-                .toList());
+        return new CatalogDelta(
+                IntStream.rangeClosed(firstRevision, lastRevision)
+                        .mapToObj(revision -> new CatalogEntry(revision, revision, definition))
+                        .toList(),
+                lastRevision);
     }
 }

@@ -29,7 +29,7 @@ final class ValueGenerator {
     private static final List<String> STRINGS = List.of("", "a", "gateway-1", "Zürich \"東京\" 🦀", "x".repeat(200));
     private static final List<Long> BOUNDARIES = List.of(0L, -1L, 127L, 128L, Long.MIN_VALUE, Long.MAX_VALUE);
 
-    public record DeltaContent(List<CatalogEntry> entries) {}
+    public record DeltaContent(List<CatalogEntry> entries, int ledgerVersion) {}
 
     public record AccountColumns(LongColumn values, LongColumn allowances) {}
 
@@ -77,7 +77,10 @@ final class ValueGenerator {
                 }
                 yield amounts;
             }
-            case "CatalogDelta" -> new CatalogDelta(((DeltaContent) createValue(DeltaContent.class, seed)).entries());
+            case "CatalogDelta" -> {
+                var content = (DeltaContent) createValue(DeltaContent.class, seed);
+                yield new CatalogDelta(content.entries(), content.ledgerVersion());
+            }
             case "AdminCommand" -> createRecord(AdminCommand.ConfirmLog.class, seed);
             case "AuditLog" ->
                 new AuditLog(createColumn(random), createLong(random), List.of((AuditEntry)

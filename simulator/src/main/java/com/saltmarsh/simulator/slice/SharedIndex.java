@@ -63,9 +63,8 @@ final class SharedIndex {
             version = entry.revision();
             if (version > latestCatalog.getVersion()) {
                 boolean isEdit = entry.campaignIndex() < latestCatalog.size();
-                changesByRevision.put(
-                        version, new Change(isEdit ? latestCatalog.getEntry(entry.campaignIndex()) : entry, entry));
-                latestCatalog.putEntry(entry);
+                CatalogEntry previous = isEdit ? latestCatalog.getEntry(entry.campaignIndex()) : entry;
+                changesByRevision.put(version, new Change(previous, latestCatalog.applyChange(entry)));
             }
         }
 

@@ -84,7 +84,9 @@ public final class SubmissionParser {
         for (int index = 0; index < domains.size(); index++) {
             String domain = domains.get(index);
             // Only the host is compared, so a path would silently target the whole site.
-            if (!hasValidHost(domain) || !URL_WITHOUT_PATH.matcher(domain).matches()) {
+            if (!HOST.matcher(domain).matches()
+                    && !(hasValidHost(domain)
+                            && URL_WITHOUT_PATH.matcher(domain).matches())) {
                 suspectsByPath.put(
                         "targeting.domains[" + index + "]",
                         new SuspectValue(

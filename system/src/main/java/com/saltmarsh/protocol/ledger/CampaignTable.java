@@ -9,7 +9,6 @@ import com.saltmarsh.protocol.ledger.CommandResult.Refused;
 import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.CampaignDefinition;
 import com.saltmarsh.protocol.model.Catalog;
-import com.saltmarsh.protocol.model.CatalogEntry;
 import com.saltmarsh.protocol.model.PagedList;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -182,7 +181,7 @@ public final class CampaignTable {
         CampaignDefinition previous = existingIndex < 0 ? null : getDefinition(index);
         if (existingIndex < 0
                 || (change.keptRevision() == 0 && !getDefinition(index).hasSameContent(definition))) {
-            catalog.putEntry(new CatalogEntry(index, Math.incrementExact(catalog.getVersion()), definition));
+            catalog.putDefinition(index, definition);
         } else if (change.budgetMicros() == accounts.get(index, Field.REQUESTED_BUDGET)) {
             return;
         }

@@ -48,8 +48,12 @@ public sealed interface Message
     /** Any replica's answer to a {@link ReplicaProbe}. */
     record ProbeReply() implements Message {}
 
-    /** Asks for one {@link CatalogDelta}, which is sent as soon as the source is past {@code afterVersion}. */
-    record CatalogRequest(int afterVersion) implements Message {}
+    /**
+     * Asks for one {@link CatalogDelta}, which is sent as soon as the source is past {@code afterVersion}.
+     *
+     * @param completeVersion the latest version at which the follower had every campaign's current revision
+     */
+    record CatalogRequest(int afterVersion, int completeVersion) implements Message {}
 
     /** Catalog entries in revision order. They are compressed once, however many connections send this delta. */
     final class CatalogDelta implements Message, Writable {
@@ -57,11 +61,18 @@ public sealed interface Message
         private static final int MAX_UNCOMPRESSED_BYTES = 32 << 20;
 
         private final List<CatalogEntry> entries;
+        private final int ledgerVersion;
         private int uncompressedSize;
         private byte @Nullable [] compressedEntries;
 
-        public CatalogDelta(List<CatalogEntry> entries) {
+        public CatalogDelta(List<CatalogEntry> entries, int ledgerVersion) {
             this.entries = entries;
+            this.ledgerVersion = ledgerVersion;
+        }
+
+        /** Returns the latest revision that the source knows of, which bounds those that replace omitted entries. */
+        public int getLedgerVersion() {
+            return ledgerVersion;
         }
 
         public List<CatalogEntry> getEntries() {
@@ -78,6 +89,7 @@ public sealed interface Message
             }
             output.writeInt(uncompressedSize);
             output.writeBytes(compressedEntries);
+            output.writeInt(ledgerVersion);
         }
 
         @Override
@@ -93,7 +105,8 @@ public sealed interface Message
             }
             try {
                 return new CatalogDelta(
-                        new WireReader(Zstd.decompress(input.readBytes(), size)).readList(ENTRY_CODEC.reader()));
+                        new WireReader(Zstd.decompress(input.readBytes(), size)).readList(ENTRY_CODEC.reader()),
+                        input.readInt());
             } catch (ZstdException exception) {
                 throw new WireFormatException("catalog delta cannot be decompressed: " + exception.getMessage());
             }

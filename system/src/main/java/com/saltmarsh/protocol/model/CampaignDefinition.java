@@ -15,7 +15,7 @@ import java.util.function.UnaryOperator;
  * A campaign without its budget, in the form that nodes store and forward.
  *
  * @param activeUntilMillis the time after which the campaign cannot bid; 0 while it is paused
- * @param matchingBytes the encoded campaign, with no budget and no markup
+ * @param matchingBytes the encoded campaign, with no budget and no markup; in a catalog delta, possibly only its head
  * @param markupBytes the markup of each creative; empty on a bidder
  */
 public record CampaignDefinition(
@@ -57,8 +57,41 @@ public record CampaignDefinition(
     }
 
     public CampaignDefinition withoutMarkup() {
-        return new CampaignDefinition(
-                id, bidPriceMicros, maxPriceMicros, activeUntilMillis, matchingBytes, new byte[0]);
+        return withBytes(matchingBytes, new byte[0]);
+    }
+
+    /** Returns the head: the status, prices and schedule. See {@link CampaignCodec}. */
+    public CampaignDefinition withoutBody() {
+        return withBytes(Arrays.copyOf(matchingBytes, getHeadLength()), new byte[0]);
+    }
+
+    /** Joins the head of this definition with the body and markup of {@code other}. */
+    public CampaignDefinition withBodyOf(CampaignDefinition other) {
+        int headLength = getHeadLength();
+        int bodyOffset = other.getHeadLength();
+        int bodyLength = other.matchingBytes.length - bodyOffset;
+        byte[] joinedBytes = Arrays.copyOf(matchingBytes, headLength + bodyLength);
+        System.arraycopy(other.matchingBytes, bodyOffset, joinedBytes, headLength, bodyLength);
+        return withBytes(joinedBytes, other.markupBytes);
+    }
+
+    public boolean hasBody() {
+        return getHeadLength() < matchingBytes.length;
+    }
+
+    public boolean hasSameBody(CampaignDefinition other) {
+        return Arrays.equals(markupBytes, other.markupBytes)
+                && Arrays.equals(
+                        matchingBytes,
+                        getHeadLength(),
+                        matchingBytes.length,
+                        other.matchingBytes,
+                        other.getHeadLength(),
+                        other.matchingBytes.length);
+    }
+
+    public int getByteCount() {
+        return matchingBytes.length + markupBytes.length;
     }
 
     public boolean isPaused() {
@@ -67,6 +100,15 @@ public record CampaignDefinition(
 
     public boolean hasSameContent(CampaignDefinition other) {
         return Arrays.equals(matchingBytes, other.matchingBytes) && Arrays.equals(markupBytes, other.markupBytes);
+    }
+
+    private int getHeadLength() {
+        return CampaignCodec.findHeadLength(matchingBytes);
+    }
+
+    private CampaignDefinition withBytes(byte[] newMatchingBytes, byte[] newMarkupBytes) {
+        return new CampaignDefinition(
+                id, bidPriceMicros, maxPriceMicros, activeUntilMillis, newMatchingBytes, newMarkupBytes);
     }
 
     private static byte[] encodeMatchingBytes(Campaign campaign) {

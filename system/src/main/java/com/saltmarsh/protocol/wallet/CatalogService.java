@@ -18,11 +18,13 @@ import java.util.function.UnaryOperator;
  */
 final class CatalogService {
     private static final int DELTA_SIZE = 256;
+    private static final int DELTA_BYTES = 256 << 10;
     private static final int MAX_BULK_DELTAS_IN_FLIGHT = 12;
     /** After this time a gateway that has not asked for its next delta no longer delays the others. */
     private static final Duration DELTA_TIMEOUT = Duration.ofMillis(50);
 
-    private final CatalogDeltaCache deltaCache = new CatalogDeltaCache(DELTA_SIZE, UnaryOperator.identity());
+    private final CatalogDeltaCache deltaCache =
+            new CatalogDeltaCache(DELTA_SIZE, DELTA_BYTES, UnaryOperator.identity());
     private final Map<Connection, CatalogRequest> requests = new LinkedHashMap<>();
     private final Map<Connection, Long> bulkSendNanos = new HashMap<>();
 
@@ -43,7 +45,7 @@ final class CatalogService {
             Map.Entry<Connection, CatalogRequest> request = iterator.next();
             int afterVersion = request.getValue().afterVersion();
             if (afterVersion < catalog.getVersion()) {
-                CatalogDelta delta = deltaCache.getDelta(catalog, afterVersion);
+                CatalogDelta delta = deltaCache.getDelta(catalog, request.getValue());
                 request.getKey().send(delta);
                 if (delta.getEntries().getLast().revision() < catalog.getVersion()) {
                     bulkSendNanos.put(request.getKey(), ticker.getRunningNanos());

@@ -1,0 +1,147 @@
+package com.saltmarsh.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.saltmarsh.campaign.Campaign;
+import com.saltmarsh.campaign.Campaign.Status;
+import com.saltmarsh.campaign.Creative;
+import com.saltmarsh.campaign.Targeting;
+import com.saltmarsh.openrtb.TestRequests;
+import com.saltmarsh.protocol.bidder.IndexMatcher;
+import com.saltmarsh.protocol.message.Message.CatalogDelta;
+import com.saltmarsh.protocol.message.Message.CatalogRequest;
+import com.saltmarsh.protocol.message.MessageCodec;
+import com.saltmarsh.protocol.model.CampaignDefinition;
+import com.saltmarsh.protocol.model.Candidate;
+import com.saltmarsh.protocol.model.Catalog;
+import com.saltmarsh.protocol.model.CatalogEntry;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Replicates edits from the ledger through gateways to bidders. */
+class CatalogReplicationTest {
+    private static final int CAMPAIGN_COUNT = 8;
+    private static final int LIST_COUNT = 2;
+
+    private final Replica ledger = new Replica();
+
+    /** A catalog that can follow another and be followed, with the index that a bidder would build. */
+    private static final class Replica {
+        final Catalog catalog = new Catalog();
+        final IndexMatcher matcher = new IndexMatcher(1);
+        final CatalogDeltaCache cache = new CatalogDeltaCache(2, Integer.MAX_VALUE, UnaryOperator.identity());
+        final CatalogFollower follower = new CatalogFollower(this::applyChange);
+        int headOnlyCount;
+
+        /** Copies one delta, and returns its encoded size. */
+        int copyDelta(Replica source) {
+            var connection = new RecordingConnection();
+            follower.requestChanges(connection);
+            CatalogRequest request =
+                    connection.takeMessages(CatalogRequest.class).getFirst();
+            if (request.afterVersion() >= source.catalog.getVersion()) {
+                return 0;
+            }
+            byte[] bytes = MessageCodec.INSTANCE.encode(source.cache.getDelta(source.catalog, request));
+            follower.onDelta(connection, (CatalogDelta) MessageCodec.INSTANCE.decode(bytes));
+            follower.applyEntries(Integer.MAX_VALUE);
+            return bytes.length;
+        }
+
+        private void applyChange(CatalogEntry change) {
+            catalog.applyChange(change);
+            catalog.setLedgerVersion(follower.getLedgerVersion());
+            matcher.putCampaign(change);
+            headOnlyCount += change.definition().hasBody() ? 0 : 1;
+        }
+    }
+
+    @Test
+    void sendsAPriceEditWithoutTheDomainList() {
+        var gateway = new Replica();
+        var bidder = new Replica();
+        putCampaign(0, Status.ACTIVE, 1000, 0, 5000);
+        assertThat(gateway.copyDelta(ledger)).isGreaterThan(1000);
+        assertThat(bidder.copyDelta(gateway)).isGreaterThan(1000);
+
+        putCampaign(0, Status.ACTIVE, 2000, 0, 5000);
+
+        assertThat(gateway.copyDelta(ledger)).isBetween(1, 100);
+        assertThat(bidder.copyDelta(gateway)).isBetween(1, 100);
+        assertThat(listCandidates(bidder.matcher, 0))
+                .extracting(Candidate::priceMicros)
+                .containsExactly(2000L);
+    }
+
+    @Test
+    void bidderThatChangesItsGatewayEqualsTheLedgerAtItsVersion() {
+        var random = new SplittableRandom(1);
+        List<Replica> gateways = Stream.generate(Replica::new).limit(3).toList();
+        List<Replica> bidders = Stream.generate(Replica::new).limit(3).toList();
+        IntStream.range(0, CAMPAIGN_COUNT).forEach(index -> putCampaign(index, Status.ACTIVE, 1 + index, 0, 1));
+        int comparisonCount = 0;
+        for (int step = 0; step < 50_000; step++) {
+            for (int editCount = random.nextInt(25) == 0 ? random.nextInt(8) : 0; editCount > 0; editCount--) {
+                int index = random.nextInt(CAMPAIGN_COUNT);
+                Status status = random.nextInt(8) == 0 ? Status.PAUSED : Status.ACTIVE;
+                putCampaign(
+                        index, status, 1 + index + CAMPAIGN_COUNT * random.nextLong(9), random.nextInt(LIST_COUNT), 1);
+            }
+            gateways.get(random.nextInt(gateways.size())).copyDelta(ledger);
+            Replica bidder = bidders.get(random.nextInt(bidders.size()));
+            if (bidder.copyDelta(gateways.get(random.nextInt(gateways.size()))) > 0
+                    && bidder.catalog.getVersion() == ledger.catalog.getVersion()) {
+                assertEqualToLedger(bidder);
+                comparisonCount++;
+            }
+        }
+        assertThat(comparisonCount).isGreaterThan(1000);
+        assertThat(bidders.getFirst().headOnlyCount).isGreaterThan(100);
+    }
+
+    private void assertEqualToLedger(Replica bidder) {
+        for (int index = 0; index < CAMPAIGN_COUNT; index++) {
+            assertThat(bidder.catalog.getEntry(index).definition().toCampaign(0))
+                    .isEqualTo(ledger.catalog.getEntry(index).definition().toCampaign(0));
+        }
+        for (int listIndex = 0; listIndex < LIST_COUNT; listIndex++) {
+            assertThat(listCandidates(bidder.matcher, listIndex)).isEqualTo(listCandidates(ledger.matcher, listIndex));
+        }
+    }
+
+    private static List<Candidate> listCandidates(IndexMatcher matcher, int listIndex) {
+        String json =
+                "{'id': 'r', 'imp': [{'id': '1', 'banner': {'w': 1, 'h': 1}}], 'site': {'domain': '%d-0.example'}}";
+        matcher.startMatch(TestRequests.parseRequest(json.formatted(listIndex)), 0, 0);
+        return Stream.generate(matcher::nextCandidate)
+                .takeWhile(Objects::nonNull)
+                .toList();
+    }
+
+    private void putCampaign(int campaignIndex, Status status, long priceMicros, int listIndex, int domainCount) {
+        List<String> domains = IntStream.range(0, domainCount)
+                .mapToObj(index -> listIndex + "-" + index + ".example")
+                .toList();
+        var targeting = new Targeting(List.of(), List.of(), domains, List.of(), List.of());
+        var creative = new Creative("c", Creative.Format.BANNER, 1, 1, 0, "", "<b>", "", List.of());
+        ledger.catalog.putDefinition(
+                campaignIndex,
+                CampaignDefinition.of(new Campaign(
+                        "id",
+                        "advertiser",
+                        status,
+                        1,
+                        priceMicros,
+                        priceMicros,
+                        null,
+                        null,
+                        targeting,
+                        List.of(creative))));
+        ledger.matcher.putCampaign(ledger.catalog.getEntry(campaignIndex));
+    }
+}
