@@ -9,6 +9,8 @@ import com.saltmarsh.cluster.LocalCluster;
 import com.saltmarsh.cluster.LocalCluster.NodeState;
 import com.saltmarsh.cluster.LocalCluster.NodeStatus;
 import com.saltmarsh.cluster.NodeRole;
+import com.saltmarsh.os.CpuSet;
+import com.saltmarsh.os.TimeSlices;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -127,6 +129,13 @@ final class ClusterCommand {
                         "A node or JVM option, such as bidder:--warm-up-ms=0 or wallet:-Xmx2g. Repeatable, and kept for later starts.")
         private List<String> nodeOptions = new ArrayList<>();
 
+        @Option(
+                names = "--pin-cpus",
+                negatable = true,
+                description =
+                        "Give the event loops their own CPUs, out of those that this command may use. Only for an otherwise idle machine. Kept for later starts.")
+        private @Nullable Boolean shouldPinCpus;
+
         @Override
         public Integer call() throws IOException, InterruptedException {
             Map<NodeRole, List<String>> optionsByRole = groupNodeOptions();
@@ -135,6 +144,9 @@ final class ClusterCommand {
             warnIfIgnored("--wallets", walletCount, walletUrls.size());
             warnIfIgnored(
                     "--base-port", basePort, URI.create(walletUrls.getFirst()).getPort());
+            if (shouldPinCpus != null) {
+                cluster.pinCpus(shouldPinCpus ? CpuSet.readAffinity(TimeSlices.CURRENT_THREAD) : CpuSet.EMPTY);
+            }
             cluster.start(optionsByRole);
             cluster.scale(gatewayCount, bidderCount);
             printStatus(cluster);

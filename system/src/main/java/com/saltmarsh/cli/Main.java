@@ -1,12 +1,15 @@
 package com.saltmarsh.cli;
 
+import com.saltmarsh.os.CpuSet;
 import com.saltmarsh.os.TemporaryDirectory;
 import com.saltmarsh.transport.Address;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
 /** The root of the {@code saltmarsh} command tree. */
@@ -48,7 +51,8 @@ public final class Main {
         removeParentRequirements(commandLine, arguments);
         return commandLine
                 .addSubcommand(CommandLine.HelpCommand.class)
-                .registerConverter(Address.class, Main::parseAddress)
+                .registerConverter(Address.class, createConverter(Address::parse))
+                .registerConverter(CpuSet.class, createConverter(CpuSet::parse))
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .setExecutionStrategy(Main::runCommand)
@@ -89,11 +93,13 @@ public final class Main {
         return Arrays.asList(SUBCOMMANDS);
     }
 
-    private static Address parseAddress(String text) {
-        try {
-            return Address.parse(text);
-        } catch (IllegalArgumentException exception) {
-            throw new TypeConversionException(exception.getMessage());
-        }
+    private static <T> ITypeConverter<T> createConverter(Function<String, T> parser) {
+        return text -> {
+            try {
+                return parser.apply(text);
+            } catch (IllegalArgumentException exception) {
+                throw new TypeConversionException(exception.getMessage());
+            }
+        };
     }
 }

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 
 import com.saltmarsh.admin.client.AdminClient;
 import com.saltmarsh.node.JvmCommand;
+import com.saltmarsh.os.CpuSet;
 import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -32,6 +33,7 @@ final class ClusterLayout {
     private final Map<NodeRole, List<String>> nodeOptions = new EnumMap<>(NodeRole.class);
     private final Map<String, ClusterNode> nodesByName = new LinkedHashMap<>();
     private int requestedGatewayCount;
+    private CpuSet pinnedCpus = CpuSet.EMPTY;
 
     ClusterLayout(Path directory) {
         this.directory = directory;
@@ -46,6 +48,7 @@ final class ClusterLayout {
         layout.nodeOptions.putAll(manifest.nodeOptions());
         manifest.nodes().forEach(layout::putNode);
         layout.requestedGatewayCount = manifest.getNodes(NodeRole.GATEWAY).size() + manifest.standbyGatewayCount();
+        layout.pinnedCpus = new CpuSet(manifest.pinnedCpus());
         layout.rebuildCommands();
         return layout;
     }
@@ -54,7 +57,14 @@ final class ClusterLayout {
     void save() throws IOException {
         nodesByName.replaceAll((_, node) ->
                 node.findProcess().map(process -> node.withPid(process.pid())).orElse(node));
-        new ClusterManifest(ClusterManifest.VERSION, "", "", nodeOptions, getStandbyGatewayCount(), getNodes())
+        new ClusterManifest(
+                        ClusterManifest.VERSION,
+                        "",
+                        "",
+                        nodeOptions,
+                        getStandbyGatewayCount(),
+                        pinnedCpus.cpus(),
+                        getNodes())
                 .withCurrentTokens(directory)
                 .write(directory);
     }
@@ -149,12 +159,23 @@ final class ClusterLayout {
         rebuildCommands();
     }
 
+    /** An empty set ends the pinning. */
+    void setPinnedCpus(CpuSet cpus) {
+        pinnedCpus = cpus;
+        rebuildCommands();
+    }
+
     private void rebuildCommands() {
+        var cpuLayout = new CpuLayout(
+                pinnedCpus,
+                getNodes(NodeRole.GATEWAY).size(),
+                getNodes(NodeRole.BIDDER).size());
         for (NodeRole role : NodeRole.values()) {
             List<String> jvmCommand = new ArrayList<>(JvmCommand.createCommand(role.getLabel()));
             if (role != NodeRole.BIDDER && isMemoryScarce()) {
                 jvmCommand.add(jvmCommand.indexOf("-cp"), SMALL_HEAP_OPTION);
             }
+            int index = 0;
             for (ClusterNode node : getNodes(role)) {
                 String dataDirectory = directory.resolve(node.name()).toString();
                 List<String> command = new ArrayList<>(jvmCommand);
@@ -169,6 +190,7 @@ final class ClusterLayout {
                 } else {
                     addOption(command, "--wallets", String.join(",", getWalletAddresses(ClusterNode::getPeerPort)));
                 }
+                command.addAll(cpuLayout.createOptions(role, index++));
                 for (String option : nodeOptions.getOrDefault(role, List.of())) {
                     boolean isJvmOption = !option.startsWith("--");
                     command.add(isJvmOption ? command.indexOf("-cp") : command.size(), option);

@@ -1,6 +1,5 @@
 package com.saltmarsh.cluster;
 
-import com.alibaba.fastjson2.JSON;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -23,6 +22,7 @@ import java.util.Map;
  *
  * @param nodeOptions further options of each role: {@code --name=value} for the node, or {@code -X...} for its JVM
  * @param standbyGatewayCount the requested gateways that are not in {@code nodes}, because they would have no bidder
+ * @param pinnedCpus the CPUs that are divided among the nodes; empty if the nodes are not pinned
  */
 public record ClusterManifest(
         int version,
@@ -30,6 +30,7 @@ public record ClusterManifest(
         String bidToken,
         Map<NodeRole, List<String>> nodeOptions,
         int standbyGatewayCount,
+        List<Integer> pinnedCpus,
         List<ClusterNode> nodes) {
     static final int VERSION = 1;
     static final String FILE_NAME = "cluster.json";
@@ -61,6 +62,7 @@ public record ClusterManifest(
         try {
             ObjectNode content = JSON.readValue(file.toFile(), ObjectNode.class);
             content.putIfAbsent("standby_gateway_count", content.numberNode(0));
+            content.putIfAbsent("pinned_cpus", content.arrayNode());
             ClusterManifest manifest = JSON.treeToValue(content, ClusterManifest.class);
             if (manifest.version != VERSION) {
                 throw new IOException("%s has version=%d, expected %d".formatted(file, manifest.version, VERSION));
@@ -95,6 +97,7 @@ public record ClusterManifest(
                 Token.findSecret(tokens, Scope.BID).orElse(""),
                 nodeOptions,
                 standbyGatewayCount,
+                pinnedCpus,
                 nodes);
     }
 

@@ -1,6 +1,7 @@
 package com.saltmarsh.cluster;
 
 import com.saltmarsh.admin.client.AdminClient;
+import com.saltmarsh.os.CpuSet;
 import com.saltmarsh.security.SecretsDirectory;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -88,6 +89,15 @@ public final class LocalCluster {
 
     public ClusterManifest readManifest() throws IOException {
         return ClusterManifest.read(directory);
+    }
+
+    /** Divides {@code cpus} among the nodes that start from now on. An empty set ends the pinning. */
+    public synchronized void pinCpus(CpuSet cpus) throws IOException {
+        try (FileChannel _ = lockDirectory()) {
+            ClusterLayout layout = ClusterLayout.load(directory);
+            layout.setPinnedCpus(cpus);
+            layout.save();
+        }
     }
 
     /** Starts every node that is not running, and returns when all are ready. */

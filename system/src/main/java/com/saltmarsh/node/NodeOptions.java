@@ -13,6 +13,7 @@ import java.security.SecureRandom;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The command-line options that every role has. */
@@ -95,8 +96,15 @@ public final class NodeOptions {
             description = "Serve plain HTTP beyond loopback, which exposes tokens to the network.")
     private boolean isPlainHttpAllowed;
 
+    @Mixin
+    private CpuOptions cpuOptions = new CpuOptions();
+
     public String getName() {
         return name;
+    }
+
+    CpuOptions getCpuOptions() {
+        return cpuOptions;
     }
 
     public Path getDataDirectory() {
@@ -146,6 +154,7 @@ public final class NodeOptions {
 
     /** Checks the options against each other. */
     public void validate() {
+        cpuOptions.validate();
         if (!NAME.matcher(name).matches()) {
             throw new IllegalArgumentException("--name='%s' must match %s".formatted(name, NAME));
         }

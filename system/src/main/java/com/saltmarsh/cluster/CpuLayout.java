@@ -1,0 +1,27 @@
+package com.saltmarsh.cluster;
+
+import com.saltmarsh.os.CpuSet;
+import java.util.List;
+
+/**
+ * Divides {@code cpus} among the nodes of a local cluster. Each gateway's event loop gets a CPU of its own. So does each
+ * bidder's, if that leaves more shared CPUs than there are gateways, whose log writers run there beside the wallets.
+ */
+record CpuLayout(CpuSet cpus, int gatewayCount, int bidderCount) {
+    /** Returns the CPU options of the node at {@code index} within its role. */
+    List<String> createOptions(NodeRole role, int index) {
+        if (cpus.isEmpty()) {
+            return List.of();
+        }
+        if (cpus.size() <= gatewayCount) {
+            throw new IllegalArgumentException(
+                    "--pin-cpus needs more CPUs than gateways=%d, but has only cpus=%s".formatted(gatewayCount, cpus));
+        }
+        int dedicatedCount = cpus.size() > 2 * gatewayCount + bidderCount ? gatewayCount + bidderCount : gatewayCount;
+        String sharedOption = "--cpus=" + cpus.slice(dedicatedCount, cpus.size());
+        int position = role == NodeRole.GATEWAY ? index : gatewayCount + index;
+        return role == NodeRole.WALLET || position >= dedicatedCount
+                ? List.of(sharedOption)
+                : List.of(sharedOption, "--event-loop-cpus=" + cpus.slice(position, position + 1));
+    }
+}

@@ -1,0 +1,84 @@
+package com.saltmarsh.node;
+
+import com.saltmarsh.os.CpuSet;
+import com.saltmarsh.os.NativeThread;
+import com.saltmarsh.os.TimeSlices;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+import picocli.CommandLine.Option;
+
+/**
+ * The CPUs of a node's threads. They apply once the node has started, so that its start can use every CPU.
+ *
+ * <p>Pinning shortens the latency tail of a busy machine. It is off because a pinned event loop cannot leave a CPU that
+ * other work takes, so turn it on only for CPUs that nothing else uses. See journal/cpu-placement.md.
+ */
+public final class CpuOptions {
+    /** The event loop is stopped while the VM thread runs a collector's pause, so its CPU is free for that. */
+    private static final Pattern EVENT_LOOP_THREAD = Pattern.compile("(gateway|bidder|wallet)-\\d+-\\d+|VM Thread");
+
+    @Option(
+            names = "--event-loop-cpus",
+            paramLabel = "LIST",
+            description =
+                    "Run the event loop only on these CPUs, such as 3, which nothing else should use. Default: --cpus.")
+    private CpuSet eventLoopCpus = CpuSet.EMPTY;
+
+    @Option(
+            names = "--cpus",
+            paramLabel = "LIST",
+            description =
+                    "Run the other threads only on these CPUs, such as 0-2,8. Default: all but --event-loop-cpus.")
+    private CpuSet otherCpus = CpuSet.EMPTY;
+
+    private List<NativeThread> placedThreads = List.of();
+
+    /** Tries each CPU on the calling thread, because a container can forbid one that the machine has. */
+    void validate() {
+        requireUsable("--event-loop-cpus", eventLoopCpus);
+        requireUsable("--cpus", otherCpus);
+    }
+
+    /** A new thread inherits the CPUs of its creator, which may be the event loop, so the threads are listed every second. */
+    void startPlacingThreads() {
+        if (eventLoopCpus.isEmpty() && otherCpus.isEmpty()) {
+            return;
+        }
+        if (otherCpus.isEmpty()) {
+            otherCpus = CpuSet.readAffinity(TimeSlices.CURRENT_THREAD).subtract(eventLoopCpus);
+        }
+        placeNewThreads();
+        var _ = Executors.newSingleThreadScheduledExecutor(
+                        Thread.ofPlatform().daemon().name("cpu-placement").factory())
+                .scheduleWithFixedDelay(Halt.guardTask(this::placeNewThreads), 1, 1, TimeUnit.SECONDS);
+    }
+
+    private void placeNewThreads() {
+        List<NativeThread> threads = NativeThread.listThreads();
+        for (NativeThread thread : threads) {
+            if (!placedThreads.contains(thread)) {
+                boolean isEventLoop = EVENT_LOOP_THREAD.matcher(thread.name()).matches();
+                // An empty set leaves the thread where it is.
+                (isEventLoop && !eventLoopCpus.isEmpty() ? eventLoopCpus : otherCpus).trySetAffinity(thread.id());
+            }
+        }
+        placedThreads = threads;
+    }
+
+    private static void requireUsable(String optionName, CpuSet cpus) {
+        if (cpus.isEmpty()) {
+            return;
+        }
+        CpuSet originalCpus = CpuSet.readAffinity(TimeSlices.CURRENT_THREAD);
+        CpuSet unusableCpus = cpus.trySetAffinity(TimeSlices.CURRENT_THREAD)
+                ? cpus.subtract(CpuSet.readAffinity(TimeSlices.CURRENT_THREAD))
+                : cpus;
+        originalCpus.trySetAffinity(TimeSlices.CURRENT_THREAD);
+        if (!unusableCpus.isEmpty()) {
+            throw new IllegalArgumentException(
+                    "%s=%s has CPUs that this process cannot use: %s".formatted(optionName, cpus, unusableCpus));
+        }
+    }
+}

@@ -1,0 +1,77 @@
+package com.saltmarsh.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import com.saltmarsh.os.CpuSet;
+import com.saltmarsh.os.TimeSlices;
+import com.saltmarsh.transport.EventLoops;
+import io.netty.channel.EventLoop;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import picocli.CommandLine;
+
+@EnabledOnOs(OS.LINUX)
+class CpuOptionsTest {
+    private static final CpuSet ALL_CPUS = readOwnAffinity();
+
+    /** Runs in another process, so that the other tests keep their CPUs. */
+    @Test
+    @Timeout(60)
+    void separatesTheEventLoopFromOtherThreadsAndFromThoseThatItStarts() throws Exception {
+        Process process = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "--enable-native-access=ALL-UNNAMED",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        CpuOptionsTest.class.getName())
+                .redirectErrorStream(true)
+                .start();
+        String output = process.inputReader().readAllAsString();
+
+        assertThat(process.waitFor()).as(output).isZero();
+    }
+
+    @Test
+    void refusesACpuThatTheMachineLacks() {
+        assertThatIllegalArgumentException()
+                .isThrownBy(parseOptions("--cpus=" + ALL_CPUS + ",8191")::validate)
+                .withMessageEndingWith("cannot use: 8191");
+        assertThat(readOwnAffinity()).isEqualTo(ALL_CPUS);
+    }
+
+    public static void main(String[] arguments) throws Exception {
+        CpuSet loopCpus = ALL_CPUS.slice(0, 1);
+        CpuSet otherCpus = ALL_CPUS.size() == 1 ? ALL_CPUS : ALL_CPUS.subtract(loopCpus);
+        EventLoop loop = EventLoops.createLoop("gateway");
+        EventLoop laterLoop = EventLoops.createLoop("later");
+        Callable<CpuSet> readAffinity = CpuOptionsTest::readOwnAffinity;
+        assertThat(loop.submit(readAffinity).get()).isEqualTo(ALL_CPUS);
+
+        parseOptions("--event-loop-cpus=" + loopCpus).startPlacingThreads();
+
+        assertThat(loop.submit(readAffinity).get()).isEqualTo(loopCpus);
+        assertThat(readOwnAffinity()).isEqualTo(otherCpus);
+        loop.submit(() -> laterLoop.execute(() -> {})).get();
+        for (int count = 0;
+                count < 1500 && !laterLoop.submit(readAffinity).get().equals(otherCpus);
+                count++) {
+            Thread.sleep(20);
+        }
+        assertThat(laterLoop.submit(readAffinity).get()).isEqualTo(otherCpus);
+    }
+
+    private static CpuSet readOwnAffinity() {
+        return CpuSet.readAffinity(TimeSlices.CURRENT_THREAD);
+    }
+
+    private static CpuOptions parseOptions(String argument) {
+        var options = new CpuOptions();
+        new CommandLine(options).registerConverter(CpuSet.class, CpuSet::parse).parseArgs(argument);
+        return options;
+    }
+}
