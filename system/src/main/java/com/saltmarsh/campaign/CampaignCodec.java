@@ -19,6 +19,12 @@ public final class CampaignCodec {
     private static final int FIRST_VERSION = 1;
     private static final int VERSION = 2;
 
+    private enum Extent {
+        HEAD,
+        WITHOUT_TARGETING,
+        ALL
+    }
+
     private CampaignCodec() {}
 
     public static byte[] encode(Campaign campaign) {
@@ -41,7 +47,7 @@ public final class CampaignCodec {
     /** Decodes the result of {@link #encode}, and throws {@link WireFormatException} for malformed bytes. */
     public static Campaign decode(byte[] bytes) {
         var reader = new WireReader(bytes);
-        Campaign campaign = readCampaign(reader, /* hasBody= */ true);
+        Campaign campaign = readCampaign(reader, Extent.ALL);
         if (reader.hasRemaining()) {
             throw new WireFormatException(
                     "campaign ends at position=%d, before length=%d".formatted(reader.position(), bytes.length));
@@ -51,16 +57,22 @@ public final class CampaignCodec {
 
     /** Decodes only the head. The result has no targeting, creatives or seat. */
     public static Campaign decodeHead(byte[] bytes) {
-        return readCampaign(new WireReader(bytes), /* hasBody= */ false);
+        return readCampaign(new WireReader(bytes), Extent.HEAD);
+    }
+
+    /** Skips the targeting, whose lists may hold thousands of strings. The result has {@link Targeting#ANY}. */
+    public static Campaign decodeWithoutTargeting(byte[] bytes) {
+        return readCampaign(new WireReader(bytes), Extent.WITHOUT_TARGETING);
     }
 
     public static int findHeadLength(byte[] bytes) {
         var reader = new WireReader(bytes);
-        readCampaign(reader, /* hasBody= */ false);
+        readCampaign(reader, Extent.HEAD);
         return reader.position();
     }
 
-    private static Campaign readCampaign(WireReader reader, boolean hasBody) {
+    private static Campaign readCampaign(WireReader reader, Extent extent) {
+        boolean hasBody = extent != Extent.HEAD;
         int version = reader.readInt();
         if (version < FIRST_VERSION || version > VERSION) {
             throw new WireFormatException(
@@ -75,7 +87,11 @@ public final class CampaignCodec {
                 reader.readLong(),
                 readTime(reader),
                 readTime(reader),
-                hasBody ? readTargeting(reader) : Targeting.ANY,
+                switch (extent) {
+                    case HEAD -> Targeting.ANY;
+                    case WITHOUT_TARGETING -> skipTargeting(reader);
+                    case ALL -> readTargeting(reader);
+                },
                 hasBody ? reader.readList(input -> readCreative(input, version)) : List.of(),
                 hasBody && version > FIRST_VERSION ? reader.readString() : "");
     }
@@ -127,6 +143,21 @@ public final class CampaignCodec {
                 readStrings(reader),
                 reader.readList(WireReader::readInt),
                 readStrings(reader));
+    }
+
+    private static Targeting skipTargeting(WireReader reader) {
+        skipStrings(reader);
+        skipStrings(reader);
+        skipStrings(reader);
+        reader.readList(WireReader::readInt);
+        skipStrings(reader);
+        return Targeting.ANY;
+    }
+
+    private static void skipStrings(WireReader reader) {
+        for (int remaining = reader.readCount(); remaining > 0; remaining--) {
+            reader.skipString();
+        }
     }
 
     private static void writeCreative(Creative creative, WireWriter writer) {

@@ -7,8 +7,12 @@ import com.saltmarsh.campaign.CampaignCodec;
 import com.saltmarsh.campaign.CampaignJson;
 import com.saltmarsh.campaign.Creative;
 import com.saltmarsh.protocol.model.CampaignDefinition;
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.Base64;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class CampaignDefinitionTest {
@@ -37,6 +41,31 @@ class CampaignDefinitionTest {
 
         assertThat(creatives.getFirst().facts().hasInsecureResource()).isTrue();
         assertThat(creatives.getLast().facts().vastProtocol()).isEqualTo(3);
+    }
+
+    @Test
+    void decodesOneCreativeWithoutAllocatingForTargetingOrOtherMarkup() {
+        String domains = IntStream.range(0, 5_000)
+                .mapToObj("\"site-%d.example\""::formatted)
+                .collect(Collectors.joining(","));
+        Campaign large = CampaignJson.parse("""
+                {"id": "large", "advertiser_id": "acme", "seat": "s", "budget_micros": 5, "bid_price_micros": 2500,
+                 "targeting": {"deal_ids": ["d"], "countries": ["USA"], "domains": [%s], "device_types": [2], "segments": ["x"]},
+                 "creatives": [
+                 {"id": "a", "width": 1, "height": 1, "markup": "%s", "advertiser_domain": "a.example"},
+                 {"id": "b", "width": 2, "height": 2, "markup": "second", "advertiser_domain": "b.example"}]}""".formatted(domains, "x".repeat(100_000)));
+        CampaignDefinition definition = CampaignDefinition.of(large);
+        Campaign decoded = definition.decodeForResponse(1);
+        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+        long startBytes = threads.getCurrentThreadAllocatedBytes();
+        definition.decodeForResponse(1);
+        long allocatedBytes = threads.getCurrentThreadAllocatedBytes() - startBytes;
+
+        assertThat(decoded.id()).isEqualTo("large");
+        assertThat(decoded.seat()).isEqualTo("s");
+        assertThat(decoded.creatives().get(1)).isEqualTo(large.creatives().get(1));
+        assertThat(allocatedBytes).isLessThan(10_000);
     }
 
     @Test

@@ -56,6 +56,18 @@ public record CampaignDefinition(
         return decodeCampaign(matchingBytes, markupBytes).withBudgetMicros(budgetMicros);
     }
 
+    /** Decodes what a bid with one creative shows: no budget, no targeting, and no markup of the other creatives. */
+    public Campaign decodeForResponse(int creativeIndex) {
+        Campaign campaign = CampaignCodec.decodeWithoutTargeting(matchingBytes);
+        var markup = new WireReader(markupBytes);
+        for (int index = 0; index < creativeIndex; index++) {
+            markup.skipString();
+        }
+        List<Creative> creatives = new ArrayList<>(campaign.creatives());
+        creatives.set(creativeIndex, creatives.get(creativeIndex).withStoredMarkup(markup.readString()));
+        return campaign.withCreatives(List.copyOf(creatives));
+    }
+
     public CampaignDefinition withoutMarkup() {
         return withBytes(matchingBytes, new byte[0]);
     }
