@@ -202,6 +202,18 @@ tests:
 
   - interval: 1m
     input_series:
+      - series: saltmarsh_wallet_damaged_audit_files{instance="a"}
+        values: 0x20 1x20
+    alert_rule_test:
+      - {alertname: SaltmarshAuditFileDamaged, eval_time: 20m, exp_alerts: []}
+      - alertname: SaltmarshAuditFileDamaged
+        eval_time: 34m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: A file of the audit archive is damaged}
+
+  - interval: 1m
+    input_series:
       - series: saltmarsh_receipt_log_failed{instance="a"}
         values: 0x20 1x20
     alert_rule_test:

@@ -135,6 +135,11 @@ groups:
         labels: {severity: warning}
         annotations: {summary: A receipt segment was found damaged}
 
+      - alert: SaltmarshAuditFileDamaged
+        expr: saltmarsh_wallet_damaged_audit_files > 0
+        labels: {severity: warning}
+        annotations: {summary: A file of the audit archive is damaged}
+
       - alert: SaltmarshDiskFullWithinDay
         expr: predict_linear(saltmarsh_receipt_disk_free_bytes[1h], 24 * 3600) < 0
         for: 10m

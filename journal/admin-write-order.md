@@ -16,4 +16,6 @@ Only the last was built. The replica repeats a superseded write while its caller
 **What failed.** At first every refused write counted. Of 2,000 concurrent `If-Match` edits of one campaign, 79 then got
 503, because the losers superseded each other. A version mismatch no longer counts.
 
-Changes of the replica set are Raft configuration entries, which this rule does not cover.
+**Replica changes** are Raft configuration entries, which the ledger never sees. Each carries the leader's term and its count
+of started changes, as the caller read them. The index of the last configuration entry would not do, because a change
+without effect appends none. **A node removal** checked for a lease before it was proposed; the ledger now checks.

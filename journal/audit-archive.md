@@ -21,3 +21,7 @@ Only the last was built. One run, with one wallet on three shared CPUs, 40,000 c
 
 Reading one campaign's 366 entries took 0.7 s. The case above stays at 58 to 59 MB of heap and a 7 MB snapshot.
 The cost: a replica with an empty disk copies the whole archive before it is ready.
+
+**Damage.** Verifying every file at the start would make the restart time grow with the archive, so a background pass reads
+one file a second and raises an alert. A read or a backup that meets a damaged file fails and names it. The repair is
+manual, because a file has the same name and rows on every replica and `cp` suffices.

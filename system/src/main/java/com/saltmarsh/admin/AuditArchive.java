@@ -1,6 +1,7 @@
 package com.saltmarsh.admin;
 
 import com.saltmarsh.admin.format.CampaignPatch;
+import com.saltmarsh.http.HttpProblem;
 import com.saltmarsh.protocol.ledger.AuditEntry;
 import com.saltmarsh.protocol.ledger.AuditLog;
 import com.saltmarsh.raft.ChecksummedFile;
@@ -10,21 +11,29 @@ import com.saltmarsh.wire.Codecs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.apache.commons.io.function.IOConsumer;
 import org.apache.commons.io.function.Uncheck;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The audit entries that have left the ledger, as one immutable file per segment. Raft snapshots hold hard links to the
  * files, so a replica rebuilds its archive from its snapshot and log. Thread-safe.
  */
 public final class AuditArchive {
+    private static final Logger LOG = LoggerFactory.getLogger(AuditArchive.class);
     private static final int FORMAT_VERSION = 1;
     private static final String FILE_PREFIX = "audit-";
     private static final Codec<Row> ROW_CODEC = Codecs.deriveCodec(Row.class);
@@ -47,6 +56,7 @@ public final class AuditArchive {
         }
     }
 
+    private final Set<Path> damagedFiles = ConcurrentHashMap.newKeySet();
     private final Path directory;
     private final Executor writeExecutor;
     private final Consumer<Throwable> failureHandler;
@@ -107,12 +117,49 @@ public final class AuditArchive {
                 if (version < firstVersion || version >= firstVersion + rows.size()) {
                     var segment = filesByFirstVersion.floorEntry(version);
                     firstVersion = segment.getKey();
-                    rows = Uncheck.get(() -> ChecksummedFile.read(
-                            segment.getValue().join(), FORMAT_VERSION, input -> input.readList(ROW_CODEC.reader())));
+                    rows = readRows(segment.getValue().join());
                 }
                 return rows.get((int) (version - firstVersion));
             }
         };
+    }
+
+    /** Reads every file, with {@code pause} after each, and logs the damaged ones. */
+    public void scrubFiles(Duration pause) {
+        for (Path file : listFiles(Long.MAX_VALUE)) {
+            var _ = tryReadRows(file);
+            LockSupport.parkNanos(pause.toNanos());
+        }
+    }
+
+    /** Returns the number of files whose last read failed. */
+    public int getDamagedFileCount() {
+        return damagedFiles.size();
+    }
+
+    /** Returns the rows of {@code file}, or throws an {@link HttpProblem} that names the remedy. */
+    List<Row> readRows(Path file) {
+        return tryReadRows(file)
+                .orElseThrow(() -> new HttpProblem(
+                        500,
+                        "audit file=%s is damaged on this replica; use another replica, and overwrite the file with its copy"
+                                .formatted(file.getFileName())));
+    }
+
+    private Optional<List<Row>> tryReadRows(Path file) {
+        try {
+            List<Row> rows = ChecksummedFile.read(file, FORMAT_VERSION, input -> input.readList(ROW_CODEC.reader()));
+            damagedFiles.remove(file);
+            return Optional.of(rows);
+        } catch (IOException exception) {
+            if (damagedFiles.add(file)) {
+                LOG.error(
+                        "Audit file={} is damaged; overwrite it with another replica's copy: {}",
+                        file,
+                        exception.toString());
+            }
+            return Optional.empty();
+        }
     }
 
     private CompletableFuture<Path> addFile(long firstVersion, IOConsumer<Path> creator) {

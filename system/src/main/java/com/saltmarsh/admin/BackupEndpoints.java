@@ -12,6 +12,7 @@ import com.saltmarsh.protocol.ledger.LedgerSnapshot;
 import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.receipt.finance.RestorePlanner;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
@@ -34,12 +35,12 @@ final class BackupEndpoints {
     void getBackup(HttpExchange exchange) throws IOException {
         long timeMillis = clock.getEpochMillis();
         LedgerSnapshot snapshot = ledgerClient.readLedger(Ledger::captureSnapshot);
-        new WalletBackup(
-                        timeMillis,
-                        snapshot,
-                        ledgerClient
-                                .getAuditArchive()
-                                .listFiles(snapshot.campaigns().auditLog().getArchivedCount()))
+        AuditArchive archive = ledgerClient.getAuditArchive();
+        List<Path> auditFiles =
+                archive.listFiles(snapshot.campaigns().auditLog().getArchivedCount());
+        // The backup's own checksum would hide damage that it copied.
+        auditFiles.forEach(archive::readRows);
+        new WalletBackup(timeMillis, snapshot, auditFiles)
                 .write(exchange.openResponseStream(200, "application/octet-stream"));
     }
 

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.saltmarsh.http.HttpExchange;
-import com.saltmarsh.http.HttpProblem;
 import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.CellLease;
@@ -77,13 +76,7 @@ final class ClusterEndpoints {
     }
 
     void removeNode(HttpExchange exchange) {
-        String name = exchange.getPathParameter("name");
-        if (ledgerClient.readLedger(ledger -> ledger.getLeaseTable().getLeases().stream()
-                .anyMatch(lease -> lease.getTerms().gateway().name().equals(name)))) {
-            throw new HttpProblem(
-                    409, "gateway %s still has a lease; drain the gateway, or settle the lease".formatted(name));
-        }
-        applyCommand(exchange, new AdminCommand.RemoveNode(name));
+        applyCommand(exchange, new AdminCommand.RemoveNode(exchange.getPathParameter("name")));
     }
 
     private void applyCommand(HttpExchange exchange, AdminCommand command) {

@@ -43,9 +43,7 @@ public final class LedgerClient {
         long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
         while (true) {
             long writeCount = readLedger(ledger -> ledger.getWriteOrder().getWriteCount());
-            if (!exchange.isCallerConnected()) {
-                throw new HttpProblem(503, "the caller has disconnected, so the change is not in effect");
-            }
+            Exchanges.requireCaller(exchange);
             var proposal = startProposal(new AdminCommand.Conditional(writeCount, command));
             if (!isRefused(proposal, CommandResult.Reason.SUPERSEDED) || System.nanoTime() - deadlineNanos > 0) {
                 return awaitProposal(proposal);

@@ -62,9 +62,12 @@ public final class ReplicaAdministrator {
         return ApiJson.MAPPER.valueToTree(Map.of("replicas", rows.values()));
     }
 
-    public void changeReplicas(MemberChange change) throws InterruptedException {
+    /** Runs {@code callerCheck} after the read that orders the change, so it can cancel one whose caller has left. */
+    public void changeReplicas(MemberChange change, Runnable callerCheck) throws InterruptedException {
+        ReplicaStatus leader = client.findLeader(knownAddresses);
+        callerCheck.run();
         client.changeMembers(
-                knownAddresses,
+                leader,
                 change.added().stream().map(Address::toString).toList(),
                 change.removed().stream().map(Address::toString).toList());
     }

@@ -47,8 +47,10 @@ public final class ReplicaApi {
     }
 
     private void changeReplicas(HttpExchange exchange) throws InterruptedException {
-        administrator.changeReplicas(Exchanges.parseInput(
-                () -> new MemberChange(parseAddresses(exchange, "add"), parseAddresses(exchange, "remove"))));
+        administrator.changeReplicas(
+                Exchanges.parseInput(
+                        () -> new MemberChange(parseAddresses(exchange, "add"), parseAddresses(exchange, "remove"))),
+                () -> Exchanges.requireCaller(exchange));
     }
 
     private void transferLeadership(HttpExchange exchange) throws InterruptedException {

@@ -192,7 +192,7 @@ final class ReplicaCommands {
 
         @Override
         void callRaftPorts(ReplicaAdministrator administrator) throws InterruptedException {
-            administrator.changeReplicas(new MemberChange(added, removed));
+            administrator.changeReplicas(new MemberChange(added, removed), () -> {});
         }
 
         @Override

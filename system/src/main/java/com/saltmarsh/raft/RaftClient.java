@@ -2,7 +2,6 @@ package com.saltmarsh.raft;
 
 import com.alipay.sofa.jraft.error.RaftError;
 import com.saltmarsh.raft.RaftTransport.TrafficClass;
-import com.saltmarsh.wire.WireWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -47,16 +46,22 @@ public final class RaftClient {
         return List.copyOf(statuses);
     }
 
-    /** Adds and removes members in one step. Returns when the added replicas have caught up and the change is committed. */
-    public void changeMembers(Collection<String> replicas, List<String> added, List<String> removed)
+    /**
+     * Adds and removes members in one step. Returns when the added replicas have caught up and the change is committed. The
+     * leader refuses the change if it has started another since it gave the status {@code leader}.
+     */
+    public void changeMembers(ReplicaStatus leader, List<String> added, List<String> removed)
             throws InterruptedException {
         for (String address : RaftAddresses.normalizeAll(added)) {
             awaitOpenFilter(address);
         }
-        var writer = new WireWriter();
-        RaftAddresses.writeAll(RaftAddresses.normalizeAll(added), writer);
-        RaftAddresses.writeAll(RaftAddresses.normalizeAll(removed), writer);
-        sendCommand(findLeader(replicas), RequestType.CHANGE_MEMBERS, writer.toByteArray(), CHANGE_TIMEOUT_MILLIS);
+        var request = new MemberChangeRequest(
+                leader.term(),
+                leader.memberChangeCount(),
+                RaftAddresses.normalizeAll(added),
+                RaftAddresses.normalizeAll(removed));
+        sendCommand(
+                leader, RequestType.CHANGE_MEMBERS, MemberChangeRequest.CODEC.encode(request), CHANGE_TIMEOUT_MILLIS);
     }
 
     /** Transfers the leadership to {@code target}, or if that is empty, to any live follower. Returns the new leader. */

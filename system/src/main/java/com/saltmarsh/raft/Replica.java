@@ -1,7 +1,6 @@
 package com.saltmarsh.raft;
 
 import com.alipay.sofa.jraft.error.RaftError;
-import com.saltmarsh.wire.WireReader;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
@@ -13,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +40,8 @@ final class Replica {
     private final Executor blockingExecutor;
     private final Logger logger;
     private final RestartRecorder restartRecorder;
+    private final AtomicLong memberChangeCount = new AtomicLong();
+    private final Object memberChangeLock = new Object();
     private final VoteFilter voteFilter;
     private final SuccessorSelector successors = new SuccessorSelector();
     private final Map<String, ReplicaStatus> lastStatusByAddress = new ConcurrentHashMap<>();
@@ -161,22 +163,31 @@ final class Replica {
 
     private void executeCommand(JRaftNode node, RequestType type, byte[] body) {
         if (type == RequestType.CHANGE_MEMBERS) {
-            var reader = new WireReader(body);
-            // JRaft's own list of live peers includes dead ones for one timeout after an election.
-            List<String> aliveReplicas = Stream.concat(Stream.of(readStatus()), probePeers().stream())
-                    .filter(status -> status.awaitedPeers().isEmpty())
-                    .map(ReplicaStatus::address)
-                    .toList();
-            node.changeMembers(
-                            reader.readList(WireReader::readString),
-                            reader.readList(WireReader::readString),
-                            aliveReplicas)
-                    .join();
+            startMemberChange(node, MemberChangeRequest.CODEC.decode(body)).join();
         } else if (type == RequestType.TRANSFER_LEADERSHIP) {
             transferLeadership(new String(body, StandardCharsets.UTF_8));
         } else {
             logger.warn("An operator overrode the vote filter, which had awaitedPeers={}", voteFilter.awaitedPeers());
             voteFilter.override(readStatus(), probePeers());
+        }
+    }
+
+    /** Refuses a delayed or duplicated request, which could otherwise undo a later change. */
+    private CompletableFuture<Void> startMemberChange(JRaftNode node, MemberChangeRequest request) {
+        // JRaft's own list of live peers includes dead ones for one timeout after an election.
+        List<String> aliveReplicas = Stream.concat(Stream.of(readStatus()), probePeers().stream())
+                .filter(status -> status.awaitedPeers().isEmpty())
+                .map(ReplicaStatus::address)
+                .toList();
+        synchronized (memberChangeLock) {
+            if (request.term() != node.readState().term()
+                    || !memberChangeCount.compareAndSet(request.readChangeCount(), request.readChangeCount() + 1)) {
+                throw new RaftRequestException(
+                        RaftError.EAGAIN,
+                        "an election or another change followed term=%d changeCount=%d, so the change is not in effect; repeat it"
+                                .formatted(request.term(), request.readChangeCount()));
+            }
+            return node.changeMembers(request.added(), request.removed(), aliveReplicas);
         }
     }
 
@@ -249,6 +260,7 @@ final class Replica {
                 state.lastLogId(),
                 state.isLeader(),
                 state.members(),
+                memberChangeCount.get(),
                 voteFilter.awaitedPeers());
     }
 

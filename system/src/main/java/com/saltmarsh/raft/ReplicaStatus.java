@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param serviceAddress where the application on this replica accepts its clients
  * @param identity null until the replica has copied it from a peer
  * @param members the last configuration in the replica's log; during a change, the old and the new members
+ * @param memberChangeCount the member changes that this process has started
  * @param awaitedPeers the peers whose status the vote filter still needs; empty once the replica participates
  */
 public record ReplicaStatus(
@@ -23,6 +24,7 @@ public record ReplicaStatus(
         LogId lastLogId,
         boolean isLeader,
         List<String> members,
+        long memberChangeCount,
         List<String> awaitedPeers) {
 
     byte[] encode() {
@@ -38,6 +40,7 @@ public record ReplicaStatus(
         lastLogId.write(writer);
         writer.writeBoolean(isLeader);
         RaftAddresses.writeAll(members, writer);
+        writer.writeLong(memberChangeCount);
         RaftAddresses.writeAll(awaitedPeers, writer);
         return writer.toByteArray();
     }
@@ -53,6 +56,7 @@ public record ReplicaStatus(
                 LogId.read(reader),
                 reader.readBoolean(),
                 reader.readList(WireReader::readString),
+                reader.readLong(),
                 reader.readList(WireReader::readString));
     }
 }

@@ -186,13 +186,16 @@ class RaftLogTest {
 
             group.client.overrideVoteFilter(restarted.address);
             restarted.commitEntry("second");
-            assertThatThrownBy(() ->
-                            group.client.changeMembers(group.listAddresses(), List.of(), List.of(restarted.address)))
+            assertThatThrownBy(() -> group.client.changeMembers(
+                            group.client.findLeader(group.listAddresses()), List.of(), List.of(restarted.address)))
                     .hasMessageContaining("would have no majority");
 
             Member replacement = group.addMember();
             replacement.start();
-            group.client.changeMembers(group.listAddresses(), List.of(replacement.address), List.of(lost.address));
+            group.client.changeMembers(
+                    group.client.findLeader(group.listAddresses()),
+                    List.of(replacement.address),
+                    List.of(lost.address));
             restarted.stop();
             replacement.commitEntry("third");
             assertThat(replacement.readEntries()).containsExactly("first", "second", "third");
@@ -201,6 +204,25 @@ class RaftLogTest {
             FileUtils.cleanDirectory(group.runtimeDirectory.toFile());
             restarted.start();
             assertThat(restarted.readEntries()).endsWith("third");
+        }
+    }
+
+    @Test
+    void refusesMemberChangeThatLaterChangePreceded() throws Exception {
+        try (var group = new TestGroup(directory, 3)) {
+            group.members.forEach(member -> member.commitEntry("entry"));
+            ReplicaStatus leader = group.client.findLeader(group.listAddresses());
+            List<String> follower = leader.members().stream()
+                    .filter(address -> !address.equals(leader.address()))
+                    .limit(1)
+                    .toList();
+
+            // Adding a member again changes nothing, but its caller relies on the membership.
+            group.client.changeMembers(leader, follower, List.of());
+
+            assertThatThrownBy(() -> group.client.changeMembers(leader, List.of(), follower))
+                    .hasMessageContaining("the change is not in effect");
+            assertThat(group.client.findLeader(group.listAddresses()).members()).hasSize(3);
         }
     }
 

@@ -60,6 +60,7 @@ class VoteFilterTest {
                 new LogId(1, lastIndex),
                 false,
                 MEMBERS,
+                0,
                 List.of());
     }
 }

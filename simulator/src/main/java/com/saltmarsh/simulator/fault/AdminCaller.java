@@ -2,10 +2,14 @@ package com.saltmarsh.simulator.fault;
 
 import com.saltmarsh.campaign.Campaign;
 import com.saltmarsh.protocol.ledger.AdminCommand;
+import com.saltmarsh.protocol.ledger.AdminCommand.AddToken;
 import com.saltmarsh.protocol.ledger.AdminCommand.CampaignChange;
+import com.saltmarsh.protocol.ledger.AdminCommand.MergeTokens;
 import com.saltmarsh.protocol.ledger.AdminCommand.PutCampaigns;
+import com.saltmarsh.protocol.ledger.AdminCommand.RemoveNode;
 import com.saltmarsh.protocol.ledger.Command;
 import com.saltmarsh.protocol.ledger.CommandResult;
+import com.saltmarsh.protocol.model.TokenTable;
 import com.saltmarsh.simulator.cluster.CheckFailure;
 import com.saltmarsh.simulator.cluster.ClusterObserver;
 import com.saltmarsh.simulator.cluster.SimulatedCluster;
@@ -14,9 +18,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 
-/** Makes admin calls whose proposals are delayed and duplicated, and checks that no edit overwrites a later one. */
+/** Makes admin calls whose proposals are delayed and duplicated, and checks that none overwrites a later one. */
 final class AdminCaller implements ClusterObserver {
     private static final long MAX_DELAY_NANOS = 3_000_000_000L;
+
+    private static final String TOKEN_NAME = "operator";
 
     private final SimulatedCluster cluster;
     private final RandomGenerator random;
@@ -35,6 +41,22 @@ final class AdminCaller implements ClusterObserver {
                 ++callCount, 0, changes, "simulator", cluster.getScheduler().getEpochMillis()));
     }
 
+    /** Revokes the token if it exists, and adds one otherwise. A new token's digest is the number of the call. */
+    void toggleToken() {
+        List<String> digests = cluster.getLedger().getTokens().listDigests(TOKEN_NAME);
+        proposeCommand(
+                digests.isEmpty()
+                        ? new AddToken(new TokenTable.Entry(Long.toString(++callCount), TOKEN_NAME, "admin"))
+                        : new MergeTokens(TokenTable.of(List.of(), digests)));
+    }
+
+    /** Like the API, removes only a gateway that has no lease at the time of the call. */
+    void removeGateway(String name) {
+        if (!hasLease(name)) {
+            proposeCommand(new RemoveNode(name));
+        }
+    }
+
     void proposeCommand(AdminCommand command) {
         var write =
                 new AdminCommand.Conditional(cluster.getLedger().getWriteOrder().getWriteCount(), command);
@@ -50,13 +72,26 @@ final class AdminCaller implements ClusterObserver {
         if (command instanceof PutCampaigns put
                 && put.importId() != 0
                 && result instanceof CommandResult.CampaignsPut) {
-            String campaignId = put.changes().getFirst().definition().id();
-            Long lastCall = lastAppliedCalls.put(campaignId, put.importId());
-            if (lastCall != null && lastCall >= put.importId()) {
-                throw new CheckFailure(
-                        "edit order: call=%d overwrote the acknowledged call=%d of campaign %s",
-                        put.importId(), lastCall, campaignId);
-            }
+            checkOrder("campaign " + put.changes().getFirst().definition().id(), put.importId());
+        } else if (command instanceof AddToken(var token) && result instanceof CommandResult.Applied) {
+            checkOrder("token " + token.name(), Long.parseLong(token.digest()));
+        } else if (command instanceof RemoveNode(String name)
+                && result instanceof CommandResult.Applied
+                && hasLease(name)) {
+            throw new CheckFailure("node removal: gateway %s has a lease", name);
+        }
+    }
+
+    private boolean hasLease(String gatewayName) {
+        return cluster.getLedger().getLeaseTable().getLeases().stream()
+                .anyMatch(lease -> lease.getTerms().gateway().name().equals(gatewayName));
+    }
+
+    private void checkOrder(String target, long call) {
+        Long lastCall = lastAppliedCalls.put(target, call);
+        if (lastCall != null && lastCall >= call) {
+            throw new CheckFailure(
+                    "write order: call=%d overwrote the acknowledged call=%d of %s", call, lastCall, target);
         }
     }
 }

@@ -209,11 +209,11 @@ public final class FaultSimulation {
             SimulatedDisk disk =
                     cluster.getNode(lease.getTerms().gateway().name()).getDisk();
             if (disk.hasLostRecords(lease.getId())) {
-                cluster.getConsensus()
+                workload.getAdminCaller()
                         .proposeCommand(new WriteOffLease(
                                 lease.getId(), cluster.getLedger().computeWriteOffMicros(lease)));
             } else if (!lease.isOpen() && !disk.getLog(lease.getId()).original()) {
-                cluster.getConsensus().proposeCommand(new ConfirmLog(lease.getId()));
+                workload.getAdminCaller().proposeCommand(new ConfirmLog(lease.getId()));
             }
         }
     }

@@ -127,11 +127,20 @@ final class MixedFaults implements ClusterObserver {
             case 2 -> injectNodeFault(cluster.getConsensus().getLeaderNode());
             // The leader still answers its cells, but nothing that it appends can commit.
             case 3 -> injector.separateFromRole(cluster.getConsensus().getLeaderNode(), Role.WALLET, pickDuration());
-            case 4, 5 -> workload.editCampaign();
+            case 4, 5 -> {
+                workload.editCampaign();
+                workload.getAdminCaller().toggleToken();
+            }
             case 6 -> scaleOut();
             case 7 -> transferSnapshot();
             case 8 -> injectCellFault();
-            case 9 -> writeOffLease();
+            case 9 -> {
+                writeOffLease();
+                workload.getAdminCaller()
+                        .removeGateway(scheduler
+                                .pickElement(cluster.listNodes(Role.GATEWAY))
+                                .getName());
+            }
             case 10, 11 -> injectNodeFault(scheduler.pickElement(cluster.listNodes(Role.GATEWAY)));
             case 12 ->
                 injector.separateFromRole(
@@ -196,7 +205,7 @@ final class MixedFaults implements ClusterObserver {
         cluster.getLedger().getLeaseTable().getLeases().stream()
                 .filter(lease -> !lease.isOpen())
                 .findFirst()
-                .ifPresent(lease -> cluster.getConsensus()
+                .ifPresent(lease -> workload.getAdminCaller()
                         .proposeCommand(new WriteOffLease(
                                 lease.getId(), cluster.getLedger().computeWriteOffMicros(lease))));
     }

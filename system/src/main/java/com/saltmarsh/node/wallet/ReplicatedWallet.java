@@ -48,6 +48,9 @@ import java.util.function.Supplier;
  * decoding: Raft, the peer connections and the admin API pass it decoded values.
  */
 final class ReplicatedWallet implements WalletAccess {
+    /** Reading a file takes a few milliseconds, so scrubbing uses under 1% of a core. */
+    private static final Duration AUDIT_SCRUB_PAUSE = Duration.ofSeconds(1);
+
     private final EventLoop loop = EventLoops.createLowLatencyGroup("wallet", 1).next();
     private final SecureRandom random = new SecureRandom();
     private final Map<Long, CompletableFuture<CommandResult>> pendingProposals = new ConcurrentHashMap<>();
@@ -78,11 +81,25 @@ final class ReplicatedWallet implements WalletAccess {
         driver = new ProtocolDriver(loop, replica);
         log = new RaftLog(config, transport, new LedgerStateMachine(), driver, Halt::halt);
         metrics = new WalletMetrics(registry, log);
+        startAuditScrubbing();
         var _ = loop.scheduleWithFixedDelay(
                 () -> driver.execute(() -> metrics.sampleLedger(replica.getLedger(), clock.getEpochMillis())),
                 0,
                 WalletMetrics.SAMPLE_INTERVAL_MILLIS,
                 TimeUnit.MILLISECONDS);
+    }
+
+    private void startAuditScrubbing() {
+        var _ = Executors.newSingleThreadScheduledExecutor(
+                        Thread.ofPlatform().name("audit-scrub").daemon().factory())
+                .scheduleWithFixedDelay(
+                        Halt.guardTask(() -> {
+                            auditArchive.scrubFiles(AUDIT_SCRUB_PAUSE);
+                            metrics.damagedAuditFiles.set(auditArchive.getDamagedFileCount());
+                        }),
+                        1,
+                        1,
+                        TimeUnit.MINUTES);
     }
 
     RaftLog getLog() {

@@ -129,10 +129,7 @@ public final class Ledger {
                 nodes.put(node.name(), node);
                 yield new Applied();
             }
-            case AdminCommand.RemoveNode(var name) ->
-                nodes.remove(name) != null
-                        ? new Applied()
-                        : new Refused(Reason.NOT_FOUND, "node %s is not registered".formatted(name));
+            case AdminCommand.RemoveNode(var name) -> removeNode(name, formatVersion);
         };
     }
 
@@ -181,6 +178,19 @@ public final class Ledger {
 
     public ReportValidator getValidator() {
         return validator;
+    }
+
+    private CommandResult removeNode(String name, int formatVersion) {
+        if (formatVersion >= 2
+                && leases.getLeases().stream()
+                        .anyMatch(lease -> lease.terms.gateway().name().equals(name))) {
+            return new Refused(
+                    Reason.WRONG_STATE,
+                    "gateway %s still has a lease; drain the gateway, or settle the lease".formatted(name));
+        }
+        return nodes.remove(name) != null
+                ? new Applied()
+                : new Refused(Reason.NOT_FOUND, "node %s is not registered".formatted(name));
     }
 
     public long getAppliedIndex() {

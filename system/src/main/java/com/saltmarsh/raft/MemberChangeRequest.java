@@ -1,0 +1,10 @@
+package com.saltmarsh.raft;
+
+import com.saltmarsh.wire.Codec;
+import com.saltmarsh.wire.Codecs;
+import java.util.List;
+
+/** A change of the members, which is valid only while the leader's status has {@code term} and {@code readChangeCount}. */
+public record MemberChangeRequest(long term, long readChangeCount, List<String> added, List<String> removed) {
+    static final Codec<MemberChangeRequest> CODEC = Codecs.deriveCodec(MemberChangeRequest.class);
+}

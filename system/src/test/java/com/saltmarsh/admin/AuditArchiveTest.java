@@ -1,0 +1,147 @@
+package com.saltmarsh.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.saltmarsh.campaign.Campaign;
+import com.saltmarsh.campaign.Creative;
+import com.saltmarsh.campaign.Targeting;
+import com.saltmarsh.protocol.ledger.AdminCommand.CampaignChange;
+import com.saltmarsh.protocol.ledger.AdminCommand.PutCampaigns;
+import com.saltmarsh.protocol.ledger.AuditLog;
+import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerSnapshot;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongFunction;
+import java.util.stream.IntStream;
+import org.assertj.core.api.Assertions;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class AuditArchiveTest {
+    private static final int CAMPAIGN_COUNT = 500;
+    private static final long FIRST_BUDGET_MICROS = 1_000_000;
+
+    @TempDir
+    Path directory;
+
+    private final Ledger ledger = new Ledger(LedgerSnapshot.createEmpty());
+    private AuditArchive archive;
+
+    @BeforeEach
+    void createCampaigns() {
+        archive = createArchive("audit");
+        putCampaigns(FIRST_BUDGET_MICROS, 1000);
+    }
+
+    @Test
+    void keepsSnapshotWithinTwiceItsFirstSizeForYearOfBudgetEdits() {
+        int firstByteCount = measureSnapshot();
+        for (int day = 1; day <= 365; day++) {
+            putCampaigns(FIRST_BUDGET_MICROS + day, 1000);
+            if (day % 5 == 0) {
+                assertThat(measureSnapshot()).isLessThan(2 * firstByteCount);
+            }
+        }
+        assertThat(getLog().getLastVersion() - getLog().getArchivedCount()).isLessThan(8192);
+    }
+
+    @Test
+    void keepsLessThanOneSegmentOfEditedDefinitions() {
+        int firstByteCount = measureSnapshot();
+        for (int day = 1; day <= 20; day++) {
+            putCampaigns(FIRST_BUDGET_MICROS, 1000 + day);
+            assertThat(measureSnapshot()).isLessThan(firstByteCount + (5 << 20));
+        }
+    }
+
+    @Test
+    void readsWholeHistoryFromRestoredBackup() throws IOException {
+        editBudgets(40);
+        Path backupFile = directory.resolve("backup");
+        try (OutputStream output = Files.newOutputStream(backupFile)) {
+            new WalletBackup(1, ledger.captureSnapshot(), archive.listFiles(Long.MAX_VALUE)).write(output);
+        }
+        WalletBackup backup = WalletBackup.read(backupFile, Files.createDirectory(directory.resolve("extracted")));
+        assertThat(backup.auditFiles()).hasSizeGreaterThan(1);
+        AuditArchive restored = createArchive("restored");
+        restored.linkFiles(backup.auditFiles());
+
+        LongFunction<AuditArchive.Row> reader =
+                restored.createReader(backup.snapshot().campaigns().auditLog());
+        AuditArchive.Row row = reader.apply(getLog().getLastVersion());
+        for (int day = 40; day > 0; day--) {
+            assertThat(row.changesJson())
+                    .isEqualTo(
+                            "[{\"field\":\"budget_micros\",\"old\":%d,\"new\":%d}]",
+                            FIRST_BUDGET_MICROS + day - 1, FIRST_BUDGET_MICROS + day);
+            row = reader.apply(row.previousVersion());
+            assertThat(row.campaignIndex()).isEqualTo(CAMPAIGN_COUNT - 1);
+        }
+        assertThat(row.previousVersion()).isZero();
+    }
+
+    @Test
+    void reportsDamagedFileUntilItIsOverwritten() throws IOException {
+        editBudgets(20);
+        Path file = archive.listFiles(1).getFirst();
+        byte[] original = Files.readAllBytes(file);
+        byte[] flipped = original.clone();
+        flipped[flipped.length / 2] ^= 1;
+        for (byte[] damaged : List.of(flipped, Arrays.copyOf(original, original.length - 1), new byte[0])) {
+            Files.write(file, damaged);
+            archive.scrubFiles(Duration.ZERO);
+            assertThat(archive.getDamagedFileCount()).isOne();
+            assertThatThrownBy(() -> archive.createReader(getLog()).apply(1))
+                    .hasMessageContaining("file=audit-1 is damaged");
+
+            Files.write(file, original);
+            archive.scrubFiles(Duration.ZERO);
+            assertThat(archive.getDamagedFileCount()).isZero();
+        }
+    }
+
+    private AuditArchive createArchive(String name) {
+        return new AuditArchive(directory.resolve(name), Runnable::run, Assertions::fail);
+    }
+
+    private AuditLog getLog() {
+        return ledger.getCampaigns().getAuditLog();
+    }
+
+    private int measureSnapshot() {
+        return LedgerSnapshot.CODEC.encode(ledger.captureSnapshot()).length;
+    }
+
+    private void editBudgets(int dayCount) {
+        IntStream.rangeClosed(1, dayCount).forEach(day -> putCampaigns(FIRST_BUDGET_MICROS + day, 1000));
+    }
+
+    private void putCampaigns(long budgetMicros, long priceMicros) {
+        var creative =
+                new Creative("c", Creative.Format.BANNER, 1, 1, 0, "", "x".repeat(1000), "acme.example", List.of());
+        List<CampaignChange> changes = IntStream.range(0, CAMPAIGN_COUNT)
+                .mapToObj(index -> new Campaign(
+                        "c" + index,
+                        "acme",
+                        Campaign.Status.ACTIVE,
+                        budgetMicros,
+                        priceMicros,
+                        priceMicros,
+                        null,
+                        null,
+                        Targeting.ANY,
+                        List.of(creative)))
+                .map(campaign -> CampaignChange.of(campaign, CampaignChange.ANY_VERSION))
+                .toList();
+        ledger.applyCommand(ledger.getAppliedIndex() + 1, 1, new PutCampaigns(0, 0, changes, "test", 1));
+        archive.archiveSegments(getLog());
+    }
+}
