@@ -74,7 +74,7 @@ final class JsonLexer {
     static int skipScalar(byte[] text, int index) throws SyntaxException {
         byte first = text[index];
         if (first == '"') {
-            return skipString(text, index);
+            return skipBytes(text, index);
         }
         return Decimals.isDigit(first) || first == '-' ? skipNumber(text, index) : skipLiteral(text, index);
     }
@@ -143,7 +143,7 @@ final class JsonLexer {
         while (true) {
             if (isObject) {
                 checkFieldName(text, index);
-                index = skipColon(text, skipString(text, index));
+                index = skipColon(text, skipBytes(text, index));
             }
             index = skipWhitespace(text, skipValue(text, index, outerDepth + 1));
             if (text[index] == closingBracket) {
@@ -184,7 +184,7 @@ final class JsonLexer {
         return index;
     }
 
-    private static int skipString(byte[] text, int quoteIndex) throws SyntaxException {
+    private static int skipBytes(byte[] text, int quoteIndex) throws SyntaxException {
         int index = findSpecialByte(text, quoteIndex + 1);
         while (text[index] != '"') {
             index = findSpecialByte(text, text[index] == '\\' ? skipEscape(text, index) : skipMultibyte(text, index));

@@ -115,9 +115,11 @@ public final class WireReader {
         return new String(buffer, position - length, length, StandardCharsets.UTF_8);
     }
 
-    public void skipString() {
+    /** Skips a string or a byte array, and returns its length. */
+    public int skipBytes() {
         int length = readCount();
         position += length;
+        return length;
     }
 
     public <T> List<T> readList(Function<WireReader, T> elementReader) {
@@ -134,6 +136,11 @@ public final class WireReader {
 
     public boolean hasRemaining() {
         return position < limit;
+    }
+
+    /** Returns the backing array, in which {@link #position} is an index. */
+    public byte[] array() {
+        return buffer;
     }
 
     public int position() {

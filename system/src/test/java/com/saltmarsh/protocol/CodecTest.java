@@ -9,6 +9,7 @@ import com.saltmarsh.protocol.ledger.CommandCodec;
 import com.saltmarsh.protocol.ledger.LedgerSnapshot;
 import com.saltmarsh.protocol.message.Message;
 import com.saltmarsh.protocol.message.MessageCodec;
+import com.saltmarsh.protocol.model.ByteRange;
 import com.saltmarsh.protocol.model.LongColumn;
 import com.saltmarsh.receipt.replication.StoreMessage;
 import com.saltmarsh.wire.Codec;
@@ -72,6 +73,7 @@ class CodecTest {
                     .usingRecursiveComparison()
                     .withEqualsForType(
                             (first, second) -> listValues(first).equals(listValues(second)), LongColumn.class)
+                    .withEqualsForType(ByteRange::equals, ByteRange.class)
                     .withEqualsForType(Arrays::equals, byte[].class)
                     .withEqualsForType(Arrays::equals, long[].class)
                     .isEqualTo(format.createSample(seed));

@@ -4,8 +4,10 @@ import com.saltmarsh.protocol.ledger.Accounts;
 import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.AuditEntry;
 import com.saltmarsh.protocol.ledger.AuditLog;
+import com.saltmarsh.protocol.message.AuctionReply;
 import com.saltmarsh.protocol.message.Message.CatalogDelta;
 import com.saltmarsh.protocol.model.Amounts;
+import com.saltmarsh.protocol.model.ByteRange;
 import com.saltmarsh.protocol.model.CampaignDefinition;
 import com.saltmarsh.protocol.model.Catalog;
 import com.saltmarsh.protocol.model.CatalogEntry;
@@ -52,6 +54,13 @@ final class ValueGenerator {
         var valueClass = (Class<?>) type;
         if (valueClass.isEnum()) {
             return valueClass.getEnumConstants()[random.nextInt(valueClass.getEnumConstants().length)];
+        }
+        if (valueClass == ByteRange.class) {
+            return ByteRange.wrap((byte[]) createValue(byte[].class, seed));
+        }
+        if (valueClass == AuctionReply.class) {
+            List<Class<?>> variants = listVariants(valueClass).toList();
+            return createRecord(variants.get(random.nextInt(variants.size())), seed);
         }
         if (valueClass.isRecord()) {
             Object value = createRecord(valueClass, random.nextLong());

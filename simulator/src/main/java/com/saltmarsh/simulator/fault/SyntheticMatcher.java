@@ -7,6 +7,7 @@ import com.saltmarsh.openrtb.BidRequest;
 import com.saltmarsh.openrtb.BidRequestParser;
 import com.saltmarsh.openrtb.InvalidRequestException;
 import com.saltmarsh.protocol.bidder.Matcher;
+import com.saltmarsh.protocol.model.ByteRange;
 import com.saltmarsh.protocol.model.CampaignDefinition;
 import com.saltmarsh.protocol.model.Candidate;
 import com.saltmarsh.protocol.model.CatalogEntry;
@@ -80,11 +81,11 @@ public final class SyntheticMatcher implements Matcher {
     }
 
     @Override
-    public BidRequest parseRequest(byte[] body) throws InvalidRequestException {
-        if (body.length == 0) {
-            return new BidRequestParser().parse(body, 0, 0); // Throws.
+    public BidRequest parseRequest(ByteRange body) throws InvalidRequestException {
+        if (body.length() == 0) {
+            return new BidRequestParser().parse(body.array(), 0, 0); // Throws.
         }
-        ByteBuffer input = ByteBuffer.wrap(body);
+        ByteBuffer input = ByteBuffer.wrap(body.array(), body.offset(), body.length());
         campaignMask = input.getInt();
         pricePercent = input.getInt();
         long shape = input.getLong();

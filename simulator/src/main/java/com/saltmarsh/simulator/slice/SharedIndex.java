@@ -5,6 +5,7 @@ import com.saltmarsh.openrtb.BidRequestParser;
 import com.saltmarsh.openrtb.InvalidRequestException;
 import com.saltmarsh.protocol.bidder.IndexMatcher;
 import com.saltmarsh.protocol.bidder.Matcher;
+import com.saltmarsh.protocol.model.ByteRange;
 import com.saltmarsh.protocol.model.Candidate;
 import com.saltmarsh.protocol.model.Catalog;
 import com.saltmarsh.protocol.model.CatalogEntry;
@@ -77,8 +78,8 @@ final class SharedIndex {
         }
 
         @Override
-        public BidRequest parseRequest(byte[] body) throws InvalidRequestException {
-            BidRequest request = parsedRequests.get(body);
+        public BidRequest parseRequest(ByteRange body) throws InvalidRequestException {
+            BidRequest request = parsedRequests.get(body.array());
             return request == null ? index.parseRequest(body) : request;
         }
 

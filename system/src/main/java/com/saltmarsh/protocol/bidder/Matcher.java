@@ -2,6 +2,7 @@ package com.saltmarsh.protocol.bidder;
 
 import com.saltmarsh.openrtb.BidRequest;
 import com.saltmarsh.openrtb.InvalidRequestException;
+import com.saltmarsh.protocol.model.ByteRange;
 import com.saltmarsh.protocol.model.Candidate;
 import com.saltmarsh.protocol.model.CatalogEntry;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +16,7 @@ public interface Matcher {
     void setExhausted(int campaignIndex, boolean exhausted);
 
     /** The result is valid until the next call. */
-    BidRequest parseRequest(byte[] body) throws InvalidRequestException;
+    BidRequest parseRequest(ByteRange body) throws InvalidRequestException;
 
     /** Starts the iteration of {@link #nextCandidate} for one impression. Impressions are matched in order, from 0. */
     void startMatch(BidRequest request, int impressionIndex, long epochMillis);

@@ -29,8 +29,8 @@ final class BidderLatency {
         return Math.max(recentNanos, baselineNanos);
     }
 
-    void recordSample(long latencyNanos) {
-        recentNanos += (latencyNanos - recentNanos) / RECENT_SAMPLE_COUNT;
+    void recordSample(long latencyNanos, int requestCount) {
+        recentNanos += (latencyNanos - recentNanos) * requestCount / (RECENT_SAMPLE_COUNT - 1 + requestCount);
         if (!isSampledInTick) {
             isSampledInTick = true;
             baselineSampleCount = Math.min(baselineSampleCount + 1, BASELINE_SAMPLE_COUNT);

@@ -4,9 +4,10 @@ import com.saltmarsh.protocol.CatalogFeed;
 import com.saltmarsh.protocol.Connection;
 import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.message.Message;
-import com.saltmarsh.protocol.message.StreamMessage.AuctionRequest;
+import com.saltmarsh.protocol.message.StreamMessage.AuctionBatch;
 import com.saltmarsh.protocol.message.StreamMessage.StreamUpdate;
 import com.saltmarsh.protocol.model.Amounts;
+import com.saltmarsh.protocol.model.ByteRange;
 import com.saltmarsh.protocol.model.Offer;
 import com.saltmarsh.protocol.model.Outcome;
 import com.saltmarsh.protocol.model.Receipt;
@@ -29,12 +30,20 @@ final class BidderStream {
         ENDED
     }
 
-    private record Dispatch(PendingRequest request, long sendNanos) {}
+    private record SentBatch(List<PendingRequest> requests, long serviceNanos, long sendNanos) {}
 
-    /** An update normally precedes the next request at no cost. Without one, it waits at most this long. */
+    /** A full batch is sent at once, so that the requests that gather during a stall do not move as one convoy. */
+    private static final int MAX_BATCH_SIZE = 64;
+
+    /** A larger request is a batch of its own. */
+    private static final int MAX_BATCH_BYTES = 96 << 10;
+
+    /** An update normally travels with the next batch. Without one, it waits at most this long. */
     private static final long MAX_UPDATE_DELAY_NANOS = 2_000_000;
-    /** About what one queued request adds to the latency of the next, so that a burst is spread over bidders. */
-    private static final long SERVICE_NANOS = 10_000;
+
+    // About what a queued request adds to the latency of the next, so that others avoid a burst or a large request.
+    private static final long SERVICE_NANOS_PER_REQUEST = 2_000;
+    private static final long SERVICE_NANOS_PER_BYTE = 8;
 
     final long id;
     final BidderSlices slices = new BidderSlices();
@@ -51,9 +60,20 @@ final class BidderStream {
     long lastContactNanos;
 
     private final LeaseLog log;
-    private final ArrayDeque<Dispatch> dispatches = new ArrayDeque<>();
+    private final ArrayDeque<SentBatch> sentBatches = new ArrayDeque<>();
     private final BidderLatency latency = new BidderLatency();
     private List<Outcome> outcomes = new ArrayList<>();
+
+    // The open batch, which has not been sent.
+    private List<PendingRequest> batchRequests = new ArrayList<>();
+    private List<ByteRange> batchBodies = new ArrayList<>();
+    private int batchBytes;
+    private int batchCandidateLimit;
+
+    // The requests of all unanswered batches.
+    private int dispatchCount;
+    private long queuedServiceNanos;
+
     private int undecidedOfferCount;
     private long lastUpdateNanos;
     private int silentTickCount;
@@ -64,40 +84,69 @@ final class BidderStream {
         this.unreported = new UnreportedOffers(id, log);
     }
 
+    /** Adds a request to the open batch, and sends that if it is full. */
     void dispatchRequest(PendingRequest request, int candidateLimit, long nowNanos) {
-        if (hasChanges()) {
-            sendUpdate(nowNanos);
+        if (batchBytes + request.body.length > MAX_BATCH_BYTES) {
+            sendBatch(nowNanos);
         }
         request.dispatchCount++;
         request.awaitedReplyCount++;
         request.streamId = id;
-        dispatches.add(new Dispatch(request, nowNanos));
-        send(new AuctionRequest(candidateLimit, request.body));
+        dispatchCount++;
+        batchRequests.add(request);
+        batchBodies.add(ByteRange.wrap(request.body));
+        batchBytes += request.body.length;
+        batchCandidateLimit = candidateLimit;
+        if (batchRequests.size() == MAX_BATCH_SIZE || batchBytes >= MAX_BATCH_BYTES) {
+            sendBatch(nowNanos);
+        }
+    }
+
+    boolean hasOpenBatch() {
+        return !batchRequests.isEmpty();
+    }
+
+    /** Sends the open batch, if there is one. */
+    void sendBatch(long nowNanos) {
+        if (!hasOpenBatch()) {
+            return;
+        }
+        long serviceNanos = batchRequests.size() * SERVICE_NANOS_PER_REQUEST + batchBytes * SERVICE_NANOS_PER_BYTE;
+        sentBatches.add(new SentBatch(batchRequests, serviceNanos, nowNanos));
+        queuedServiceNanos += serviceNanos;
+        if (connection != null) {
+            connection.send(new AuctionBatch(takeUpdate(nowNanos), batchCandidateLimit, batchBodies));
+            connection.flush();
+        }
+        batchRequests = new ArrayList<>(batchRequests.size());
+        batchBodies = new ArrayList<>(batchBodies.size());
+        batchBytes = 0;
     }
 
     int getDispatchCount() {
-        return dispatches.size();
+        return dispatchCount;
     }
 
     boolean hasDispatches() {
-        return !dispatches.isEmpty();
+        return dispatchCount > 0;
     }
 
-    /** Removes the oldest request that the bidder has not answered. */
-    PendingRequest takeDispatch(long nowNanos) {
-        Dispatch dispatch = dispatches.remove();
-        latency.recordSample(nowNanos - dispatch.sendNanos());
+    /** Removes the oldest batch that the bidder has not answered, and returns its requests. */
+    List<PendingRequest> takeBatch(long nowNanos) {
+        SentBatch batch = sentBatches.remove();
+        latency.recordSample(nowNanos - batch.sendNanos(), batch.requests().size());
         silentTickCount = 0;
-        dispatch.request().awaitedReplyCount--;
-        return dispatch.request();
+        dispatchCount -= batch.requests().size();
+        queuedServiceNanos -= batch.serviceNanos();
+        return batch.requests();
     }
 
     long getBacklogNanos(long nowNanos) {
-        return dispatches.isEmpty() ? 0 : nowNanos - dispatches.getFirst().sendNanos();
+        return sentBatches.isEmpty() ? 0 : nowNanos - sentBatches.getFirst().sendNanos();
     }
 
     long estimateLatencyNanos(long nowNanos) {
-        return Math.max(latency.getEstimateNanos(), getBacklogNanos(nowNanos)) + dispatches.size() * SERVICE_NANOS;
+        return Math.max(latency.getEstimateNanos(), getBacklogNanos(nowNanos)) + queuedServiceNanos;
     }
 
     /** Returns how long the bidder has owed a reply and sent none. A pause of the gateway counts as one tick. */
@@ -135,11 +184,12 @@ final class BidderStream {
     }
 
     boolean isIdle() {
-        return dispatches.isEmpty() && undecidedOfferCount == 0;
+        return !hasDispatches() && undecidedOfferCount == 0;
     }
 
     /** Returns the delay until the next update is due. */
     long sendUpdateIfDue(long nowNanos) {
+        sendBatch(nowNanos);
         long delayNanos =
                 lastUpdateNanos - nowNanos + (hasChanges() ? MAX_UPDATE_DELAY_NANOS : Timeouts.HEARTBEAT_NANOS);
         if (delayNanos > 0) {
@@ -150,16 +200,21 @@ final class BidderStream {
     }
 
     void sendUpdate(long nowNanos) {
-        send(new StreamUpdate(
+        send(takeUpdate(nowNanos));
+    }
+
+    private StreamUpdate takeUpdate(long nowNanos) {
+        var update = new StreamUpdate(
                 outcomes,
                 slices.sliceChanges,
                 slices.exhaustionChanges,
                 unreported.advanceReleasedSequence(),
-                log.getSyncedPosition()));
-        outcomes = new ArrayList<>();
+                log.getSyncedPosition());
+        outcomes = new ArrayList<>(outcomes.size());
         slices.sliceChanges = new Amounts();
         slices.exhaustionChanges = new Amounts();
         lastUpdateNanos = nowNanos;
+        return update;
     }
 
     void send(Message message) {

@@ -15,6 +15,9 @@ final class RequestHedger {
     /** One request in this many is also sent to an idle bidder, which measures its latency without risking a bid. */
     private static final int PROBE_INTERVAL = 128;
 
+    /** A larger request is itself the likely cause of its delay, and would occupy the second bidder too. */
+    private static final int MAX_HEDGED_BYTES = 32 << 10;
+
     private final StreamRouter router;
     private final IntSupplier candidateLimit;
     private final long minWaitNanos;
@@ -31,6 +34,9 @@ final class RequestHedger {
     }
 
     void addRequest(PendingRequest request) {
+        if (request.body.length > MAX_HEDGED_BYTES) {
+            return;
+        }
         requests.add(request);
         if (++requestCount % PROBE_INTERVAL == 0) {
             probeRequest = request;

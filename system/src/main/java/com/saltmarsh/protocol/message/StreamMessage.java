@@ -1,8 +1,7 @@
 package com.saltmarsh.protocol.message;
 
 import com.saltmarsh.protocol.model.Amounts;
-import com.saltmarsh.protocol.model.NoBidReason;
-import com.saltmarsh.protocol.model.Offer;
+import com.saltmarsh.protocol.model.ByteRange;
 import com.saltmarsh.protocol.model.Outcome;
 import com.saltmarsh.wire.WireReader;
 import com.saltmarsh.wire.WireWriter;
@@ -15,53 +14,44 @@ public sealed interface StreamMessage extends Message {
     record StreamHello(long leaseId, long streamId) implements StreamMessage {}
 
     /**
-     * Gateway to bidder: an unparsed request. The bidder answers each one, in order, with an {@link AuctionReply}.
+     * Gateway to bidder: unparsed requests. The bidder applies {@code update}, and answers with one {@link ReplyBatch}.
      *
      * @param candidateLimit the most candidates that an unfunded offer may list
+     * @param bodies valid only while the message is being handled, because they are ranges of the received frame
      */
-    record AuctionRequest(int candidateLimit, byte[] body) implements StreamMessage, Writable {
+    record AuctionBatch(StreamUpdate update, int candidateLimit, List<ByteRange> bodies)
+            implements StreamMessage, Writable {
         @Override
         public void write(WireWriter output) {
+            update.write(output);
             output.writeInt(candidateLimit);
-            output.writeBytes(body);
+            output.writeList(bodies, ByteRange::write);
         }
 
-        public static AuctionRequest read(WireReader input) {
-            return new AuctionRequest(input.readInt(), input.readBytes());
+        public static AuctionBatch read(WireReader input) {
+            return new AuctionBatch(StreamUpdate.read(input), input.readInt(), input.readList(ByteRange::read));
         }
     }
 
-    /** A bidder's answer to the oldest unanswered {@link AuctionRequest}. */
-    sealed interface AuctionReply extends StreamMessage {}
-
     /**
-     * One offer for each impression that matched.
+     * The bidder's replies to the requests of the oldest unanswered {@link AuctionBatch}, in order.
      *
      * @param decidedSequence the bidder has the outcome of every offer below it
      */
-    record Offers(String requestId, int tmaxMillis, List<Offer> offers, long decidedSequence)
-            implements AuctionReply, Writable {
+    record ReplyBatch(long decidedSequence, List<AuctionReply> replies) implements StreamMessage, Writable {
         @Override
         public void write(WireWriter output) {
-            output.writeString(requestId);
-            output.writeInt(tmaxMillis);
-            output.writeList(offers, Offer::write);
             output.writeLong(decidedSequence);
+            output.writeList(replies, AuctionReply::write);
         }
 
-        public static Offers read(WireReader input) {
-            return new Offers(input.readString(), input.readInt(), input.readList(Offer::read), input.readLong());
+        public static ReplyBatch read(WireReader input) {
+            return new ReplyBatch(input.readLong(), input.readList(AuctionReply::read));
         }
     }
 
-    /** No impression has a candidate. */
-    record NoOffer(NoBidReason reason) implements AuctionReply {}
-
-    /** The request is malformed. */
-    record Rejection(String error) implements AuctionReply {}
-
     /**
-     * Gateway to bidder, also as its heartbeat.
+     * Gateway to bidder, in each {@link AuctionBatch}. A bidder without requests gets it alone, also as a heartbeat.
      *
      * @param sliceChanges added to the bidder's slices; negative for a recall
      * @param exhaustionChanges 1 for a campaign that became exhausted, 0 for one that has money again
@@ -98,7 +88,7 @@ public sealed interface StreamMessage extends Message {
     record StreamReady() implements StreamMessage {}
 
     /**
-     * The bidder's heartbeat.
+     * The bidder's heartbeat while it sends no {@link ReplyBatch}.
      *
      * @param leaving asks the gateway to finish the requests in flight and end the stream
      */

@@ -67,8 +67,8 @@ public record Receipt(
         if (needsIds.test(receipt)) {
             return receipt.withIds(input.readString(), input.readString());
         }
-        input.skipString();
-        input.skipString();
+        input.skipBytes();
+        input.skipBytes();
         return receipt;
     }
 

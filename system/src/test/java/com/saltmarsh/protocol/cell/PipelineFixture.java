@@ -1,8 +1,9 @@
 package com.saltmarsh.protocol.cell;
 
+import com.saltmarsh.protocol.message.AuctionReply.Offers;
 import com.saltmarsh.protocol.message.CellMessage.CellPhase;
 import com.saltmarsh.protocol.message.CellMessage.ReportReply;
-import com.saltmarsh.protocol.message.StreamMessage.Offers;
+import com.saltmarsh.protocol.message.StreamMessage.ReplyBatch;
 import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.LeaseState;
 import com.saltmarsh.protocol.model.NoBidReason;
@@ -53,7 +54,9 @@ abstract class PipelineFixture extends CellFixture implements Caller {
 
     void receiveOffer() {
         pipeline.onRequest(new byte[0], clock.getNanos(), this);
-        pipeline.onReply(stream, new Offers("request", tmaxMillis, List.of(createOffer()), 0));
+        stream.sendBatch(clock.getNanos());
+        pipeline.onReplies(
+                stream, new ReplyBatch(0, List.of(new Offers("request", tmaxMillis, List.of(createOffer())))));
     }
 
     void finishSync() {

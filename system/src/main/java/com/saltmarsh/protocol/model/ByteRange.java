@@ -1,0 +1,42 @@
+package com.saltmarsh.protocol.model;
+
+import com.saltmarsh.wire.WireReader;
+import com.saltmarsh.wire.WireWriter;
+import com.saltmarsh.wire.Writable;
+import java.util.Arrays;
+
+/** A part of an array, compared by content. One that was read shares the array of its {@link WireReader}. */
+@SuppressWarnings("ArrayRecordComponent") // equals and hashCode compare the content.
+public record ByteRange(byte[] array, int offset, int length) implements Writable {
+    public static ByteRange wrap(byte[] array) {
+        return new ByteRange(array, 0, array.length);
+    }
+
+    @Override
+    public void write(WireWriter output) {
+        output.writeInt(length);
+        output.writeRaw(array, offset, length);
+    }
+
+    public static ByteRange read(WireReader input) {
+        int length = input.skipBytes();
+        return new ByteRange(input.array(), input.position() - length, length);
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof ByteRange range
+                && Arrays.equals(
+                        array, offset, offset + length, range.array, range.offset, range.offset + range.length);
+    }
+
+    @Override
+    public int hashCode() {
+        return Arrays.hashCode(Arrays.copyOfRange(array, offset, offset + length));
+    }
+
+    @Override
+    public String toString() {
+        return "ByteRange[length=" + length + "]";
+    }
+}
