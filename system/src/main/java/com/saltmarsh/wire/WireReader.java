@@ -116,7 +116,7 @@ public final class WireReader {
     }
 
     /** Skips a string or a byte array, and returns its length. */
-    public int skipBytes() {
+    public int skipString() {
         int length = readCount();
         position += length;
         return length;

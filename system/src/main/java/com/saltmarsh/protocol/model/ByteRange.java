@@ -19,7 +19,7 @@ public record ByteRange(byte[] array, int offset, int length) implements Writabl
     }
 
     public static ByteRange read(WireReader input) {
-        int length = input.skipBytes();
+        int length = input.skipString();
         return new ByteRange(input.array(), input.position() - length, length);
     }
 

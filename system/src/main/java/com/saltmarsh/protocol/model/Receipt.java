@@ -67,8 +67,8 @@ public record Receipt(
         if (needsIds.test(receipt)) {
             return receipt.withIds(input.readString(), input.readString());
         }
-        input.skipBytes();
-        input.skipBytes();
+        input.skipString();
+        input.skipString();
         return receipt;
     }
 
