@@ -3,6 +3,7 @@ package com.saltmarsh.benchmarks.micro;
 import com.saltmarsh.openrtb.BidRequest;
 import com.saltmarsh.openrtb.InvalidRequestException;
 import com.saltmarsh.protocol.bidder.IndexMatcher;
+import com.saltmarsh.protocol.model.ByteRange;
 import com.saltmarsh.protocol.model.CampaignDefinition;
 import com.saltmarsh.protocol.model.Candidate;
 import com.saltmarsh.protocol.model.CatalogEntry;
@@ -121,7 +122,7 @@ public class MatchBenchmark {
     }
 
     private BidRequest parseNextRequest() throws InvalidRequestException {
-        return matcher.parseRequest(bodies[advancePosition(REQUEST_COUNT)]);
+        return matcher.parseRequest(ByteRange.wrap(bodies[advancePosition(REQUEST_COUNT)]));
     }
 
     private long sumPrices(BidRequest request, int maxCandidateCount, long epochMillis) {
