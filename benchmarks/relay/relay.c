@@ -1,33 +1,43 @@
 // The latency floor of a deployment: the network hops and the fdatasync of a bid, with no parsing, TLS or deadline.
 //
-//   cc -O2 -Wall -Wextra -Werror -o relay relay.c
+//   cc -O2 -pthread -Wall -Wextra -Werror -o relay relay.c
 //   relay echo LISTEN_HOST PORT
 //   relay gateway LISTEN_HOST PORT LOG_FILE ECHO_PORT ECHO_HOST...
 //
-// The gateway sends each HTTP request to the next echo process, syncs a 64-byte receipt for each reply, and answers with
-// a no-bid of the size of a bid. It is a benchmark tool for trusted load generators, not a server.
+// The gateway sends its HTTP requests to the fastest echo process, in at most one batch per 0.5 ms. A second thread syncs
+// a 64-byte receipt for each reply, and answers with a no-bid of the size of a bid. It is a benchmark tool for trusted load
+// generators, not a server.
 #define _GNU_SOURCE
 #include <err.h>
 #include <fcntl.h>
 #include <netdb.h>
 #include <netinet/tcp.h>
+#include <pthread.h>
 #include <stdbool.h>
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/epoll.h>
+#include <sys/timerfd.h>
+#include <time.h>
 #include <unistd.h>
 
 enum { MAX_SOCKETS = 65536, MAX_EVENTS = 256, BUFFER_BYTES = 65536, RECEIPT_BYTES = 64, LOG_BYTES = 64 << 20 };
+// One batch in PROBE_PERIOD goes to the next echo process in turn, so that a recovered one is noticed.
+enum { BATCH_INTERVAL_NANOS = 500000, PROBE_PERIOD = 64, LATENCY_SAMPLE_COUNT = 16 };
 
 typedef struct {
     int32_t caller_socket;
     uint32_t payload_bytes;
+    int64_t sent_nanos;
 } FrameHeader;
 
 typedef struct {
     bool is_framed;
+    int unanswered_count;
+    int64_t progress_nanos;
+    int64_t latency_nanos;
     size_t input_bytes;
     size_t output_bytes;
     char input[BUFFER_BYTES + 1];
@@ -38,9 +48,15 @@ static const char zeros[MAX_SOCKETS * RECEIPT_BYTES];
 static Connection *connections[MAX_SOCKETS];
 static int echo_sockets[MAX_EVENTS];
 static int echo_count;
+static int batch_socket = -1;
+static int64_t batch_due_nanos;
+static int64_t now_nanos;
+static int epoll_descriptor;
+
+static pthread_mutex_t unsynced_mutex = PTHREAD_MUTEX_INITIALIZER;
+static pthread_cond_t unsynced_condition = PTHREAD_COND_INITIALIZER;
 static int unsynced_callers[MAX_SOCKETS];
 static size_t unsynced_count;
-static int epoll_descriptor;
 
 static void watch_socket(int socket) {
     struct epoll_event event = {.events = EPOLLIN, .data.fd = socket};
@@ -91,6 +107,38 @@ static void queue_frame(int socket, FrameHeader header, const char *payload) {
     connection->output_bytes += sizeof header + header.payload_bytes;
 }
 
+// The smoothed latency, plus the time for which the process has had requests and answered none.
+static int64_t compute_cost(int socket) {
+    const Connection *echo = connections[socket];
+    if (echo == NULL) {
+        return INT64_MAX;
+    }
+    return echo->latency_nanos + (echo->unanswered_count > 0 ? now_nanos - echo->progress_nanos : 0);
+}
+
+static int select_echo_socket(void) {
+    static unsigned batch_count;
+    int selected = echo_sockets[++batch_count / PROBE_PERIOD % echo_count];
+    if (batch_count % PROBE_PERIOD == 0 && connections[selected] != NULL && connections[selected]->unanswered_count == 0) {
+        return selected;
+    }
+    for (int index = 0; index < echo_count; index++) {
+        selected = compute_cost(echo_sockets[index]) < compute_cost(selected) ? echo_sockets[index] : selected;
+    }
+    return selected;
+}
+
+static void record_reply(Connection *echo, FrameHeader header) {
+    echo->unanswered_count--;
+    echo->progress_nanos = now_nanos;
+    echo->latency_nanos += (now_nanos - header.sent_nanos - echo->latency_nanos) / LATENCY_SAMPLE_COUNT;
+    pthread_mutex_lock(&unsynced_mutex);
+    if (unsynced_count < MAX_SOCKETS) {
+        unsynced_callers[unsynced_count++] = header.caller_socket;
+    }
+    pthread_mutex_unlock(&unsynced_mutex);
+}
+
 // Both consume functions return the size of the first message, or 0 if it is incomplete.
 static size_t consume_frame(int socket, const char *bytes, size_t byte_count) {
     FrameHeader header;
@@ -102,15 +150,14 @@ static size_t consume_frame(int socket, const char *bytes, size_t byte_count) {
         return 0;
     }
     if (echo_count == 0) {
-        queue_frame(socket, (FrameHeader){header.caller_socket, RECEIPT_BYTES}, zeros);
-    } else if (unsynced_count < MAX_SOCKETS) {
-        unsynced_callers[unsynced_count++] = header.caller_socket;
+        queue_frame(socket, (FrameHeader){header.caller_socket, RECEIPT_BYTES, header.sent_nanos}, zeros);
+    } else {
+        record_reply(connections[socket], header);
     }
     return sizeof header + header.payload_bytes;
 }
 
 static size_t consume_request(int socket, const char *bytes, size_t byte_count) {
-    static unsigned request_count;
     const char *header_end = strstr(bytes, "\r\n\r\n");
     if (header_end == NULL) {
         return 0;
@@ -120,7 +167,11 @@ static size_t consume_request(int socket, const char *bytes, size_t byte_count) 
     if (byte_count < request_bytes) {
         return 0;
     }
-    queue_frame(echo_sockets[request_count++ % echo_count], (FrameHeader){socket, request_bytes}, bytes);
+    batch_socket = batch_socket < 0 ? select_echo_socket() : batch_socket;
+    queue_frame(batch_socket, (FrameHeader){socket, request_bytes, now_nanos}, bytes);
+    if (connections[batch_socket]->unanswered_count++ == 0) {
+        connections[batch_socket]->progress_nanos = now_nanos;
+    }
     return request_bytes;
 }
 
@@ -143,12 +194,26 @@ static void read_connection(int socket) {
     } while (consumed_bytes > 0);
     connection->input_bytes = end - next;
     memmove(connection->input, next, connection->input_bytes);
-    flush_output(socket);
+    if (echo_count == 0) {
+        flush_output(socket);
+    } else if (connection->is_framed) {
+        pthread_cond_signal(&unsynced_condition);
+    }
 }
 
-static void sync_and_respond(int log_descriptor) {
+static void send_batch_if_due(int timer_descriptor) {
+    if (batch_socket < 0 || now_nanos < batch_due_nanos) {
+        return;
+    }
+    flush_output(batch_socket);
+    batch_socket = -1;
+    batch_due_nanos = now_nanos + BATCH_INTERVAL_NANOS;
+    timerfd_settime(timer_descriptor, 0, &(struct itimerspec){.it_value.tv_nsec = BATCH_INTERVAL_NANOS}, NULL);
+}
+
+static void sync_and_respond(int log_descriptor, const int *callers, size_t caller_count) {
     static off_t log_offset;
-    size_t receipt_bytes = unsynced_count * RECEIPT_BYTES;
+    size_t receipt_bytes = caller_count * RECEIPT_BYTES;
     log_offset = log_offset + receipt_bytes > LOG_BYTES ? 0 : log_offset;
     if (pwrite(log_descriptor, zeros, receipt_bytes, log_offset) < 0 || fdatasync(log_descriptor) != 0) {
         err(1, "cannot sync the log");
@@ -156,10 +221,25 @@ static void sync_and_respond(int log_descriptor) {
     log_offset += receipt_bytes;
     char response[1024];
     int response_bytes = sprintf(response, "HTTP/1.1 204 No Content\r\nX-No-Bid-Reason: no-match\r\nX-Padding: %0500d\r\n\r\n", 0);
-    for (size_t index = 0; index < unsynced_count; index++) {
-        send(unsynced_callers[index], response, response_bytes, MSG_NOSIGNAL);
+    for (size_t index = 0; index < caller_count; index++) {
+        send(callers[index], response, response_bytes, MSG_NOSIGNAL);
     }
-    unsynced_count = 0;
+}
+
+static void *run_sync_thread(void *log_descriptor) {
+    static int callers[MAX_SOCKETS];
+    while (true) {
+        pthread_mutex_lock(&unsynced_mutex);
+        while (unsynced_count == 0) {
+            pthread_cond_wait(&unsynced_condition, &unsynced_mutex);
+        }
+        size_t caller_count = unsynced_count;
+        memcpy(callers, unsynced_callers, caller_count * sizeof(int));
+        unsynced_count = 0;
+        pthread_mutex_unlock(&unsynced_mutex);
+        sync_and_respond(*(int *)log_descriptor, callers, caller_count);
+    }
+    return NULL;
 }
 
 // The file is written in full first, so that a sync writes no metadata.
@@ -181,6 +261,10 @@ int main(int argument_count, char **arguments) {
     }
     epoll_descriptor = epoll_create1(0);
     int log_descriptor = is_echo ? -1 : create_log(arguments[4]);
+    pthread_t sync_thread;
+    pthread_create(&sync_thread, NULL, run_sync_thread, &log_descriptor);
+    int timer_descriptor = timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK);
+    watch_socket(timer_descriptor);
     for (int index = 6; index < argument_count; index++) {
         echo_sockets[echo_count] = open_socket(arguments[index], arguments[5], false);
         add_connection(echo_sockets[echo_count++], true);
@@ -190,18 +274,19 @@ int main(int argument_count, char **arguments) {
     while (true) {
         struct epoll_event events[MAX_EVENTS];
         int event_count = epoll_wait(epoll_descriptor, events, MAX_EVENTS, -1);
+        struct timespec now;
+        clock_gettime(CLOCK_MONOTONIC, &now);
+        now_nanos = now.tv_sec * INT64_C(1000000000) + now.tv_nsec;
         for (int index = 0; index < event_count; index++) {
             if (events[index].data.fd == listener) {
                 add_connection(accept(listener, NULL, NULL), is_echo);
+            } else if (events[index].data.fd == timer_descriptor) {
+                // Disarming clears the expiration.
+                timerfd_settime(timer_descriptor, 0, &(struct itimerspec){0}, NULL);
             } else {
                 read_connection(events[index].data.fd);
             }
         }
-        for (int index = 0; index < echo_count; index++) {
-            flush_output(echo_sockets[index]);
-        }
-        if (unsynced_count > 0) {
-            sync_and_respond(log_descriptor);
-        }
+        send_batch_if_due(timer_descriptor);
     }
 }
