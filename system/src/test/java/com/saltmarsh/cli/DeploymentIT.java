@@ -100,6 +100,29 @@ class DeploymentIT {
     }
 
     @Test
+    void loadBalancerReachesGatewayOverHttps() throws IOException {
+        Path keyPair = Files.writeString(
+                directory.resolve("haproxy.pem"),
+                Files.readString(directory.resolve("https.pem"))
+                        + Files.readString(directory.resolve("https-key.pem")));
+        int port = LocalCluster.findFreeBasePort();
+        try (var _ = Haproxy.start(
+                directory,
+                Map.of(
+                        "bind :7443",
+                        "bind 127.0.0.1:" + port,
+                        "/etc/haproxy/saltmarsh.pem",
+                        keyPair.toString(),
+                        "/etc/saltmarsh",
+                        directory.toString(),
+                        "g[12].example.net:7410",
+                        "127.0.0.1:" + portsByRole.get("gateway")))) {
+            waitUntil(() ->
+                    getStatus(HttpRequest.newBuilder(URI.create("https://127.0.0.1:" + port + "/readyz"))) == 200);
+        }
+    }
+
+    @Test
     void showsReplicasThroughRaftPortWithoutToken() throws IOException {
         assertThat(runCommand("wallet status --token-file=absent").expectSuccess())
                 .contains("leader");
