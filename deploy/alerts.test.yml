@@ -202,15 +202,27 @@ tests:
 
   - interval: 1m
     input_series:
-      - series: saltmarsh_wallet_damaged_audit_files{instance="a"}
+      - series: saltmarsh_wallet_damaged_history_files{instance="a"}
         values: 0x20 1x20
     alert_rule_test:
-      - {alertname: SaltmarshAuditFileDamaged, eval_time: 20m, exp_alerts: []}
-      - alertname: SaltmarshAuditFileDamaged
+      - {alertname: SaltmarshHistoryFileDamaged, eval_time: 20m, exp_alerts: []}
+      - alertname: SaltmarshHistoryFileDamaged
         eval_time: 34m
         exp_alerts:
           - exp_labels: {instance: a, severity: warning}
-            exp_annotations: {summary: A file of the audit archive is damaged}
+            exp_annotations: {summary: A file of the audit log or daily spend is damaged}
+
+  - interval: 1m
+    input_series:
+      - series: saltmarsh_wallet_rollup_failure_seconds{instance="a"}
+        values: 0x20 60+60x20
+    alert_rule_test:
+      - {alertname: SaltmarshDailySpendStalled, eval_time: 25m, exp_alerts: []}
+      - alertname: SaltmarshDailySpendStalled
+        eval_time: 34m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: The daily spend has not advanced for 10 minutes}
 
   - interval: 1m
     input_series:

@@ -130,15 +130,20 @@ groups:
         labels: {severity: critical}
         annotations: {summary: Receipts have no reachable copy}
 
+      - alert: SaltmarshDailySpendStalled
+        expr: saltmarsh_wallet_rollup_failure_seconds > 600
+        labels: {severity: warning}
+        annotations: {summary: The daily spend has not advanced for 10 minutes}
+
       - alert: SaltmarshReceiptSegmentDamaged
         expr: time() - (saltmarsh_receipt_last_damage_timestamp_seconds > 0) < 24 * 3600
         labels: {severity: warning}
         annotations: {summary: A receipt segment was found damaged}
 
-      - alert: SaltmarshAuditFileDamaged
-        expr: saltmarsh_wallet_damaged_audit_files > 0
+      - alert: SaltmarshHistoryFileDamaged
+        expr: saltmarsh_wallet_damaged_history_files > 0
         labels: {severity: warning}
-        annotations: {summary: A file of the audit archive is damaged}
+        annotations: {summary: A file of the audit log or daily spend is damaged}
 
       - alert: SaltmarshDiskFullWithinDay
         expr: predict_linear(saltmarsh_receipt_disk_free_bytes[1h], 24 * 3600) < 0

@@ -60,6 +60,16 @@ paths:
                 required: [campaigns]
                 properties:
                   campaigns: {type: array, items: {$ref: "#/components/schemas/Campaign"}}
+                  delivery:
+                    type: object
+                    description: For each campaign of the page, by id
+                    additionalProperties:
+                      type: object
+                      required: [state, spent_micros]
+                      properties:
+                        state: {enum: [active, not_started, exhausted, paused, ended]}
+                        spent_micros: {type: integer}
+                        spend_micros_per_second: {type: integer, description: Over the last 10 s. Absent just after a start.}
                   next_page_token: {type: string}
         default: {$ref: "#/components/responses/Problem"}
   /v1/campaigns/{id}:
@@ -377,6 +387,27 @@ paths:
           content:
             application/x-ndjson:
               schema: {$ref: "#/components/schemas/Receipt"}
+            text/csv:
+              schema: {type: string}
+        "410": {$ref: "#/components/responses/Problem"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/spend/daily:
+    get:
+      operationId: listDailySpend
+      tags: [receipts]
+      summary: Stream each campaign's bids and spend per UTC day, including pruned days
+      parameters:
+        - {name: from, in: query, required: true, schema: {type: string, format: date}, description: The first day to include}
+        - {name: to, in: query, required: true, schema: {type: string, format: date}, description: The first day to exclude}
+        - $ref: "#/components/parameters/AdvertiserId"
+        - {name: format, in: query, schema: {enum: [ndjson, csv], default: ndjson}}
+        - $ref: "#/components/parameters/AllowIncomplete"
+      responses:
+        "200":
+          description: One line per day and campaign with spend, ordered by day and then by the campaigns' creation
+          content:
+            application/x-ndjson:
+              schema: {$ref: "#/components/schemas/DailyRow"}
             text/csv:
               schema: {type: string}
         "410": {$ref: "#/components/responses/Problem"}
@@ -813,6 +844,16 @@ components:
         price_micros: {type: integer}
         time: {type: string, format: date-time}
         status: {enum: [confirmed, presumed, adjustment], description: An adjustment changes presumed spend and is no bid}
+    DailyRow:
+      type: object
+      required: [date, advertiser_id, campaign_id, bid_count, confirmed_micros, presumed_micros]
+      properties:
+        date: {type: string, format: date}
+        advertiser_id: {type: string, description: The campaign's present advertiser}
+        campaign_id: {type: string}
+        bid_count: {type: integer, description: The confirmed bids}
+        confirmed_micros: {type: integer}
+        presumed_micros: {type: integer, description: "Presumed receipts plus adjustments, so it can be negative"}
     Reconciliation:
       type: object
       required: [reconciled, spent_micros, receipt_micros, pruned_micros, mismatches, missing_extents]

@@ -7,11 +7,14 @@ import com.saltmarsh.admin.format.CampaignBatch;
 import com.saltmarsh.http.Router;
 import com.saltmarsh.protocol.Clock;
 import com.saltmarsh.protocol.Timeouts;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 
 /** The HTTP API of campaigns, spend and cluster state, which every wallet replica serves. */
 public final class AdminApi {
     private static final int MAX_CAMPAIGN_BYTES = 4 << 20;
 
+    private final DeliveryMonitor delivery;
     private final CampaignEndpoints campaigns;
     private final ImportEndpoints imports;
     private final AuditEndpoints audit;
@@ -22,12 +25,25 @@ public final class AdminApi {
     public AdminApi(WalletAccess wallet, Clock clock, Timeouts timeouts) {
         var ledgerClient = new LedgerClient(wallet);
         var campaignWriter = new CampaignWriter(ledgerClient, clock);
-        campaigns = new CampaignEndpoints(ledgerClient, campaignWriter);
+        delivery = new DeliveryMonitor(ledgerClient, clock);
+        campaigns = new CampaignEndpoints(ledgerClient, campaignWriter, delivery);
         imports = new ImportEndpoints(ledgerClient, campaignWriter);
         audit = new AuditEndpoints(ledgerClient);
         spend = new SpendEndpoints(wallet, clock);
         explain = new ExplainEndpoint(wallet, clock);
         cluster = new ClusterEndpoints(wallet, timeouts);
+    }
+
+    /** Starts the samples from which the campaign list computes spend rates. */
+    public void startSamplingSpend() {
+        var _ = Executors.newSingleThreadScheduledExecutor(
+                        Thread.ofPlatform().name("spend-sampler").daemon().factory())
+                .scheduleWithFixedDelay(
+                        this::sampleSpend, 0, DeliveryMonitor.SAMPLE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    void sampleSpend() {
+        delivery.takeSample();
     }
 
     public void addRoutes(Router router) {

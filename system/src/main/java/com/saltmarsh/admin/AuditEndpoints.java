@@ -27,7 +27,7 @@ final class AuditEndpoints {
         CampaignTable campaigns = ledgerClient.copyLedger().getCampaigns();
         AuditLog auditLog = campaigns.getAuditLog();
         LongFunction<AuditArchive.Row> rowReader =
-                ledgerClient.getAuditArchive().createReader(auditLog);
+                ledgerClient.getHistory().getAuditArchive().createReader(auditLog);
         long latestVersion = campaignId == null
                 ? auditLog.getLastVersion()
                 : campaigns.getAccounts().get(campaignIndex, Field.VERSION);

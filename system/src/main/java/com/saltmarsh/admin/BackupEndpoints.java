@@ -12,7 +12,6 @@ import com.saltmarsh.protocol.ledger.LedgerSnapshot;
 import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.receipt.finance.RestorePlanner;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
@@ -35,12 +34,7 @@ final class BackupEndpoints {
     void getBackup(HttpExchange exchange) throws IOException {
         long timeMillis = clock.getEpochMillis();
         LedgerSnapshot snapshot = ledgerClient.readLedger(Ledger::captureSnapshot);
-        AuditArchive archive = ledgerClient.getAuditArchive();
-        List<Path> auditFiles =
-                archive.listFiles(snapshot.campaigns().auditLog().getArchivedCount());
-        // The backup's own checksum would hide damage that it copied.
-        auditFiles.forEach(archive::readRows);
-        new WalletBackup(timeMillis, snapshot, auditFiles)
+        new WalletBackup(timeMillis, snapshot, ledgerClient.getHistory().listBackupFiles(snapshot))
                 .write(exchange.openResponseStream(200, "application/octet-stream"));
     }
 

@@ -31,8 +31,10 @@ final class CampaignEndpoints {
 
     private final LedgerClient ledgerClient;
     private final CampaignWriter writer;
+    private final DeliveryMonitor delivery;
 
-    CampaignEndpoints(LedgerClient ledgerClient, CampaignWriter writer) {
+    CampaignEndpoints(LedgerClient ledgerClient, CampaignWriter writer, DeliveryMonitor delivery) {
+        this.delivery = delivery;
         this.ledgerClient = ledgerClient;
         this.writer = writer;
     }
@@ -51,6 +53,8 @@ final class CampaignEndpoints {
         CampaignTable campaigns = ledgerClient.copyLedger().getCampaigns();
         ObjectNode body = JsonNodeFactory.instance.objectNode();
         ArrayNode page = body.putArray("campaigns");
+        ObjectNode deliveries = body.putObject("delivery");
+        var describer = delivery.createDescriber(campaigns.getAccounts());
         for (int index = Exchanges.getPageToken(exchange, 0, campaigns.size()); index < campaigns.size(); index++) {
             Campaign campaign = campaigns.getCampaign(index);
             if (filter.test(campaign)) {
@@ -59,6 +63,7 @@ final class CampaignEndpoints {
                     break;
                 }
                 page.add(CampaignJson.toTree(campaign));
+                deliveries.set(campaign.id(), describer.apply(campaign, index));
             }
         }
         Exchanges.sendJson(exchange, 200, body);

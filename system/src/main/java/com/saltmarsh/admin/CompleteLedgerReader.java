@@ -15,6 +15,7 @@ final class CompleteLedgerReader {
     private static final int MAX_BATCH_TEXT_LENGTH = 256 << 10;
     private static final int RECEIPT_LENGTH_WITHOUT_IDS = 32;
 
+    private final LateReceiptFinder lateReceiptFinder = new LateReceiptFinder();
     private final LedgerClient ledgerClient;
 
     CompleteLedgerReader(LedgerClient ledgerClient) {
@@ -27,7 +28,7 @@ final class CompleteLedgerReader {
             throw new HttpProblem(
                     409, "the ledger lacks the bids since its backup; run `saltmarsh wallet finish-restore`");
         }
-        List<RecoveredReceipt> lateReceipts = LateReceiptFinder.findReceipts(ledger, context);
+        List<RecoveredReceipt> lateReceipts = lateReceiptFinder.findReceipts(ledger, context);
         if (lateReceipts.isEmpty()) {
             return ledger;
         }

@@ -59,8 +59,8 @@ public final class LedgerClient {
                 .join();
     }
 
-    AuditArchive getAuditArchive() {
-        return wallet.getAuditArchive();
+    LedgerHistory getHistory() {
+        return wallet.getHistory();
     }
 
     void awaitReadBarrier(Duration timeout) {

@@ -6,18 +6,38 @@ import static com.saltmarsh.security.Scope.READ_ONLY;
 import com.saltmarsh.http.Router;
 import com.saltmarsh.protocol.Clock;
 import com.saltmarsh.receipt.replication.StoreClients;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** The HTTP API of receipts and ledger backups, which every wallet replica serves. */
 public final class ReceiptApi {
     private final ReceiptEndpoints receipts;
+    private final DailySpendEndpoint dailySpend;
     private final BackupEndpoints backups;
+    private final SpendRollup rollup;
+    private final Supplier<StoreClients> clientFactory;
 
     public ReceiptApi(WalletAccess wallet, Clock clock, Supplier<StoreClients> clientFactory) {
         var ledgerClient = new LedgerClient(wallet);
         var scans = new ReceiptScans(clientFactory);
-        receipts = new ReceiptEndpoints(ledgerClient, scans, clock);
+        var ledgerReader = new CompleteLedgerReader(ledgerClient);
+        this.clientFactory = clientFactory;
+        rollup = new SpendRollup(ledgerClient, ledgerReader, clock);
+        receipts = new ReceiptEndpoints(ledgerClient, ledgerReader, rollup, scans, clock);
+        dailySpend = new DailySpendEndpoint(ledgerClient, ledgerReader, scans);
         backups = new BackupEndpoints(ledgerClient, scans, clock);
+    }
+
+    /** Keeps the daily spend current while {@code isLeader} holds. */
+    public void startRollups(BooleanSupplier isLeader, PrometheusRegistry registry) {
+        GaugeWithCallback.builder()
+                .name("saltmarsh_wallet_rollup_failure_seconds")
+                .help("For how long the rollup of daily spend has failed; 0 except on the leader")
+                .callback(callback -> callback.call((double) rollup.getFailureSeconds()))
+                .register(registry);
+        Thread.ofPlatform().daemon().name("spend-rollup").start(() -> rollup.runPeriodically(isLeader, clientFactory));
     }
 
     public void addRoutes(Router router) {
@@ -26,6 +46,11 @@ public final class ReceiptApi {
                         "/v1/receipts{?from,to,campaign_id,format,allow_incomplete}",
                         READ_ONLY,
                         receipts::exportReceipts)
+                .addRoute(
+                        "GET",
+                        "/v1/spend/daily{?from,to,advertiser_id,format,allow_incomplete}",
+                        READ_ONLY,
+                        dailySpend::listRows)
                 .addRoute("GET", "/v1/receipts:status", READ_ONLY, receipts::getReplicationStatus)
                 .addRoute("GET", "/v1/receipts:reconcile{?progress}", READ_ONLY, receipts::reconcileReceipts)
                 .addRoute(

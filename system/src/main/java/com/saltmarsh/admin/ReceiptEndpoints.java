@@ -31,12 +31,19 @@ final class ReceiptEndpoints {
 
     private final LedgerClient ledgerClient;
     private final CompleteLedgerReader ledgerReader;
+    private final SpendRollup rollup;
     private final ReceiptScans scans;
     private final Clock clock;
 
-    ReceiptEndpoints(LedgerClient ledgerClient, ReceiptScans scans, Clock clock) {
+    ReceiptEndpoints(
+            LedgerClient ledgerClient,
+            CompleteLedgerReader ledgerReader,
+            SpendRollup rollup,
+            ReceiptScans scans,
+            Clock clock) {
         this.ledgerClient = ledgerClient;
-        ledgerReader = new CompleteLedgerReader(ledgerClient);
+        this.ledgerReader = ledgerReader;
+        this.rollup = rollup;
         this.scans = scans;
         this.clock = clock;
     }
@@ -138,6 +145,7 @@ final class ReceiptEndpoints {
                     .put("dry_run", isDryRun)
                     .put("pruned_count", plan.receiptCount());
             if (!isDryRun) {
+                rollup.runRollup(context, allowIncomplete);
                 ledgerClient.proposeCommand(exchange, plan.command());
                 LOG.warn("Pruned receipts: result={} token_name={}", result, exchange.getTokenName());
             }

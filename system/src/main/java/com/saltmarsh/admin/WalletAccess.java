@@ -29,7 +29,7 @@ public interface WalletAccess {
     /** Collects the bodies of recent bid requests from the gateways. */
     CompletableFuture<List<byte[]>> requestSamples();
 
-    AuditArchive getAuditArchive();
+    LedgerHistory getHistory();
 
     Optional<String> findLeaderName();
 }

@@ -19,7 +19,7 @@ import java.util.zip.ZipException;
 import org.apache.commons.io.function.Uncheck;
 
 /** The content of a backup file. The file is gzipped, whose trailer detects truncation and corruption. */
-public record WalletBackup(long timeMillis, LedgerSnapshot snapshot, List<Path> auditFiles) {
+public record WalletBackup(long timeMillis, LedgerSnapshot snapshot, List<Path> historyFiles) {
     private static final String FORMAT_NAME = "saltmarsh-wallet-backup";
     private static final int BUFFER_BYTES = 64 << 10;
 
@@ -31,17 +31,17 @@ public record WalletBackup(long timeMillis, LedgerSnapshot snapshot, List<Path> 
         content.writeInt(LedgerSnapshot.FORMAT_VERSION);
         content.writeLong(timeMillis);
         LedgerSnapshot.CODEC.write(snapshot, content);
-        content.writeInt(auditFiles.size());
-        for (Path file : auditFiles) {
-            content.writeLong(AuditArchive.parseFirstVersion(file));
+        content.writeInt(historyFiles.size());
+        for (Path file : historyFiles) {
+            content.writeString(file.getFileName().toString());
             content.writeBytes(Files.readAllBytes(file));
         }
         content.flush();
         output.close();
     }
 
-    /** Verifies and reads {@code file}, and extracts its audit files into {@code auditDirectory}. */
-    public static WalletBackup read(Path file, Path auditDirectory) throws IOException {
+    /** Verifies and reads {@code file}, and extracts its history files into {@code historyDirectory}. */
+    public static WalletBackup read(Path file, Path historyDirectory) throws IOException {
         try (var verifiedInput = new GZIPInputStream(Files.newInputStream(file), BUFFER_BYTES);
                 var input = new GZIPInputStream(Files.newInputStream(file), BUFFER_BYTES)) {
             verifiedInput.transferTo(OutputStream.nullOutputStream());
@@ -53,21 +53,29 @@ public record WalletBackup(long timeMillis, LedgerSnapshot snapshot, List<Path> 
             content.readFormatVersion(LedgerSnapshot.FORMAT_VERSION);
             long timeMillis = content.readLong();
             LedgerSnapshot snapshot = LedgerSnapshot.CODEC.read(content);
-            List<Path> auditFiles = new ArrayList<>();
+            List<Path> historyFiles = new ArrayList<>();
             for (int remaining = content.getFormatVersion() >= 2 ? content.readCount() : 0;
                     remaining > 0;
                     remaining--) {
-                auditFiles.add(Files.write(
-                        auditDirectory.resolve(AuditArchive.formatFileName(content.readLong())),
+                historyFiles.add(Files.write(
+                        historyDirectory.resolve(readFileName(content)),
                         content.readBytes(),
                         StandardOpenOption.CREATE_NEW,
                         StandardOpenOption.DSYNC));
             }
-            return new WalletBackup(timeMillis, snapshot, auditFiles);
+            return new WalletBackup(timeMillis, snapshot, historyFiles);
         } catch (ZipException | EOFException | WireFormatException exception) {
             throw new IOException(
                     "the file is damaged, truncated or not a wallet backup: " + exception.getMessage(), exception);
         }
+    }
+
+    private static String readFileName(WireReader content) {
+        String name = content.readString();
+        if (!name.matches("[a-z]+-\\d{1,18}")) {
+            throw new WireFormatException("fileName=%s is not that of a history file".formatted(name));
+        }
+        return name;
     }
 
     private static final class FastGzipOutputStream extends GZIPOutputStream {

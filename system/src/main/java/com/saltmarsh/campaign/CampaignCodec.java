@@ -44,6 +44,14 @@ public final class CampaignCodec {
         return writer.toByteArray();
     }
 
+    /** Decodes one field of the result of {@link #encode}, which is much faster than decoding all. */
+    public static String decodeAdvertiserId(byte[] bytes) {
+        var reader = new WireReader(bytes);
+        reader.readInt();
+        reader.skipString();
+        return reader.readString();
+    }
+
     /** Decodes the result of {@link #encode}, and throws {@link WireFormatException} for malformed bytes. */
     public static Campaign decode(byte[] bytes) {
         var reader = new WireReader(bytes);

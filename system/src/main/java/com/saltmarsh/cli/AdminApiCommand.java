@@ -13,7 +13,7 @@ import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -119,8 +119,13 @@ abstract class AdminApiCommand implements Callable<Integer> {
         @Option(names = "--page-token", paramLabel = "TOKEN", description = "Continue after an earlier page.")
         private @Nullable String firstPageToken;
 
-        /** Requests pages of {@code path}, and gives {@code consumer} each element of their array {@code field}. */
-        void readEntries(AdminClient client, String path, String parameters, String field, Consumer<JsonNode> consumer)
+        /** Requests pages of {@code path}, and gives {@code consumer} each element of their array {@code field}, with its page. */
+        void readEntries(
+                AdminClient client,
+                String path,
+                String parameters,
+                String field,
+                BiConsumer<JsonNode, JsonNode> consumer)
                 throws IOException {
             if (limit < 1) {
                 throw new IllegalArgumentException("--limit=%d must be at least 1".formatted(limit));
@@ -130,7 +135,7 @@ abstract class AdminApiCommand implements Callable<Integer> {
             do {
                 JsonNode page = client.getJson(path + "?page_size=" + Math.min(remainingCount, MAX_PAGE_SIZE)
                         + parameters + formatParameter("page_token", pageToken));
-                page.path(field).forEach(consumer);
+                page.path(field).forEach(entry -> consumer.accept(entry, page));
                 remainingCount -= page.path(field).size();
                 pageToken = page.path("next_page_token").textValue();
             } while (pageToken != null && remainingCount > 0);

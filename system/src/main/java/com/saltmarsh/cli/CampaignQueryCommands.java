@@ -6,7 +6,7 @@ import static com.saltmarsh.cli.CampaignText.formatDollars;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.saltmarsh.admin.client.AdminClient;
 import java.io.IOException;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -44,7 +44,10 @@ final class CampaignQueryCommands {
 
     @Command(
             name = "list",
-            description = "List campaigns in order of creation.",
+            description = {
+                "List campaigns in order of creation, with their spend rate over the last 10 s.",
+                "STATUS is active, not_started, exhausted, paused or ended. --status selects by the stored status, so active includes all that are not paused."
+            },
             footer = {"", "Example:", "  saltmarsh campaign list --advertiser acme --status paused --all"})
     static final class ListAll extends AdminApiCommand {
         @Mixin
@@ -55,15 +58,24 @@ final class CampaignQueryCommands {
 
         @Override
         void runCommand(AdminClient client) throws IOException {
-            var table = new TextTable("ID", "ADVERTISER", "STATUS", "BUDGET", "BID");
-            Consumer<JsonNode> addRow = campaign -> table.addRow(
-                    campaign.path("id").asText(),
-                    campaign.path("advertiser_id").asText(),
-                    campaign.path("status").asText(),
-                    formatDollars(campaign.path("budget_micros")),
-                    formatCpm(campaign.path("bid_price_micros")));
-            pages.readEntries(
-                    client, "/v1/campaigns", filter.formatParameters(), "campaigns", isJson ? output::println : addRow);
+            var table = new TextTable("ID", "ADVERTISER", "STATUS", "BUDGET", "SPENT", "RATE", "BID");
+            pages.readEntries(client, "/v1/campaigns", filter.formatParameters(), "campaigns", (campaign, page) -> {
+                if (isJson) {
+                    output.println(campaign);
+                    return;
+                }
+                JsonNode delivery =
+                        page.path("delivery").path(campaign.path("id").asText());
+                JsonNode rate = delivery.path("spend_micros_per_second");
+                table.addRow(
+                        campaign.path("id").asText(),
+                        campaign.path("advertiser_id").asText(),
+                        delivery.path("state").asText(),
+                        formatDollars(campaign.path("budget_micros")),
+                        formatDollars(delivery.path("spent_micros")),
+                        rate.isMissingNode() ? "-" : formatDollars(rate) + "/s",
+                        formatCpm(campaign.path("bid_price_micros")));
+            });
             output.print(isJson ? "" : table);
         }
     }
@@ -82,7 +94,7 @@ final class CampaignQueryCommands {
         @Override
         void runCommand(AdminClient client) throws IOException {
             var table = new TextTable("VERSION", "TIME", "TOKEN", "CAMPAIGN", "ACTION", "CHANGES");
-            Consumer<JsonNode> addRow = entry -> table.addRow(
+            BiConsumer<JsonNode, JsonNode> addRow = (entry, _) -> table.addRow(
                     entry.path("version"),
                     entry.path("time").asText(),
                     entry.path("token_name").asText(),
@@ -94,7 +106,7 @@ final class CampaignQueryCommands {
                     "/v1/audit",
                     formatParameter("campaign_id", campaignId),
                     "entries",
-                    isJson ? output::println : addRow);
+                    isJson ? (entry, _) -> output.println(entry) : addRow);
             output.print(isJson ? "" : table);
         }
     }

@@ -13,8 +13,9 @@ import picocli.CommandLine.Parameters;
 /** {@code saltmarsh receipts}. */
 @Command(
         name = "receipts",
-        description = "Export, reconcile and prune the records of charged bids.",
+        description = "Sum charged bids by day for invoices, and export, reconcile and prune their records.",
         subcommands = {
+            DailySpendCommand.class,
             ReceiptsCommand.Export.class,
             ReceiptsCommand.Reconcile.class,
             ReceiptsCommand.Prune.class,
@@ -23,6 +24,7 @@ import picocli.CommandLine.Parameters;
         footer = {
             "",
             "Examples:",
+            "  saltmarsh receipts daily invoices.csv --from 2027-01-01 --to 2027-02-01",
             "  saltmarsh receipts export january.csv --from 2027-01-01 --to 2027-02-01",
             "  saltmarsh receipts reconcile"
         })

@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.saltmarsh.admin.ApiCaller.Reply;
 import com.saltmarsh.admin.client.AdminClient;
 import com.saltmarsh.campaign.CampaignJson;
@@ -41,6 +42,7 @@ class AdminApiTest {
     private final EventLoopGroup group = EventLoops.createGroup("admin-test", 1);
     private final InMemoryWallet wallet = new InMemoryWallet();
     private final Router router = new Router();
+    private final AdminApi api = new AdminApi(wallet, wallet, Timeouts.DEFAULT);
     private TokenStore tokens;
     private ApiCaller admin;
     private ApiCaller reader;
@@ -53,7 +55,7 @@ class AdminApiTest {
         String readOnlyToken =
                 new TokenFile(directory).addToken("dashboard", Scope.READ_ONLY).secret();
         tokens = new TokenStore(new TokenFile(directory).readTokens());
-        new AdminApi(wallet, wallet, Timeouts.DEFAULT).addRoutes(router);
+        api.addRoutes(router);
         int port = HttpServer.start(group, new HttpBinding(new Address("127.0.0.1", 0), null), router, tokens)
                 .getPort();
         admin = new ApiCaller("http://127.0.0.1:" + port, adminToken);
@@ -69,6 +71,37 @@ class AdminApiTest {
     @Test
     void describesEveryRouteAndItsScopeInOpenApi() {
         OpenApiDescription.INSTANCE.checkRoutes(router, "campaigns|spend|cluster");
+    }
+
+    @Test
+    void listsStateAndSpendRate() {
+        assertThat(getDelivery()).hasToString("{\"state\":\"active\",\"spent_micros\":0}");
+        wallet.openCell(1_000_000);
+        api.sampleSpend();
+        wallet.epochMillis += 4000;
+        wallet.applyReport(600_000, 0, 0);
+        assertThat(getDelivery().path("spend_micros_per_second").asLong()).isEqualTo(150_000);
+
+        wallet.applyReport(399_999, 0, 0);
+        for (int count = 0; count < 5; count++) {
+            api.sampleSpend();
+            wallet.epochMillis += 2000;
+        }
+        assertThat(getDelivery())
+                .hasToString("{\"state\":\"exhausted\",\"spent_micros\":999999,\"spend_micros_per_second\":0}");
+
+        var campaign = (ObjectNode) admin.getJson("/v1/campaigns/sale");
+        campaign.put("budget_micros", 2_000_000)
+                .put("start_time", "2099-01-01T00:00:00Z")
+                .put("end_time", "2099-01-02T00:00:00Z");
+        admin.sendRequest("PUT", "/v1/campaigns/sale", campaign.toString()).expectStatus(200);
+        assertThat(getDelivery().path("state").asText()).isEqualTo("not_started");
+        wallet.epochMillis = Instant.parse("2099-01-02T00:00:00Z").toEpochMilli();
+        assertThat(getDelivery().path("state").asText()).isEqualTo("ended");
+    }
+
+    private JsonNode getDelivery() {
+        return reader.getJson("/v1/campaigns").at("/delivery/sale");
     }
 
     @Test

@@ -33,11 +33,11 @@ class AuditArchiveTest {
     Path directory;
 
     private final Ledger ledger = new Ledger(LedgerSnapshot.createEmpty());
-    private AuditArchive archive;
+    private LedgerHistory history;
 
     @BeforeEach
     void createCampaigns() {
-        archive = createArchive("audit");
+        history = createHistory("first");
         putCampaigns(FIRST_BUDGET_MICROS, 1000);
     }
 
@@ -67,15 +67,15 @@ class AuditArchiveTest {
         editBudgets(40);
         Path backupFile = directory.resolve("backup");
         try (OutputStream output = Files.newOutputStream(backupFile)) {
-            new WalletBackup(1, ledger.captureSnapshot(), archive.listFiles(Long.MAX_VALUE)).write(output);
+            new WalletBackup(1, ledger.captureSnapshot(), history.listFiles()).write(output);
         }
         WalletBackup backup = WalletBackup.read(backupFile, Files.createDirectory(directory.resolve("extracted")));
-        assertThat(backup.auditFiles()).hasSizeGreaterThan(1);
-        AuditArchive restored = createArchive("restored");
-        restored.linkFiles(backup.auditFiles());
+        assertThat(backup.historyFiles()).hasSizeGreaterThan(1);
+        LedgerHistory restored = createHistory("restored");
+        restored.linkFiles(backup.historyFiles());
 
-        LongFunction<AuditArchive.Row> reader =
-                restored.createReader(backup.snapshot().campaigns().auditLog());
+        LongFunction<AuditArchive.Row> reader = restored.getAuditArchive()
+                .createReader(backup.snapshot().campaigns().auditLog());
         AuditArchive.Row row = reader.apply(getLog().getLastVersion());
         for (int day = 40; day > 0; day--) {
             assertThat(row.changesJson())
@@ -91,25 +91,24 @@ class AuditArchiveTest {
     @Test
     void reportsDamagedFileUntilItIsOverwritten() throws IOException {
         editBudgets(20);
-        Path file = archive.listFiles(1).getFirst();
+        Path file = history.listFiles().getFirst();
         byte[] original = Files.readAllBytes(file);
         byte[] flipped = original.clone();
         flipped[flipped.length / 2] ^= 1;
         for (byte[] damaged : List.of(flipped, Arrays.copyOf(original, original.length - 1), new byte[0])) {
             Files.write(file, damaged);
-            archive.scrubFiles(Duration.ZERO);
-            assertThat(archive.getDamagedFileCount()).isOne();
-            assertThatThrownBy(() -> archive.createReader(getLog()).apply(1))
+            assertThat(history.scrubFiles(Duration.ZERO)).isOne();
+            assertThatThrownBy(() ->
+                            history.getAuditArchive().createReader(getLog()).apply(1))
                     .hasMessageContaining("file=audit-1 is damaged");
 
             Files.write(file, original);
-            archive.scrubFiles(Duration.ZERO);
-            assertThat(archive.getDamagedFileCount()).isZero();
+            assertThat(history.scrubFiles(Duration.ZERO)).isZero();
         }
     }
 
-    private AuditArchive createArchive(String name) {
-        return new AuditArchive(directory.resolve(name), Runnable::run, Assertions::fail);
+    private LedgerHistory createHistory(String name) {
+        return new LedgerHistory(directory.resolve(name), Runnable::run, Assertions::fail);
     }
 
     private AuditLog getLog() {
@@ -142,6 +141,6 @@ class AuditArchiveTest {
                 .map(campaign -> CampaignChange.of(campaign, CampaignChange.ANY_VERSION))
                 .toList();
         ledger.applyCommand(ledger.getAppliedIndex() + 1, 1, new PutCampaigns(0, 0, changes, "test", 1));
-        archive.archiveSegments(getLog());
+        history.getAuditArchive().archiveSegments(getLog());
     }
 }

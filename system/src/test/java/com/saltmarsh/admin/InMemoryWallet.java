@@ -31,6 +31,8 @@ final class InMemoryWallet implements WalletAccess, Clock {
     /** Runs once, after the next admin command is applied. */
     volatile Runnable afterNextProposal = () -> {};
 
+    volatile LedgerHistory history = new LedgerHistory(Path.of("unused"), _ -> {}, _ -> {});
+
     private Ledger ledger = new Ledger(LedgerSnapshot.createEmpty());
     private long nanos;
     private long leaseId;
@@ -44,7 +46,11 @@ final class InMemoryWallet implements WalletAccess, Clock {
     }
 
     synchronized CommandResult applyCommand(Command command) {
-        return ledger.applyCommand(ledger.getAppliedIndex() + 1, 1, command);
+        CommandResult result = ledger.applyCommand(ledger.getAppliedIndex() + 1, 1, command);
+        if (command instanceof AdminCommand.StoreDaySegment) {
+            history.onCommandApplied(ledger, command, result);
+        }
+        return result;
     }
 
     synchronized void restoreSnapshot(LedgerSnapshot snapshot) {
@@ -103,8 +109,8 @@ final class InMemoryWallet implements WalletAccess, Clock {
 
     /** The archive stays empty, because every audit entry remains in the ledger. */
     @Override
-    public AuditArchive getAuditArchive() {
-        return new AuditArchive(Path.of("unused"), Runnable::run, _ -> {});
+    public LedgerHistory getHistory() {
+        return history;
     }
 
     @Override

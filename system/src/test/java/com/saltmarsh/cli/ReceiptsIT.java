@@ -7,6 +7,7 @@ import com.alibaba.fastjson2.JSON;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.saltmarsh.admin.ApiCaller;
+import com.saltmarsh.admin.DailySpendAssertions;
 import com.saltmarsh.cluster.ClusterManifest;
 import com.saltmarsh.cluster.ClusterNode;
 import com.saltmarsh.cluster.LocalCluster;
@@ -76,10 +77,16 @@ class ReceiptsIT {
         assertThat(Files.readAllLines(file))
                 .hasSize(1 + assertEachBidExportedOnce().size());
 
+        var dailyRows = DailySpendAssertions.assertRowsEqualExport(wallet, "");
         runCommand("receipts prune --before", Instant.now()).expectSuccess();
         assertThat(runCommand("receipts export --json").expectSuccess()).isEmpty();
         assertThat(runCommand("receipts reconcile").expectSuccess())
                 .contains("in 0 receipts", "Every campaign reconciles");
+        assertThat(DailySpendAssertions.fetchRows(wallet, "")).isEqualTo(dailyRows);
+        assertThat(runCommand("receipts daily --from 2020-01-01 --to 2100-01-01 --advertiser acme")
+                        .expectSuccess()
+                        .lines())
+                .hasSize(1 + dailyRows.size());
         receivedBidIds.clear();
 
         restoreDestroyedWallet();
@@ -210,6 +217,11 @@ class ReceiptsIT {
         assertThat(sendRequests()).isZero();
         assertThat(receivedBidIds).hasSize(300);
         assertThat(assertEachBidExportedOnce()).hasSize(300);
+        assertThat(DailySpendAssertions.fetchRows(wallet, "").values().stream()
+                        .mapToLong(row -> row.confirmedMicros() + row.presumedMicros())
+                        .sum())
+                .isEqualTo(budgetMicros);
+        assertThat(runCommand("campaign list").expectSuccess()).contains("exhausted");
     }
 
     private List<JsonNode> assertEachBidExportedOnce() throws IOException {

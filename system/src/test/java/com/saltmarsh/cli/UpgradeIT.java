@@ -3,10 +3,12 @@ package com.saltmarsh.cli;
 import static com.saltmarsh.receipt.TestNode.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.alibaba.fastjson2.JSON;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.saltmarsh.admin.ApiCaller;
+import com.saltmarsh.admin.DailySpendAssertions;
 import com.saltmarsh.cluster.ClusterManifest;
 import com.saltmarsh.cluster.ClusterNode;
 import com.saltmarsh.cluster.LocalCluster;
@@ -51,6 +53,18 @@ class UpgradeIT {
                 .expectSuccess();
         ExtractedSegments.restoreIdentities(directory.resolve("gateway-0"));
         ExtractedSegments.restoreIdentities(directory.resolve("gateway-1"));
+        expectBidOfWrittenOffLease();
+    }
+
+    /** Release 0.1.0 omitted this bid, which the first scan confirms from the log. */
+    private void expectBidOfWrittenOffLease() throws IOException {
+        Files.writeString(directory.resolve("expected/receipts"), """
+                {"bid_id":"5-39","campaign_id":"sale","request_id":"r","imp_id":"1","price_micros":2500,"time":"2027-01-09T05:03:48.410Z","status":"confirmed"}
+                {"bid_id":"","campaign_id":"sale","request_id":"","imp_id":"","price_micros":-2500,"time":"2027-01-09T05:03:48.410Z","status":"adjustment"}
+                """, StandardOpenOption.APPEND);
+        Path spend = directory.resolve("expected/spend");
+        Files.writeString(
+                spend, Files.readString(spend).replace("\"presumed_micros\":414500", "\"presumed_micros\":412000"));
     }
 
     /** Waits for other builds on this machine that use the fixture's ports. */
@@ -132,9 +146,13 @@ class UpgradeIT {
 
     private void assertDataIsComplete() throws IOException {
         assertResponse("/v1/campaigns:export", "campaigns", "version");
+        assertResponse("/v1/receipts", "receipts");
         assertResponse("/v1/spend?allow_stale=true", "spend", "leased_micros", "available_micros", "as_of", "stale");
         assertResponse("/v1/audit?campaign_id=c0", "audit");
-        assertResponse("/v1/receipts", "receipts");
+        // The fixture's release has pruned receipts.
+        wallet.sendGet("/v1/spend/daily?from=2020-01-01&to=2100-01-01").expectStatus(410);
+        DailySpendAssertions.assertRowsEqualExport(wallet, "&allow_incomplete=true");
+        wallet.sendGet("/v1/spend/daily?from=2099-01-01&to=2100-01-01").expectStatus(200);
         assertThat(wallet.getJson("/v1/receipts:reconcile").path("reconciled").asBoolean())
                 .isTrue();
     }

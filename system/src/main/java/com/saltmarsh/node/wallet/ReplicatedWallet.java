@@ -1,6 +1,6 @@
 package com.saltmarsh.node.wallet;
 
-import com.saltmarsh.admin.AuditArchive;
+import com.saltmarsh.admin.LedgerHistory;
 import com.saltmarsh.admin.WalletAccess;
 import com.saltmarsh.node.EventRecorder;
 import com.saltmarsh.node.Halt;
@@ -49,7 +49,7 @@ import java.util.function.Supplier;
  */
 final class ReplicatedWallet implements WalletAccess {
     /** Reading a file takes a few milliseconds, so scrubbing uses under 1% of a core. */
-    private static final Duration AUDIT_SCRUB_PAUSE = Duration.ofSeconds(1);
+    private static final Duration HISTORY_SCRUB_PAUSE = Duration.ofSeconds(1);
 
     private final EventLoop loop = EventLoops.createLowLatencyGroup("wallet", 1).next();
     private final SecureRandom random = new SecureRandom();
@@ -57,7 +57,7 @@ final class ReplicatedWallet implements WalletAccess {
     private final AtomicLong lastQuorumMillis = new AtomicLong();
     private final Clock clock;
     private final Consumer<TokenTable> tokenListener;
-    private final AuditArchive auditArchive;
+    private final LedgerHistory history;
     private final WalletReplica replica;
     private final RaftLog log;
     private final ProtocolDriver driver;
@@ -72,16 +72,16 @@ final class ReplicatedWallet implements WalletAccess {
             Consumer<TokenTable> tokenListener) {
         this.clock = clock;
         this.tokenListener = tokenListener;
-        auditArchive = new AuditArchive(
-                config.dataDirectory().resolve("audit"),
+        history = new LedgerHistory(
+                config.dataDirectory(),
                 Executors.newSingleThreadExecutor(
-                        Thread.ofPlatform().name("audit-writer").daemon().factory()),
+                        Thread.ofPlatform().name("history-writer").daemon().factory()),
                 Halt::halt);
         replica = new WalletReplica(timeouts, clock, new CommandLog(), new EventRecorder(registry));
         driver = new ProtocolDriver(loop, replica);
         log = new RaftLog(config, transport, new LedgerStateMachine(), driver, Halt::halt);
         metrics = new WalletMetrics(registry, log);
-        startAuditScrubbing();
+        startHistoryScrubbing();
         var _ = loop.scheduleWithFixedDelay(
                 () -> driver.execute(() -> metrics.sampleLedger(replica.getLedger(), clock.getEpochMillis())),
                 0,
@@ -89,14 +89,11 @@ final class ReplicatedWallet implements WalletAccess {
                 TimeUnit.MILLISECONDS);
     }
 
-    private void startAuditScrubbing() {
+    private void startHistoryScrubbing() {
         var _ = Executors.newSingleThreadScheduledExecutor(
-                        Thread.ofPlatform().name("audit-scrub").daemon().factory())
+                        Thread.ofPlatform().name("history-scrub").daemon().factory())
                 .scheduleWithFixedDelay(
-                        Halt.guardTask(() -> {
-                            auditArchive.scrubFiles(AUDIT_SCRUB_PAUSE);
-                            metrics.damagedAuditFiles.set(auditArchive.getDamagedFileCount());
-                        }),
+                        Halt.guardTask(() -> metrics.damagedHistoryFiles.set(history.scrubFiles(HISTORY_SCRUB_PAUSE))),
                         1,
                         1,
                         TimeUnit.MINUTES);
@@ -126,8 +123,8 @@ final class ReplicatedWallet implements WalletAccess {
     }
 
     @Override
-    public AuditArchive getAuditArchive() {
-        return auditArchive;
+    public LedgerHistory getHistory() {
+        return history;
     }
 
     @Override
@@ -218,9 +215,7 @@ final class ReplicatedWallet implements WalletAccess {
         public void applyEntry(long index, long term, LogEntry entry) {
             CommandResult result = replica.applyCommand(index, term, entry.formatVersion(), entry.command());
             tokenListener.accept(replica.getLedger().getTokens());
-            if (entry.command() instanceof AdminCommand) {
-                auditArchive.archiveSegments(replica.getLedger().getCampaigns().getAuditLog());
-            }
+            history.onCommandApplied(replica.getLedger(), entry.command(), result);
             CompletableFuture<CommandResult> proposal = pendingProposals.get(entry.proposalId());
             if (proposal != null) {
                 proposal.complete(result);
@@ -253,19 +248,20 @@ final class ReplicatedWallet implements WalletAccess {
 
         @Override
         public List<Path> listAttachedFiles() {
-            return auditArchive.listFiles(Long.MAX_VALUE);
+            return history.listFiles();
         }
 
         @Override
         public void restoreAttachedFiles(List<Path> files) {
-            auditArchive.linkFiles(files);
+            history.linkFiles(files);
         }
 
         @Override
         public void restoreSnapshot(LedgerSnapshot snapshot) {
             replica.restoreSnapshot(snapshot);
             tokenListener.accept(replica.getLedger().getTokens());
-            auditArchive.archiveSegments(replica.getLedger().getCampaigns().getAuditLog());
+            history.getAuditArchive()
+                    .archiveSegments(replica.getLedger().getCampaigns().getAuditLog());
         }
     }
 }

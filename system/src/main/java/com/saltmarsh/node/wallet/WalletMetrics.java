@@ -26,7 +26,7 @@ final class WalletMetrics {
     final Gauge isLeader;
     final Gauge peerConnections;
     final Gauge snapshotSeconds;
-    final Gauge damagedAuditFiles;
+    final Gauge damagedHistoryFiles;
     final Counter electionsWon;
     final Counter entries;
     final Counter entryBytes;
@@ -55,8 +55,9 @@ final class WalletMetrics {
         isLeader = addGauge("is_leader", "1 if this replica leads");
         hasLeader = addGauge("has_leader", "1 if this replica leads or follows a leader");
         reachableReplicas = addGauge("reachable_replicas", "Replicas that answer probes, this one included");
-        damagedAuditFiles =
-                addGauge("damaged_audit_files", "Damaged files of the audit archive, as of the last scrubbing pass");
+        damagedHistoryFiles = addGauge(
+                "damaged_history_files",
+                "Damaged files of the audit log and daily spend, as of the last scrubbing pass");
         electionsWon = addCounter("elections_won_total", "Terms that this replica has led");
         peerConnections = addGauge("peer_connections", "Connected gateways and bidders");
         messages = addCounter("messages_total", "Messages from gateways and bidders", "type");

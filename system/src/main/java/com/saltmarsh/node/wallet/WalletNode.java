@@ -41,6 +41,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -107,8 +108,13 @@ public final class WalletNode {
         var router = new Router();
         new HealthEndpoints(process.getRegistry(), () -> process.getTokens().isLoaded() && node.isReady())
                 .addRoutes(router);
-        new AdminApi(wallet, clock, timeouts).addRoutes(router);
-        new ReceiptApi(wallet, clock, receipts::createClients).addRoutes(router);
+        var adminApi = new AdminApi(wallet, clock, timeouts);
+        adminApi.addRoutes(router);
+        adminApi.startSamplingSpend();
+        var receiptApi = new ReceiptApi(wallet, clock, receipts::createClients);
+        receiptApi.addRoutes(router);
+        receiptApi.startRollups(
+                () -> wallet.findLeaderName().equals(Optional.of(options.getName())), process.getRegistry());
         new TokenApi(wallet, transport, tokens).addRoutes(router);
         new ReplicaApi(new ReplicaAdministrator(raftTransport, raftConfig.replicas())).addRoutes(router);
         HttpServer.start(EventLoops.createGroup("http", 1), process.getHttpBinding(), router, process.getTokens());
@@ -126,19 +132,19 @@ public final class WalletNode {
     /** Creates, in {@code dataDirectory}, the first replica of a cluster that continues from {@code backupFile}. Returns the backup's time. */
     public static long restoreBackup(Path backupFile, Path dataDirectory, List<String> replicas)
             throws IOException, InterruptedException {
-        Path auditDirectory = Files.createTempDirectory(PrivateFiles.createDirectory(dataDirectory), "restore-");
+        Path historyDirectory = Files.createTempDirectory(PrivateFiles.createDirectory(dataDirectory), "restore-");
         try {
-            WalletBackup backup = WalletBackup.read(backupFile, auditDirectory);
+            WalletBackup backup = WalletBackup.read(backupFile, historyDirectory);
             LedgerSnapshot snapshot = PendingRestore.prepareSnapshot(
                     backup.snapshot(), backup.timeMillis(), new SecureRandom().nextLong());
             RaftBootstrap.formatWithSnapshot(
                     dataDirectory,
                     replicas,
                     output -> StorageFormat.SNAPSHOT_CODEC.write(snapshot, output),
-                    backup.auditFiles());
+                    backup.historyFiles());
             return backup.timeMillis();
         } finally {
-            PathUtils.deleteDirectory(auditDirectory);
+            PathUtils.deleteDirectory(historyDirectory);
         }
     }
 

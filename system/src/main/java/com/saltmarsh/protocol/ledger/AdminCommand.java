@@ -3,6 +3,7 @@ package com.saltmarsh.protocol.ledger;
 import com.saltmarsh.campaign.Campaign;
 import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.CampaignDefinition;
+import com.saltmarsh.protocol.model.DailyRow;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
@@ -97,6 +98,19 @@ public sealed interface AdminCommand extends Command {
             List<PrunedReceipts.LogBound> logs,
             Amounts confirmedSpend,
             Amounts presumedSpend)
+            implements AdminCommand {}
+
+    /** Has every replica store {@code rows} in a file, and returns the file's id. They count once a rollup names it. */
+    record StoreDaySegment(List<DailyRow> rows) implements AdminCommand {}
+
+    /** Advances the {@link DailySpend}. {@code recentRows} replaces its rows, and the other lists add to it. */
+    record CommitRollup(
+            long expectedRevision,
+            long coveredMicros,
+            List<PrunedReceipts.StreamBound> streams,
+            List<PrunedReceipts.LogBound> logs,
+            List<DailyRow> recentRows,
+            List<DailySpend.DaySegment> segments)
             implements AdminCommand {}
 
     /** Stores receipts from the logs of written-off leases. It is idempotent, and changes no campaign's spend. */

@@ -31,7 +31,9 @@ public final class CommandCodec {
             AdminCommand.MergeTokens.class,
             LeaderCommand.SetAllowances.class,
             LeaderCommand.MarkExpired.class,
-            AdminCommand.RecordLateReceipts.class));
+            AdminCommand.RecordLateReceipts.class,
+            AdminCommand.StoreDaySegment.class,
+            AdminCommand.CommitRollup.class));
 
     private CommandCodec() {}
 }

@@ -9,6 +9,7 @@ import com.saltmarsh.protocol.model.LeaseState;
 import com.saltmarsh.protocol.model.LeaseTerms;
 import com.saltmarsh.protocol.model.LongColumn;
 import com.saltmarsh.protocol.model.NodeInfo;
+import com.saltmarsh.protocol.model.RecoveredReceipt;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -72,6 +73,16 @@ public final class LeaseTable {
 
     public @Nullable ClosedStream findClosedStream(long streamId) {
         return closedStreams.get(streamId);
+    }
+
+    /** Returns whether {@code recovered} is a second copy of a bid that a gateway's report charged. */
+    public boolean isReportedBid(RecoveredReceipt recovered) {
+        long streamId = recovered.receipt().streamId();
+        LedgerStream open = openStreams.get(streamId);
+        ClosedStream closed = closedStreams.get(streamId);
+        long reportedSequence = open != null ? open.reportedSequence : closed != null ? closed.reportedSequence() : 0;
+        return recovered.kind() == RecoveredReceipt.Kind.CONFIRMED
+                && recovered.receipt().sequence() < reportedSequence;
     }
 
     long openLease(LeaseTerms terms, long timeMillis, boolean usesAllowances) {

@@ -6,6 +6,7 @@ import com.saltmarsh.protocol.ledger.CommandResult.Applied;
 import com.saltmarsh.protocol.ledger.CommandResult.Opened;
 import com.saltmarsh.protocol.ledger.CommandResult.Reason;
 import com.saltmarsh.protocol.ledger.CommandResult.Refused;
+import com.saltmarsh.protocol.model.DailyTotals;
 import com.saltmarsh.protocol.model.LeaseState;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.PagedList;
@@ -37,6 +38,7 @@ public final class Ledger {
     private final TokenRules tokenRules;
     private final PruneRules pruneRules;
     private final LateReceiptRules lateReceiptRules;
+    private final DailySpendRules dailySpendRules;
     private final RestoreRules restoreRules;
     private long appliedIndex;
 
@@ -59,6 +61,7 @@ public final class Ledger {
         tokenRules = new TokenRules(snapshot.tokens());
         pruneRules = new PruneRules(snapshot.prunedReceipts(), recoveredReceipts);
         lateReceiptRules = new LateReceiptRules(campaigns, leases, pruneRules, recoveredReceipts);
+        dailySpendRules = new DailySpendRules(snapshot.dailySpend());
         restoreRules = new RestoreRules(snapshot.pendingRestore(), campaigns, leases, escrow);
         snapshot.nodes().forEach(node -> nodes.put(node.name(), node));
     }
@@ -111,7 +114,10 @@ public final class Ledger {
             case AdminCommand.StageCampaigns stage -> campaigns.stageCampaigns(stage);
             case AdminCommand.PutCampaigns put ->
                 campaigns.putCampaigns(put, !getPendingRestore().isPending());
-            case AdminCommand.PruneReceipts prune -> pruneRules.pruneReceipts(prune);
+            case AdminCommand.PruneReceipts prune ->
+                pruneRules.pruneReceipts(prune, formatVersion >= 2 ? this::keepDailyTotals : _ -> {});
+            case AdminCommand.StoreDaySegment _ -> dailySpendRules.allocateSegmentId();
+            case AdminCommand.CommitRollup rollup -> dailySpendRules.commitRollup(rollup, getPrunedReceipts());
             case AdminCommand.RecordLateReceipts(var receipts) -> lateReceiptRules.recordReceipts(receipts);
             case AdminCommand.FinishRestore finish -> restoreRules.finishRestore(finish);
             case AdminCommand.WriteOffLease(long leaseId, long expectedMicros) ->
@@ -155,6 +161,14 @@ public final class Ledger {
         CommandResult result = recoveryRules.writeOffExactly(lease, campaigns.size(), expectedMicros);
         lateReceiptRules.recordReceipts(stagedReceipts);
         return result;
+    }
+
+    private void keepDailyTotals(List<RecoveredReceipt> prunedReceipts) {
+        var totals = new DailyTotals();
+        prunedReceipts.stream()
+                .filter(recovered -> !leases.isReportedBid(recovered))
+                .forEach(recovered -> totals.addReceipt(recovered.kind(), recovered.receipt()));
+        dailySpendRules.addPrunedTotals(totals, getPrunedReceipts());
     }
 
     private CommandResult openLease(LeaderCommand.OpenLease command, long term, int formatVersion) {
@@ -222,6 +236,10 @@ public final class Ledger {
         return lateReceiptRules;
     }
 
+    public DailySpend getDailySpend() {
+        return dailySpendRules.getDailySpend(getPrunedReceipts());
+    }
+
     public TokenTable getTokens() {
         return tokenRules.getTokens();
     }
@@ -278,6 +296,7 @@ public final class Ledger {
                 PagedList.copyOf(recoveredReceipts),
                 List.copyOf(nodes.values()),
                 getPrunedReceipts(),
+                dailySpendRules.captureSnapshot(),
                 getPendingRestore(),
                 getTokens());
     }

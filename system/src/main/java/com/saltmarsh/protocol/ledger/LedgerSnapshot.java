@@ -25,6 +25,7 @@ public record LedgerSnapshot(
         List<RecoveredReceipt> recoveredReceipts,
         List<NodeInfo> nodes,
         PrunedReceipts prunedReceipts,
+        @Since(2) DailySpend dailySpend,
         PendingRestore pendingRestore,
         @Since(2) TokenTable tokens) {
     /** The version of the stored forms of the ledger: its snapshots, commands and backups. */
@@ -93,6 +94,7 @@ public record LedgerSnapshot(
                 List.of(),
                 List.of(),
                 PrunedReceipts.createEmpty(),
+                DailySpend.EMPTY,
                 PendingRestore.NONE,
                 TokenTable.EMPTY);
     }

@@ -41,6 +41,7 @@ public record PendingRestore(long asOfMillis, long lastId, List<LedgerSnapshot.L
                         .filter(node -> node.role() == NodeInfo.Role.GATEWAY)
                         .toList(),
                 backup.prunedReceipts(),
+                backup.dailySpend(),
                 backup.pendingRestore().isPending()
                         ? backup.pendingRestore()
                         : new PendingRestore(asOfMillis, leases.lastId(), leases.leases()),

@@ -6,8 +6,10 @@ import com.saltmarsh.protocol.model.LongColumn;
 import com.saltmarsh.protocol.model.PagedList;
 import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /** Replaces receipts by their totals. It moves no money. */
 final class PruneRules {
@@ -23,17 +25,16 @@ final class PruneRules {
         return pruned;
     }
 
-    CommandResult pruneReceipts(AdminCommand.PruneReceipts command) {
+    /** Calls {@code removalListener} with the recovered receipts that it removes, before the pruned totals change. */
+    CommandResult pruneReceipts(AdminCommand.PruneReceipts command, Consumer<List<RecoveredReceipt>> removalListener) {
         if (command.expectedPruneCount() != pruned.pruneCount()) {
             return new CommandResult.Refused(
                     CommandResult.Reason.WRONG_STATE,
                     "pruneCount=%d differs from expectedPruneCount=%d, because another prune ran at the same time"
                             .formatted(pruned.pruneCount(), command.expectedPruneCount()));
         }
-        Map<Long, Long> sequences = pruned.mapSequencesByStream();
-        command.streams().forEach(bound -> sequences.merge(bound.streamId(), bound.sequence(), Math::max));
-        Map<Long, Long> positions = pruned.mapPositionsByLease();
-        command.logs().forEach(bound -> positions.merge(bound.leaseId(), bound.position(), Math::max));
+        List<StreamBound> streams = StreamBound.mergeBounds(pruned.streams(), command.streams());
+        Map<Long, Long> sequences = StreamBound.mapSequences(streams);
         LongColumn confirmedMicros = pruned.confirmedMicros().copy();
         command.confirmedSpend().forEach(confirmedMicros::add);
         LongColumn presumedMicros = pruned.presumedMicros().copy();
@@ -41,24 +42,25 @@ final class PruneRules {
 
         List<RecoveredReceipt> previousReceipts = PagedList.copyOf(recoveredReceipts);
         recoveredReceipts.clear();
+        List<RecoveredReceipt> removedReceipts = new ArrayList<>();
         for (RecoveredReceipt recovered : previousReceipts) {
             Receipt receipt = recovered.receipt();
             boolean isAdjustment = recovered.kind() == RecoveredReceipt.Kind.ADJUSTMENT;
             if (isAdjustment && receipt.timeMillis() < command.beforeMillis()) {
                 presumedMicros.add(receipt.campaignIndex(), receipt.priceMicros());
+                removedReceipts.add(recovered);
             } else if (isAdjustment || receipt.sequence() >= sequences.getOrDefault(receipt.streamId(), 0L)) {
                 recoveredReceipts.add(recovered);
+            } else {
+                removedReceipts.add(recovered);
             }
         }
+        removalListener.accept(removedReceipts);
         pruned = new PrunedReceipts(
                 pruned.pruneCount() + 1,
                 Math.max(pruned.beforeMillis(), command.beforeMillis()),
-                sequences.entrySet().stream()
-                        .map(entry -> new StreamBound(entry.getKey(), entry.getValue()))
-                        .toList(),
-                positions.entrySet().stream()
-                        .map(entry -> new LogBound(entry.getKey(), entry.getValue()))
-                        .toList(),
+                streams,
+                LogBound.mergeBounds(pruned.logs(), command.logs()),
                 confirmedMicros,
                 presumedMicros);
         return new CommandResult.Applied();

@@ -4,6 +4,7 @@ import com.saltmarsh.protocol.model.LongColumn;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * What remains of pruned receipts: which they were, and their totals by campaign. It never changes.
@@ -18,24 +19,44 @@ public record PrunedReceipts(
         LongColumn confirmedMicros,
         LongColumn presumedMicros) {
     /** The stream's bids below {@code sequence} are in the totals, so any remaining copy of them is ignored. */
-    public record StreamBound(long streamId, long sequence) {}
+    public record StreamBound(long streamId, long sequence) {
+        public static NavigableMap<Long, Long> mapSequences(List<StreamBound> bounds) {
+            NavigableMap<Long, Long> sequences = new TreeMap<>();
+            bounds.forEach(bound -> sequences.merge(bound.streamId(), bound.sequence(), Math::max));
+            return sequences;
+        }
+
+        static List<StreamBound> mergeBounds(List<StreamBound> first, List<StreamBound> second) {
+            return mapSequences(Stream.concat(first.stream(), second.stream()).toList()).entrySet().stream()
+                    .map(entry -> new StreamBound(entry.getKey(), entry.getValue()))
+                    .toList();
+        }
+    }
 
     /** The log's records up to {@code position} are no longer needed. */
-    public record LogBound(long leaseId, long position) {}
+    public record LogBound(long leaseId, long position) {
+        public static NavigableMap<Long, Long> mapPositions(List<LogBound> bounds) {
+            NavigableMap<Long, Long> positions = new TreeMap<>();
+            bounds.forEach(bound -> positions.merge(bound.leaseId(), bound.position(), Math::max));
+            return positions;
+        }
+
+        static List<LogBound> mergeBounds(List<LogBound> first, List<LogBound> second) {
+            return mapPositions(Stream.concat(first.stream(), second.stream()).toList()).entrySet().stream()
+                    .map(entry -> new LogBound(entry.getKey(), entry.getValue()))
+                    .toList();
+        }
+    }
 
     static PrunedReceipts createEmpty() {
         return new PrunedReceipts(0, 0, List.of(), List.of(), new LongColumn(), new LongColumn());
     }
 
     public NavigableMap<Long, Long> mapSequencesByStream() {
-        NavigableMap<Long, Long> sequences = new TreeMap<>();
-        streams.forEach(bound -> sequences.put(bound.streamId(), bound.sequence()));
-        return sequences;
+        return StreamBound.mapSequences(streams);
     }
 
     public NavigableMap<Long, Long> mapPositionsByLease() {
-        NavigableMap<Long, Long> positions = new TreeMap<>();
-        logs.forEach(bound -> positions.put(bound.leaseId(), bound.position()));
-        return positions;
+        return LogBound.mapPositions(logs);
     }
 }

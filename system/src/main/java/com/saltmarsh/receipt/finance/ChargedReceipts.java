@@ -2,6 +2,7 @@ package com.saltmarsh.receipt.finance;
 
 import com.saltmarsh.protocol.ledger.CellLease;
 import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.PrunedReceipts;
 import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;
@@ -49,12 +50,25 @@ public final class ChargedReceipts {
     private final List<Part> parts;
     private final List<RecoveredReceipt> recoveredReceipts = new ArrayList<>();
     private final Long2LongOpenHashMap prunedSequences;
+    private final Long2LongOpenHashMap omittedSequences;
+    private final Map<Long, Long> omittedPositions;
     private final Long2LongOpenHashMap reportedSequences = new Long2LongOpenHashMap();
     private final Map<Long, Set<Long>> streamIdsByLease = new HashMap<>();
     private final Map<Long, NavigableSet<Long>> recoveredSequencesByStream = new HashMap<>();
 
     /** Asks the stores what they hold. */
     public ChargedReceipts(Ledger ledger, ScanContext context) {
+        this(ledger, context, List.of(), List.of());
+    }
+
+    /** Omits the confirmed bids below {@code streams}, and reads each log after its position in {@code logs}. */
+    ChargedReceipts(
+            Ledger ledger,
+            ScanContext context,
+            List<PrunedReceipts.StreamBound> streams,
+            List<PrunedReceipts.LogBound> logs) {
+        omittedSequences = new Long2LongOpenHashMap(PrunedReceipts.StreamBound.mapSequences(streams));
+        omittedPositions = PrunedReceipts.LogBound.mapPositions(logs);
         this.context = context;
         parts = context.clients()
                 .fetchInventory(ledger.getNodes(), INVENTORY_TIMEOUT)
@@ -113,12 +127,18 @@ public final class ChargedReceipts {
             ObjLongConsumer<ReceiptSummary> summaryVisitor)
             throws IOException {
         for (RecoveredReceipt recovered : recoveredReceipts) {
-            if (filter.matchesReceipt(recovered.receipt()) && !isPruned(recovered.receipt())) {
+            if (filter.matchesReceipt(recovered.receipt())
+                    && !isPruned(recovered.receipt())
+                    && !(recovered.kind() == Kind.CONFIRMED && isOmitted(recovered.receipt()))) {
                 visitor.onReceipt(recovered.kind(), recovered.receipt());
             }
         }
         List<LogCursor> cursors = LogReader.groupByLease(parts).entrySet().stream()
-                .map(log -> new LogCursor(log.getValue(), 1, filter, listSummedRanges(log.getKey(), sequenceLimits)))
+                .map(log -> new LogCursor(
+                        log.getValue(),
+                        omittedPositions.getOrDefault(log.getKey(), 0L) + 1,
+                        filter,
+                        listSummedRanges(log.getKey(), sequenceLimits)))
                 .toList();
         LogReader.readLogs(context, cursors, new LogReader.Visitor() {
             @Override
@@ -145,7 +165,7 @@ public final class ChargedReceipts {
     private List<SequenceRange> listSummedRanges(long leaseId, LongUnaryOperator sequenceLimits) {
         List<SequenceRange> ranges = new ArrayList<>();
         for (long streamId : streamIdsByLease.getOrDefault(leaseId, Set.of())) {
-            long fromSequence = prunedSequences.get(streamId);
+            long fromSequence = Math.max(prunedSequences.get(streamId), omittedSequences.get(streamId));
             long toSequence = Math.min(reportedSequences.get(streamId), sequenceLimits.applyAsLong(streamId));
             for (long recoveredSequence : getRecoveredSequences(streamId).tailSet(fromSequence)) {
                 ranges.add(new SequenceRange(streamId, fromSequence, Math.min(recoveredSequence, toSequence)));
@@ -159,6 +179,7 @@ public final class ChargedReceipts {
 
     private boolean isChargedFromLog(Receipt receipt) {
         return !isPruned(receipt)
+                && !isOmitted(receipt)
                 && receipt.sequence() < reportedSequences.get(receipt.streamId())
                 && !getRecoveredSequences(receipt.streamId()).contains(receipt.sequence());
     }
@@ -169,12 +190,24 @@ public final class ChargedReceipts {
                 .anyMatch(extent -> extent.leaseId() == leaseId && extent.firstPosition() > receiptPosition);
     }
 
+    private boolean isOmitted(Receipt receipt) {
+        return receipt.sequence() < omittedSequences.get(receipt.streamId());
+    }
+
     private boolean isPruned(Receipt receipt) {
         return receipt.sequence() < prunedSequences.get(receipt.streamId());
     }
 
     private NavigableSet<Long> getRecoveredSequences(long streamId) {
         return recoveredSequencesByStream.getOrDefault(streamId, Collections.emptyNavigableSet());
+    }
+
+    /** Returns the reported sequence of each stream in which it is above the omitted bids. */
+    List<PrunedReceipts.StreamBound> listAdvancedStreams() {
+        return reportedSequences.long2LongEntrySet().stream()
+                .filter(entry -> entry.getLongValue() > omittedSequences.get(entry.getLongKey()))
+                .map(entry -> new PrunedReceipts.StreamBound(entry.getLongKey(), entry.getLongValue()))
+                .toList();
     }
 
     /** Returns the last position that a scan covers in each log, by lease id. */

@@ -5,6 +5,7 @@ import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;
 import com.saltmarsh.receipt.replication.Inventory.Part;
+import com.saltmarsh.receipt.storage.Extent;
 import com.saltmarsh.receipt.storage.ReceiptFilter;
 import com.saltmarsh.receipt.storage.SequenceRange;
 import java.io.IOException;
@@ -12,13 +13,15 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Reads, from any reachable copy, the unreported end of the logs of written-off leases. */
 public final class LateReceiptFinder {
-    private LateReceiptFinder() {}
+    /** The reachable records of each log at the last search that found nothing new in it. */
+    private final Map<Long, List<Extent>> exhaustedLogs = new ConcurrentHashMap<>();
 
     /** Returns the receipts that {@code ledger}, a private copy, lacks. One without an outcome is presumed. */
-    public static List<RecoveredReceipt> findReceipts(Ledger ledger, ScanContext context) throws IOException {
+    public List<RecoveredReceipt> findReceipts(Ledger ledger, ScanContext context) throws IOException {
         Map<Long, Long> replayPositions = new HashMap<>();
         Map<Long, List<SequenceRange>> reportedRanges = new HashMap<>();
         for (ClosedStream stream : ledger.getLeaseTable().getClosedStreams()) {
@@ -37,8 +40,11 @@ public final class LateReceiptFinder {
         List<Part> parts = context.clients()
                 .fetchInventory(ledger.getNodes(), ChargedReceipts.INVENTORY_TIMEOUT)
                 .listParts(ledger);
-        List<LogCursor> cursors = LogReader.groupByLease(parts).entrySet().stream()
-                .filter(log -> replayPositions.containsKey(log.getKey()))
+        Map<Long, List<Part>> logs = LogReader.groupByLease(parts);
+        logs.entrySet()
+                .removeIf(log -> !replayPositions.containsKey(log.getKey())
+                        || listReachableExtents(log.getValue()).equals(exhaustedLogs.get(log.getKey())));
+        List<LogCursor> cursors = logs.entrySet().stream()
                 .map(log -> new LogCursor(
                         log.getValue(),
                         replayPositions.getOrDefault(log.getKey(), 0L) + 1,
@@ -53,6 +59,17 @@ public final class LateReceiptFinder {
                 case VOID -> {}
             }
         });
-        return ledger.getLateReceiptRules().selectNewReceipts(receipts);
+        List<RecoveredReceipt> newReceipts = ledger.getLateReceiptRules().selectNewReceipts(receipts);
+        if (newReceipts.isEmpty()) {
+            logs.forEach((leaseId, logParts) -> exhaustedLogs.put(leaseId, listReachableExtents(logParts)));
+        }
+        return newReceipts;
+    }
+
+    private static List<Extent> listReachableExtents(List<Part> parts) {
+        return parts.stream()
+                .filter(part -> !part.holders().isEmpty())
+                .map(Part::extent)
+                .toList();
     }
 }

@@ -74,7 +74,8 @@ public final class PrunePlanner {
                 // Later receipts may not be charged yet, and recovery needs the log's last segment.
                 position = Math.min(position, lease.getProgress().replayPosition() - 1);
             }
-            if (position > 0) {
+            // The stores can hold the log of a lease that was opened after this state of the ledger.
+            if (position > 0 && leaseId <= ledger.getLeaseTable().getLastId()) {
                 bounds.add(new LogBound(leaseId, position));
             }
         });

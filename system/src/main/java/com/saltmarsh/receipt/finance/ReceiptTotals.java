@@ -18,7 +18,7 @@ final class ReceiptTotals {
     }
 
     void addSummary(ReceiptSummary summary) {
-        summary.spentMicros().forEach(confirmedMicros::add);
+        summary.rows().forEach(row -> confirmedMicros.add(row.campaignIndex(), row.confirmedMicros()));
         receiptCount += summary.receiptCount();
     }
 

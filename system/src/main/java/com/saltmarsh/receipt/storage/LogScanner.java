@@ -1,8 +1,8 @@
 package com.saltmarsh.receipt.storage;
 
-import com.saltmarsh.protocol.model.Amounts;
-import com.saltmarsh.protocol.model.LongColumn;
+import com.saltmarsh.protocol.model.DailyTotals;
 import com.saltmarsh.protocol.model.Receipt;
+import com.saltmarsh.protocol.model.RecoveredReceipt;
 import com.saltmarsh.receipt.storage.LoggedReceipt.Delivery;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -58,7 +58,7 @@ public final class LogScanner implements LogRecord.Visitor {
     private final ReceiptFilter filter;
     private final Long2ObjectMap<StreamState> streams = new Long2ObjectOpenHashMap<>();
     private final List<LoggedReceipt> listedReceipts = new ArrayList<>();
-    private final LongColumn summedMicros = new LongColumn();
+    private final DailyTotals totals = new DailyTotals();
     private long summedCount;
     private long firstSummedPosition = Long.MAX_VALUE;
     private long listedBytes;
@@ -130,7 +130,7 @@ public final class LogScanner implements LogRecord.Visitor {
                     + receipt.requestId().length()
                     + receipt.impressionId().length();
         } else if (sent) {
-            summedMicros.add(receipt.campaignIndex(), receipt.priceMicros());
+            totals.addReceipt(RecoveredReceipt.Kind.CONFIRMED, receipt);
             summedCount++;
             firstSummedPosition = Math.min(firstSummedPosition, undecided.position());
             stream.minSummedSequence = Math.min(stream.minSummedSequence, receipt.sequence());
@@ -162,9 +162,7 @@ public final class LogScanner implements LogRecord.Visitor {
                 bounds.add(new SequenceRange(streamId, stream.minSummedSequence, stream.maxSummedSequence + 1));
             }
         });
-        var amounts = new Amounts();
-        summedMicros.forEachNonZero(amounts::add);
-        var summary = new ReceiptSummary(summedCount, amounts, firstSummedPosition, bounds);
+        var summary = new ReceiptSummary(summedCount, totals.listRows(), firstSummedPosition, bounds);
         return new Page(nextPosition, summary, listedReceipts, undecidedReceipts);
     }
 }

@@ -1,6 +1,6 @@
 package com.saltmarsh.receipt.storage;
 
-import com.saltmarsh.protocol.model.Amounts;
+import com.saltmarsh.protocol.model.DailyRow;
 import java.util.List;
 
 /**
@@ -9,4 +9,4 @@ import java.util.List;
  * @param firstPosition the lowest position of their receipts
  * @param bounds for each stream, the smallest range that contains its bids
  */
-public record ReceiptSummary(long receiptCount, Amounts spentMicros, long firstPosition, List<SequenceRange> bounds) {}
+public record ReceiptSummary(long receiptCount, List<DailyRow> rows, long firstPosition, List<SequenceRange> bounds) {}

@@ -57,8 +57,9 @@ class LogScannerTest {
             for (LogScanner.Page page : pages) {
                 receipts.addAll(page.listedReceipts());
                 ReceiptSummary summary = page.summary();
-                summary.spentMicros()
-                        .forEach((index, micros) -> aggregates.merge("campaign " + index, micros, Long::sum));
+                summary.rows()
+                        .forEach(row ->
+                                aggregates.merge("campaign " + row.campaignIndex(), row.confirmedMicros(), Long::sum));
                 summary.bounds().forEach(range -> extendBounds(aggregates, range, summary.firstPosition()));
             }
             pages.getLast().undecidedReceipts().stream()

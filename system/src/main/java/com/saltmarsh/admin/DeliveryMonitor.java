@@ -1,0 +1,88 @@
+package com.saltmarsh.admin;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.saltmarsh.campaign.Campaign;
+import com.saltmarsh.http.HttpProblem;
+import com.saltmarsh.protocol.Clock;
+import com.saltmarsh.protocol.ledger.Accounts;
+import com.saltmarsh.protocol.ledger.Accounts.Field;
+import com.saltmarsh.protocol.ledger.Ledger;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.BiFunction;
+
+/** Says whether a campaign can bid now, and how fast it has spent in the last ten seconds. Thread-safe. */
+final class DeliveryMonitor {
+    static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(2);
+    private static final int SAMPLE_COUNT = 5;
+
+    private record Sample(long timeMillis, Accounts accounts) {}
+
+    private final LedgerClient ledgerClient;
+    private final Clock clock;
+    private final Deque<Sample> samples = new ArrayDeque<>();
+
+    DeliveryMonitor(LedgerClient ledgerClient, Clock clock) {
+        this.ledgerClient = ledgerClient;
+        this.clock = clock;
+    }
+
+    /** A replica that is catching up has no sample, because its spend grows faster than the cluster's. */
+    void takeSample() {
+        try {
+            var sample = new Sample(
+                    clock.getEpochMillis(),
+                    ledgerClient.readLedger(Ledger::captureSnapshot).campaigns().accounts());
+            addSample(sample);
+        } catch (HttpProblem _) {
+            clearSamples();
+        }
+    }
+
+    private synchronized void addSample(Sample sample) {
+        samples.addLast(sample);
+        if (samples.size() > SAMPLE_COUNT) {
+            samples.removeFirst();
+        }
+    }
+
+    private synchronized void clearSamples() {
+        samples.clear();
+    }
+
+    /** Returns a function from a campaign and its index in {@code accounts}, which are current, to its description. */
+    synchronized BiFunction<Campaign, Integer, ObjectNode> createDescriber(Accounts accounts) {
+        long nowMillis = clock.getEpochMillis();
+        Sample oldest = samples.peekFirst();
+        return (campaign, index) -> {
+            long spentMicros = accounts.get(index, Field.SPENT);
+            ObjectNode description = JsonNodeFactory.instance
+                    .objectNode()
+                    .put("state", getState(campaign, spentMicros, Instant.ofEpochMilli(nowMillis)))
+                    .put("spent_micros", spentMicros);
+            if (oldest != null && nowMillis > oldest.timeMillis()) {
+                long recentMicros = Math.max(0, spentMicros - oldest.accounts().get(index, Field.SPENT));
+                description.put(
+                        "spend_micros_per_second",
+                        Math.round(recentMicros * 1000.0 / (nowMillis - oldest.timeMillis())));
+            }
+            return description;
+        };
+    }
+
+    private static String getState(Campaign campaign, long spentMicros, Instant now) {
+        if (campaign.endTime() != null && !now.isBefore(campaign.endTime())) {
+            return "ended";
+        }
+        if (campaign.status() == Campaign.Status.PAUSED) {
+            return "paused";
+        }
+        if (campaign.budgetMicros() - spentMicros < campaign.bidPriceMicros()) {
+            return "exhausted";
+        }
+        return campaign.startTime() != null && now.isBefore(campaign.startTime()) ? "not_started" : "active";
+    }
+}

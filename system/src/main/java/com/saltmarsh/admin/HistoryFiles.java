@@ -1,0 +1,149 @@
+package com.saltmarsh.admin;
+
+import com.saltmarsh.http.HttpProblem;
+import com.saltmarsh.raft.ChecksummedFile;
+import com.saltmarsh.security.PrivateFiles;
+import com.saltmarsh.wire.Codec;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.apache.commons.io.function.IOConsumer;
+import org.apache.commons.io.function.Uncheck;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Numbered, immutable files of rows that have left the ledger. Raft snapshots hold hard links to the files, so a replica
+ * rebuilds them from its snapshot and log. Thread-safe.
+ */
+final class HistoryFiles<R> {
+    private static final Logger LOG = LoggerFactory.getLogger(HistoryFiles.class);
+    private static final int FORMAT_VERSION = 1;
+
+    private final Path directory;
+    private final String filePrefix;
+    private final Codec<R> rowCodec;
+    private final Executor writeExecutor;
+    private final Consumer<Throwable> failureHandler;
+    private final NavigableMap<Long, CompletableFuture<Path>> filesByNumber = new ConcurrentSkipListMap<>();
+    private final Set<Path> damagedFiles = ConcurrentHashMap.newKeySet();
+
+    /** The name of {@code directory} starts the name of each file. */
+    HistoryFiles(Path directory, Codec<R> rowCodec, Executor writeExecutor, Consumer<Throwable> failureHandler) {
+        this.directory = directory;
+        this.filePrefix = directory.getFileName() + "-";
+        this.rowCodec = rowCodec;
+        this.writeExecutor = writeExecutor;
+        this.failureHandler = failureHandler;
+    }
+
+    /** Writes the file with {@code number} unless it exists, without waiting for the disk. */
+    <T> void writeRows(long number, List<T> values, Function<T, R> rowFactory) {
+        var _ = addFile(
+                number,
+                file -> ChecksummedFile.write(
+                        file,
+                        FORMAT_VERSION,
+                        output -> output.writeList(
+                                values, (value, _) -> rowCodec.write(rowFactory.apply(value), output))));
+    }
+
+    /** Links those of a snapshot's {@code files} that belong here and are missing. */
+    void linkFiles(List<Path> files) {
+        files.stream()
+                .filter(source -> source.getFileName().toString().startsWith(filePrefix))
+                .map(source -> addFile(
+                        Long.parseLong(source.getFileName().toString().substring(filePrefix.length())),
+                        file -> Files.createLink(file, source)))
+                .toList()
+                .forEach(CompletableFuture::join);
+    }
+
+    /** Waits for the files up to {@code lastNumber}, and returns them. */
+    List<Path> listFiles(long lastNumber) {
+        return filesByNumber.headMap(lastNumber, true).values().stream()
+                .map(CompletableFuture::join)
+                .toList();
+    }
+
+    /** Like {@link #listFiles}, and throws an {@link HttpProblem} if one is damaged. */
+    List<Path> listVerifiedFiles(long lastNumber) {
+        List<Path> files = listFiles(lastNumber);
+        files.forEach(this::readRows);
+        return files;
+    }
+
+    /** Returns the highest file number that is at most {@code number}. */
+    long findFloorNumber(long number) {
+        return filesByNumber.floorKey(number);
+    }
+
+    /** Returns the rows of a file, or throws an {@link HttpProblem} that names the remedy. */
+    List<R> readRows(long number) {
+        return readRows(Objects.requireNonNull(filesByNumber.get(number)).join());
+    }
+
+    private List<R> readRows(Path file) {
+        return tryReadRows(file)
+                .orElseThrow(() -> new HttpProblem(
+                        500,
+                        "file=%s is damaged on this replica; use another replica, and overwrite the file with its copy"
+                                .formatted(file.getFileName())));
+    }
+
+    /** Reads every file, with {@code pause} after each, and returns the number of damaged ones. */
+    int scrubFiles(Duration pause) {
+        for (Path file : listFiles(Long.MAX_VALUE)) {
+            var _ = tryReadRows(file);
+            LockSupport.parkNanos(pause.toNanos());
+        }
+        return damagedFiles.size();
+    }
+
+    private Optional<List<R>> tryReadRows(Path file) {
+        try {
+            List<R> rows = ChecksummedFile.read(file, FORMAT_VERSION, input -> input.readList(rowCodec.reader()));
+            damagedFiles.remove(file);
+            return Optional.of(rows);
+        } catch (IOException exception) {
+            if (damagedFiles.add(file)) {
+                LOG.error(
+                        "History file={} is damaged; overwrite it with another replica's copy: {}",
+                        file,
+                        exception.toString());
+            }
+            return Optional.empty();
+        }
+    }
+
+    private CompletableFuture<Path> addFile(long number, IOConsumer<Path> creator) {
+        return filesByNumber.computeIfAbsent(
+                number,
+                _ -> CompletableFuture.supplyAsync(() -> Uncheck.get(() -> replaceFile(number, creator)), writeExecutor)
+                        .whenComplete((_, failure) -> {
+                            if (failure != null) {
+                                failureHandler.accept(failure);
+                            }
+                        }));
+    }
+
+    private Path replaceFile(long number, IOConsumer<Path> creator) throws IOException {
+        Path file = PrivateFiles.createDirectory(directory).resolve(filePrefix + number);
+        Files.deleteIfExists(file);
+        creator.accept(file);
+        return file;
+    }
+}

@@ -1,0 +1,123 @@
+package com.saltmarsh.admin;
+
+import com.saltmarsh.http.HttpProblem;
+import com.saltmarsh.protocol.Clock;
+import com.saltmarsh.protocol.ledger.AdminCommand;
+import com.saltmarsh.protocol.ledger.CommandResult;
+import com.saltmarsh.protocol.ledger.DailySpend;
+import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.model.DailyRow;
+import com.saltmarsh.protocol.model.DailyTotals;
+import com.saltmarsh.receipt.finance.ScanContext;
+import com.saltmarsh.receipt.finance.UncoveredSpend;
+import com.saltmarsh.receipt.replication.StoreClients;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Adds the newly reported bids to the ledger's {@link DailySpend}. */
+final class SpendRollup {
+    private static final Logger LOG = LoggerFactory.getLogger(SpendRollup.class);
+    private static final Duration INTERVAL = Duration.ofSeconds(15);
+    /** A rollup that keeps failing reads ever more, so it waits this many times its duration. */
+    private static final int FAILURE_DELAY_FACTOR = 20;
+    /** A day's rows stay in the ledger a little longer, so that the last reports rarely need a second segment. */
+    private static final Duration DAY_CLOSE_DELAY = Duration.ofMinutes(5);
+
+    private final LedgerClient ledgerClient;
+    private final CompleteLedgerReader ledgerReader;
+    private final Clock clock;
+    private volatile long failingSinceMillis;
+
+    SpendRollup(LedgerClient ledgerClient, CompleteLedgerReader ledgerReader, Clock clock) {
+        this.ledgerClient = ledgerClient;
+        this.ledgerReader = ledgerReader;
+        this.clock = clock;
+    }
+
+    /** Throws unless {@code uncovered} accounts for all confirmed spend. */
+    static void requireComplete(UncoveredSpend uncovered, String remedy) {
+        long missingMicros = uncovered.computeMissingMicros();
+        if (missingMicros != 0) {
+            throw new HttpProblem(
+                    503,
+                    "no reachable node has the receipts of missing_micros=%d of confirmed spend; start the stopped nodes, or %s"
+                            .formatted(missingMicros, remedy),
+                    Map.of("missing_extents", uncovered.listMissingExtents()));
+        }
+    }
+
+    /** Covers every bid that was reported before the call. {@code acceptLoss} omits missing receipts permanently. */
+    synchronized void runRollup(ScanContext context, boolean acceptLoss) throws IOException {
+        CompletableFuture<CommandResult> proposal;
+        do {
+            Ledger ledger = ledgerReader.copyLedger(context);
+            var uncovered = new UncoveredSpend(ledger, context);
+            if (!acceptLoss) {
+                requireComplete(uncovered, "accept the loss with `saltmarsh receipts prune --allow-incomplete`");
+            }
+            AdminCommand.CommitRollup command = storeClosedDays(uncovered);
+            if (command.streams().isEmpty()
+                    && command.segments().isEmpty()
+                    && command.coveredMicros() == ledger.getDailySpend().coveredMicros()) {
+                return;
+            }
+            proposal = ledgerClient.startProposal(command);
+        } while (LedgerClient.isRefused(proposal, CommandResult.Reason.SUPERSEDED));
+        LedgerClient.awaitProposal(proposal);
+    }
+
+    private AdminCommand.CommitRollup storeClosedDays(UncoveredSpend uncovered) {
+        DailyTotals totals = uncovered.sumRollupRows();
+        int firstOpenDay = DailyRow.toEpochDay(clock.getEpochMillis() - DAY_CLOSE_DELAY.toMillis());
+        List<DailyRow> recentRows = new ArrayList<>();
+        List<DailySpend.DaySegment> segments = new ArrayList<>();
+        for (int epochDay : totals.getEpochDays()) {
+            List<DailyRow> rows = totals.listRows(epochDay);
+            if (epochDay >= firstOpenDay) {
+                recentRows.addAll(rows);
+            } else {
+                var stored = (CommandResult.Opened)
+                        LedgerClient.awaitProposal(ledgerClient.startProposal(new AdminCommand.StoreDaySegment(rows)));
+                segments.add(new DailySpend.DaySegment(epochDay, stored.id()));
+            }
+        }
+        return uncovered.createCommand(recentRows, segments);
+    }
+
+    /** Returns for how long the periodic rollups of this replica have failed. */
+    long getFailureSeconds() {
+        long sinceMillis = failingSinceMillis;
+        return sinceMillis == 0 ? 0 : (clock.getEpochMillis() - sinceMillis) / 1000;
+    }
+
+    /** Runs rollups while {@code isLeader} holds, until the process exits. */
+    void runPeriodically(BooleanSupplier isLeader, Supplier<StoreClients> clientFactory) {
+        Duration delay = INTERVAL;
+        while (true) {
+            LockSupport.parkNanos(delay.toNanos());
+            delay = INTERVAL;
+            long startNanos = System.nanoTime();
+            try (StoreClients clients = clientFactory.get()) {
+                if (isLeader.getAsBoolean()) {
+                    runRollup(new ScanContext(clients, _ -> {}), false);
+                }
+                failingSinceMillis = 0;
+            } catch (IOException | HttpProblem exception) {
+                if (failingSinceMillis == 0) {
+                    failingSinceMillis = clock.getEpochMillis();
+                    LOG.warn("The rollup of daily spend failed, and will be repeated: {}", exception.getMessage());
+                }
+                delay = INTERVAL.plusNanos((System.nanoTime() - startNanos) * FAILURE_DELAY_FACTOR);
+            }
+        }
+    }
+}

@@ -1,0 +1,207 @@
+package com.saltmarsh.admin;
+
+import static com.saltmarsh.admin.InMemoryWallet.createAmounts;
+import static com.saltmarsh.receipt.TestNode.createReceipt;
+import static com.saltmarsh.receipt.TestNode.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.saltmarsh.http.HttpBinding;
+import com.saltmarsh.http.HttpServer;
+import com.saltmarsh.http.Router;
+import com.saltmarsh.protocol.Timeouts;
+import com.saltmarsh.protocol.ledger.AdminCommand;
+import com.saltmarsh.protocol.ledger.CommandResult;
+import com.saltmarsh.protocol.ledger.LeaderCommand;
+import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerSnapshot;
+import com.saltmarsh.protocol.ledger.PendingRestore;
+import com.saltmarsh.protocol.message.BidderMessage;
+import com.saltmarsh.protocol.message.CellMessage;
+import com.saltmarsh.protocol.model.Amounts;
+import com.saltmarsh.protocol.model.LeaseTerms;
+import com.saltmarsh.protocol.model.NodeInfo;
+import com.saltmarsh.protocol.model.RecoveredReceipt;
+import com.saltmarsh.receipt.TestNode;
+import com.saltmarsh.security.Scope;
+import com.saltmarsh.security.TokenFile;
+import com.saltmarsh.security.TokenStore;
+import com.saltmarsh.transport.Address;
+import com.saltmarsh.transport.EventLoops;
+import io.netty.channel.EventLoopGroup;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.assertj.core.api.Assertions;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One cell with a real log and backup. Each test starts with bids 0 to 9 sent, backed up and charged. */
+abstract class ReceiptApiFixture {
+    static final long LEASE_ID = 1;
+    static final long STREAM_ID = 2;
+    static final String RECONCILE = "/v1/receipts:reconcile";
+    static final String FINISH_RESTORE = "/v1/wallet:finish-restore";
+
+    @TempDir
+    Path root;
+
+    final InMemoryWallet wallet = new InMemoryWallet();
+    final EventLoopGroup group = EventLoops.createGroup("test-http", 1);
+    TestNode gateway;
+    TestNode backup;
+    TokenStore tokens;
+    ApiCaller admin;
+    long reportedSequence;
+
+    @BeforeEach
+    void startCell() throws Exception {
+        wallet.history = new LedgerHistory(root.resolve("wallet"), Runnable::run, Assertions::fail);
+        gateway = new TestNode(root, "gateway", NodeInfo.Role.GATEWAY);
+        backup = new TestNode(root, "backup", NodeInfo.Role.GATEWAY);
+        String token = new TokenFile(root.resolve("secrets"))
+                .addToken("finance", Scope.ADMIN)
+                .secret();
+        tokens = new TokenStore(new TokenFile(root.resolve("secrets")).readTokens());
+        var router = new Router();
+        new AdminApi(wallet, wallet, Timeouts.DEFAULT).addRoutes(router);
+        new ReceiptApi(wallet, wallet, backup.node::createClients).addRoutes(router);
+        int port = HttpServer.start(group, new HttpBinding(new Address("127.0.0.1", 0), null), router, tokens)
+                .getPort();
+        admin = new ApiCaller("http://127.0.0.1:" + port, token);
+        admin.putCampaign("sale", "news.example", 30_000, 1000).expectStatus(201);
+
+        wallet.epochMillis = getBidTime(1000).toEpochMilli();
+        wallet.applyCommand(new AdminCommand.RegisterNode(backup.info));
+        openLease();
+        wallet.applyCommand(new LeaderCommand.OpenStream(
+                LEASE_ID, new NodeInfo(NodeInfo.Role.BIDDER, "bidder", 1, "host", "", "", "")));
+        gateway.log.assignBackups(List.of(backup.info));
+        gateway.log.openLog(LEASE_ID);
+        reportRange(0, 0);
+        long position = gateway.appendBids(STREAM_ID, 0, 10);
+        waitUntil(() -> gateway.backedUpPosition == position);
+        reportRange(10, 10_000);
+    }
+
+    @AfterEach
+    void stopCell() {
+        gateway.close();
+        backup.close();
+        group.shutdownGracefully();
+    }
+
+    CommandResult openLease() {
+        var terms = new LeaseTerms(gateway.info, LeaseTerms.Durability.LOCAL, LeaseTerms.GrantMode.COMMITTED);
+        return wallet.applyCommand(new LeaderCommand.OpenLease(terms, wallet.epochMillis));
+    }
+
+    void reportRange(long toSequence, long spentMicros) {
+        var range = new CellMessage.StreamRange(
+                STREAM_ID, reportedSequence, toSequence, createAmounts(spentMicros), new Amounts(), List.of(), false);
+        var progress = new CellMessage.CellProgress(
+                toSequence + 1,
+                wallet.epochMillis - 500,
+                1,
+                gateway.syncedPosition,
+                gateway.syncedPosition,
+                gateway.backedUpPosition);
+        var report = new CellMessage.CellReport(
+                LEASE_ID,
+                progress,
+                CellMessage.CellPhase.SERVING,
+                List.of(range),
+                new Amounts(),
+                new Amounts(),
+                new Amounts(),
+                0,
+                List.of());
+        wallet.applyCommand(new LeaderCommand.ApplyReport(report, createAmounts(30_000)));
+        reportedSequence = toSequence;
+    }
+
+    void recoverStream(List<RecoveredReceipt> receipts) {
+        wallet.applyCommand(new LeaderCommand.FenceLease(LEASE_ID));
+        wallet.applyCommand(new LeaderCommand.RecoverStream(
+                new BidderMessage.RecoveryReport(STREAM_ID, 1, gateway.syncedPosition, receipts)));
+    }
+
+    List<String> exportBids(String query) throws IOException {
+        ApiCaller.Reply reply = admin.sendGet("/v1/receipts?" + query);
+        reply.expectStatus(200);
+        return new ObjectMapper()
+                .readerFor(JsonNode.class).<JsonNode>readValues(reply.getBody()).readAll().stream()
+                        .map(line -> line.path("bid_id").asText() + " "
+                                + line.path("status").asText())
+                        .toList();
+    }
+
+    static List<String> listConfirmedBids(long fromSequence, long toSequence) {
+        return LongStream.range(fromSequence, toSequence)
+                .mapToObj(sequence -> "bid-2-" + sequence + " confirmed")
+                .toList();
+    }
+
+    static Instant getBidTime(long sequence) {
+        return Instant.ofEpochMilli(createReceipt(STREAM_ID, sequence).timeMillis());
+    }
+
+    JsonNode sendPost(String target, int expectedStatus) {
+        return admin.sendRequest("POST", target, "").expectStatus(expectedStatus);
+    }
+
+    /** Pruning before the first receipt runs a rollup, and deletes nothing. */
+    void runRollup() {
+        sendPost("/v1/receipts:prune?before=1970-01-01", 200);
+    }
+
+    /** Also checks that the daily rows add up to all receipts, pruned or not. */
+    void assertReconciled(long receiptMicros, long prunedMicros) {
+        assertThat(DailySpendAssertions.fetchRows(admin, "").values().stream()
+                        .mapToLong(row -> row.confirmedMicros() + row.presumedMicros())
+                        .sum())
+                .isEqualTo(receiptMicros + prunedMicros);
+        JsonNode result = admin.getJson(RECONCILE);
+        assertThat(result.path("reconciled").asBoolean()).as("%s", result).isTrue();
+        assertThat(result.path("receipt_micros").asLong()).isEqualTo(receiptMicros);
+        assertThat(result.path("pruned_micros").asLong()).isEqualTo(prunedMicros);
+    }
+
+    byte[] createBackup() throws IOException {
+        var output = new ByteArrayOutputStream();
+        LedgerSnapshot snapshot = wallet.readLedger(Ledger::captureSnapshot).join();
+        new WalletBackup(wallet.epochMillis, snapshot, wallet.history.listBackupFiles(snapshot)).write(output);
+        return output.toByteArray();
+    }
+
+    WalletBackup readBackup(byte[] bytes) throws IOException {
+        return WalletBackup.read(Files.write(root.resolve("wallet.backup"), bytes), root);
+    }
+
+    void restoreBackup(byte[] bytes) throws IOException {
+        WalletBackup decoded = readBackup(bytes);
+        wallet.history = new LedgerHistory(root.resolve("restored"), Runnable::run, Assertions::fail);
+        wallet.history.linkFiles(decoded.historyFiles());
+        wallet.restoreSnapshot(PendingRestore.prepareSnapshot(decoded.snapshot(), decoded.timeMillis(), 1));
+        wallet.epochMillis = getBidTime(60_000).toEpochMilli();
+    }
+
+    void restartGateway() throws Exception {
+        gateway.close();
+        gateway = new TestNode(root, "gateway", NodeInfo.Role.GATEWAY);
+        assertThat(openLease()).isInstanceOf(CommandResult.Refused.class);
+    }
+
+    void writeOffLease() {
+        wallet.applyCommand(new LeaderCommand.FenceLease(LEASE_ID));
+        wallet.applyCommand(new LeaderCommand.MarkInDoubt(LEASE_ID));
+        wallet.applyCommand(new LeaderCommand.MarkExpired(LEASE_ID));
+        sendPost("/v1/leases/" + LEASE_ID + ":write-off", 200);
+    }
+}
