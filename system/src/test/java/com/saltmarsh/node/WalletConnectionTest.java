@@ -3,8 +3,9 @@ package com.saltmarsh.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.saltmarsh.protocol.message.CellMessage.GrantBatch;
-import com.saltmarsh.protocol.message.CellMessage.GrantReply;
+import com.saltmarsh.protocol.message.CellMessage.GrantRequest;
 import com.saltmarsh.protocol.message.Message;
+import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.security.ClusterTls;
 import com.saltmarsh.security.SecretsDirectory;
 import com.saltmarsh.transport.Address;
@@ -13,7 +14,9 @@ import com.saltmarsh.transport.Transport;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,7 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 class WalletConnectionTest {
     private static final class RecordingHandler implements WalletConnection.Handler {
         final CompletableFuture<WalletConnection> connected = new CompletableFuture<>();
-        final CompletableFuture<Message> firstMessage = new CompletableFuture<>();
+        final BlockingQueue<Message> messages = new LinkedBlockingQueue<>();
 
         @Override
         public void onConnected(WalletConnection connection) {
@@ -30,7 +33,7 @@ class WalletConnectionTest {
 
         @Override
         public void onMessage(WalletConnection connection, Message message) {
-            firstMessage.complete(message);
+            messages.add(message);
         }
 
         @Override
@@ -54,12 +57,18 @@ class WalletConnectionTest {
                     WalletConnection.SERVICE,
                     new WalletConnection(Runnable::run, cell));
             WalletConnection connection = cell.connected.get(30, TimeUnit.SECONDS);
-            connection.send(new GrantBatch(1, 1, TimeUnit.MILLISECONDS.toNanos(10), List.of()));
-            var timelyBatch = new GrantBatch(1, 2, TimeUnit.MINUTES.toNanos(1), List.of());
-            connection.send(timelyBatch);
+            var prices = new Amounts();
+            prices.add(0, 1000);
+            List<GrantRequest> requests = List.of(new GrantRequest(2, 0, prices));
+            connection.send(new GrantBatch(1, TimeUnit.MILLISECONDS.toNanos(10), requests));
+            connection.send(new GrantBatch(1, TimeUnit.MINUTES.toNanos(1), requests));
 
-            assertThat(cell.firstMessage.get(30, TimeUnit.SECONDS)).isEqualTo(new GrantReply(1, 1, List.of()));
-            assertThat(wallet.firstMessage.get(30, TimeUnit.SECONDS)).isEqualTo(timelyBatch);
+            for (String expectedPrices : List.of("[]", "[0=1000]")) {
+                var batch = (GrantBatch) wallet.messages.poll(30, TimeUnit.SECONDS);
+                assertThat(batch.requests())
+                        .singleElement()
+                        .satisfies(request -> assertThat(request.prices()).hasToString(expectedPrices));
+            }
         } finally {
             loop.shutdownGracefully();
         }

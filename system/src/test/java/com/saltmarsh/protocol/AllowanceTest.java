@@ -46,6 +46,24 @@ class AllowanceTest {
     }
 
     @Test
+    void onlyTheGrantsAboveTheAllowanceWaitForTheCommit() {
+        assertThat(lost.requestGrants(lostStream, 70)).hasSize(64);
+        wallet.commitAll();
+        assertThat(lost.takeGrants()).hasSize(6);
+    }
+
+    @Test
+    void defersTheCommitOfAtMostAQuarterOfEachCellsAllowance() {
+        lost.requestGrants(lostStream, 16);
+        live.requestGrants(liveStream, 16);
+        wallet.commitAll();
+        assertThat(wallet.getSpend().leasedMicros()).isZero();
+        lost.requestGrants(lostStream, 1);
+        wallet.commitAll();
+        assertThat(wallet.getSpend().leasedMicros()).isEqualTo(33 * PRICE);
+    }
+
+    @Test
     void decreaseAppliesOnceAppended() {
         wallet.setBudget(100 * PRICE);
         wallet.runFor(TICK);

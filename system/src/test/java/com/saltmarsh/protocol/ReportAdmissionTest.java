@@ -61,7 +61,7 @@ class ReportAdmissionTest {
                         none,
                         0,
                         List.of()),
-                new GrantBatch(1, 1, 1, List.of(new GrantRequest(2, 0, excess))),
+                new GrantBatch(1, 1, List.of(new GrantRequest(2, 0, excess))),
                 new PendingBatch(1, 1, List.of(new Receipt(2, 0, 99, PRICE, 0, "request", "1"))));
     }
 

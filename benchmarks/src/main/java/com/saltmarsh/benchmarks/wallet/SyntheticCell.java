@@ -13,9 +13,11 @@ import com.saltmarsh.protocol.message.CellMessage.ReportReply;
 import com.saltmarsh.protocol.message.CellMessage.StreamRange;
 import com.saltmarsh.protocol.message.Message;
 import com.saltmarsh.protocol.model.Amounts;
+import com.saltmarsh.protocol.model.Grant;
 import com.saltmarsh.protocol.model.LeaseState;
 import com.saltmarsh.protocol.model.LeaseTerms;
 import com.saltmarsh.protocol.model.NodeInfo;
+import com.saltmarsh.protocol.model.OfferId;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -62,8 +64,6 @@ final class SyntheticCell extends SyntheticNode {
         }
     }
 
-    private record SentBatch(long sendNanos, List<GrantRequest> requests) {}
-
     private final LeaseTerms terms;
     private final LoadStatistics statistics;
     private final SplittableRandom random;
@@ -73,11 +73,11 @@ final class SyntheticCell extends SyntheticNode {
     private final Queue<Integer> refillRanks = new ArrayDeque<>();
     private final List<Stream> streams = new ArrayList<>();
     private final Map<Long, Stream> streamsById = new HashMap<>();
-    private final Map<Long, SentBatch> unansweredBatches = new LinkedHashMap<>();
+    private final Map<OfferId, Long> requestNanos = new LinkedHashMap<>();
     private @Nullable CellReport unansweredReport;
     private long leaseId;
     private long reportSequence;
-    private long lastBatchId;
+
     private long leaderMillis;
     private long reportNanos = System.nanoTime();
     private long tickNanos = System.nanoTime();
@@ -178,8 +178,10 @@ final class SyntheticCell extends SyntheticNode {
         statistics.recordBids(bidCount - requests.size(), PRICE_MICROS);
         if (!requests.isEmpty()) {
             statistics.requestedGrants.add(requests.size());
-            unansweredBatches.put(++lastBatchId, new SentBatch(System.nanoTime(), requests));
-            sendToLeader(new GrantBatch(leaseId, lastBatchId, GRANT_DEADLINE_NANOS, requests));
+            long nowNanos = System.nanoTime();
+            requests.forEach(
+                    request -> requestNanos.put(new OfferId(request.streamId(), request.sequence()), nowNanos));
+            sendToLeader(new GrantBatch(leaseId, GRANT_DEADLINE_NANOS, requests));
         }
     }
 
@@ -192,12 +194,10 @@ final class SyntheticCell extends SyntheticNode {
     }
 
     private CellReport createReport(long nowNanos) {
-        unansweredBatches.values().removeIf(batch -> nowNanos - batch.sendNanos() > GRANT_TIMEOUT_NANOS);
+        requestNanos.values().removeIf(sendNanos -> nowNanos - sendNanos > GRANT_TIMEOUT_NANOS);
         // The ledger refuses a grant for a reported offer, so a range ends before the first undecided one.
         Map<Long, Long> undecidedSequences = new HashMap<>();
-        for (SentBatch batch : unansweredBatches.values()) {
-            batch.requests().forEach(request -> undecidedSequences.putIfAbsent(request.streamId(), request.sequence()));
-        }
+        requestNanos.keySet().forEach(offer -> undecidedSequences.putIfAbsent(offer.streamId(), offer.sequence()));
         List<StreamRange> ranges = new ArrayList<>();
         for (Stream stream : streams) {
             long toSequence = undecidedSequences.getOrDefault(stream.id, stream.nextSequence);
@@ -258,15 +258,16 @@ final class SyntheticCell extends SyntheticNode {
     }
 
     private void handleGrantReply(GrantReply reply) {
-        SentBatch batch = unansweredBatches.remove(reply.batchId());
-        if (batch != null && !reply.grants().isEmpty()) {
-            statistics.grantNanos.recordValueWithCount(
-                    System.nanoTime() - batch.sendNanos(), reply.grants().size());
-            statistics.recordBids(reply.grants().size(), PRICE_MICROS);
-            reply.grants()
-                    .forEach(grant -> Objects.requireNonNull(streamsById.get(grant.streamId()))
-                            .grantSpend
-                            .addMerged(grant.campaignIndex(), grant.priceMicros()));
+        reply.refusals().forEach(requestNanos::remove);
+        for (Grant grant : reply.grants()) {
+            Long sendNanos = requestNanos.remove(grant.getOfferId());
+            if (sendNanos != null) {
+                statistics.grantNanos.recordValue(System.nanoTime() - sendNanos);
+                statistics.recordBids(1, PRICE_MICROS);
+                Objects.requireNonNull(streamsById.get(grant.streamId()))
+                        .grantSpend
+                        .addMerged(grant.campaignIndex(), grant.priceMicros());
+            }
         }
     }
 

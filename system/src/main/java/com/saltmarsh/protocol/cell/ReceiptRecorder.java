@@ -37,7 +37,6 @@ final class ReceiptRecorder {
         this.pendingBatcher = new WalletBatcher<>(
                 link,
                 Math.min(deadlineNanos / 20, MAX_PENDING_INTERVAL_NANOS),
-                /* burstSize= */ 1,
                 deadlineNanos,
                 (batchId, requests) -> new PendingBatch(
                         leaseId,

@@ -80,8 +80,9 @@ final class ReportRules {
         range.voidSequences().forEach(stream.pendingReceipts::remove);
         range.unsyncedBids().forEach(receipt -> escrow.storeReceipt(new RecoveredReceipt(Kind.CONFIRMED, receipt)));
         if (lease.isOpen()) {
+            // A bidder can have requested grants for offers that never reached the gateway.
             stream.grants
-                    .removeGrantsBelow(range.toSequence())
+                    .removeGrantsBelow(range.closed() ? Long.MAX_VALUE : range.toSequence())
                     .forEach((campaignIndex, micros) -> escrow.releaseMoney(lease, campaignIndex, micros));
             range.sliceSpend().forEach((campaignIndex, micros) -> escrow.chargeHolding(lease, campaignIndex, micros));
             range.grantSpend()

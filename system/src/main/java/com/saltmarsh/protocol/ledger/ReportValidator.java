@@ -10,6 +10,7 @@ import com.saltmarsh.protocol.message.CellMessage.LogReport;
 import com.saltmarsh.protocol.message.CellMessage.StreamRange;
 import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.Grant;
+import com.saltmarsh.protocol.model.OfferId;
 import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;
@@ -58,8 +59,6 @@ public final class ReportValidator {
         }
     }
 
-    private record OfferId(long streamId, long sequence) {}
-
     private final CampaignTable campaigns;
     private final Accounts accounts;
     private final LeaseTable leases;
@@ -107,11 +106,9 @@ public final class ReportValidator {
         });
     }
 
-    public @Nullable Refused checkGrantBatch(CellLease lease, GrantBatch batch) {
-        return runCheck(() -> {
-            requireRange("leaseId", batch.leaseId(), lease.id, lease.id);
-            batch.requests().forEach(request -> request.prices().forEach(this::requirePrice));
-        });
+    public @Nullable Refused checkGrantBatch(GrantBatch batch) {
+        return runCheck(
+                () -> batch.requests().forEach(request -> request.prices().forEach(this::requirePrice)));
     }
 
     private void requireContiguousRanges(CellLease lease, List<StreamRange> ranges) {
@@ -132,7 +129,7 @@ public final class ReportValidator {
         Set<OfferId> cancellations = new HashSet<>();
         for (Grant grant : report.receivedGrants()) {
             if (grant.isCancellation()) {
-                cancellations.add(new OfferId(grant.streamId(), grant.sequence()));
+                cancellations.add(grant.getOfferId());
             } else {
                 requirePrice(grant.campaignIndex(), grant.priceMicros());
             }
@@ -143,7 +140,7 @@ public final class ReportValidator {
         for (LedgerStream stream : lease.streams.values()) {
             for (Grant grant : stream.grants.listGrants()) {
                 slices.addMicros(grant.campaignIndex(), -grant.priceMicros());
-                if (cancellations.contains(new OfferId(stream.id, grant.sequence()))) {
+                if (cancellations.contains(grant.getOfferId())) {
                     grantable.addMicros(grant.campaignIndex(), grant.priceMicros());
                 } else {
                     remainingGrants

@@ -11,6 +11,10 @@ public record Grant(long streamId, long sequence, int campaignIndex, long priceM
         return new Grant(streamId, sequence, campaignIndex, 0);
     }
 
+    public OfferId getOfferId() {
+        return new OfferId(streamId, sequence);
+    }
+
     public boolean isCancellation() {
         return priceMicros == 0;
     }

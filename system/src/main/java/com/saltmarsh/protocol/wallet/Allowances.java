@@ -10,11 +10,18 @@ import com.saltmarsh.protocol.model.LongColumn;
 import java.util.BitSet;
 
 /**
- * Keeps each campaign's allowance, the most that one cell is granted ahead of the commit, near a cell's share of the
+ * Keeps each campaign's allowance, the most that one cell is granted ahead of the commit, near a share of the
  * remainder. The next leader holds back the committed figure, so this one stays within every figure that can be it.
  */
 final class Allowances {
+    /** One cell can be asked for all of the last prices within one commit. */
+    private static final int MIN_PRICE_COUNT = 4;
+
     private static final int MAX_PRICE_COUNT = 256;
+    /** A lost cell holds back at most a third of a remainder. */
+    private static final int MIN_SHARE_COUNT = 3;
+    /** A burst can spend a whole budget within one commit, and unevenly, so an equal share per cell is too small. */
+    private static final int CELLS_PER_SHARE = 8;
     /** The sweep of all campaigns finds the changes that did not fit in a command. */
     private static final int MAX_CHANGES_PER_COMMAND = 65_536;
 
@@ -48,6 +55,7 @@ final class Allowances {
                 index = campaignIndexes.nextSetBit(index + 1)) {
             long targetMicros = computeTargetMicros(index, cellCount);
             if (targetMicros != limits.get(index) && !uncommitted.get(index)) {
+
                 changes.add(index, targetMicros);
                 uncommitted.set(index);
                 limits.set(index, Math.min(targetMicros, limits.get(index)));
@@ -63,7 +71,7 @@ final class Allowances {
         uncommitted.clear(campaignIndex);
     }
 
-    /** One share is left for a lost cell's successor. Powers of two make a draining budget change its figure 8 times. */
+    /**  Powers of two make a draining budget change its figure only a few times. */
     private long computeTargetMicros(int campaignIndex, int cellCount) {
         Accounts accounts = campaigns.getAccounts();
         long remainingMicros = accounts.get(campaignIndex, Field.REQUESTED_BUDGET)
@@ -73,8 +81,8 @@ final class Allowances {
             return 0;
         }
         long priceMicros = campaigns.getDefinition(campaignIndex).maxPriceMicros();
-        return priceMicros
-                * Integer.highestOneBit(
-                        Math.clamp(remainingMicros / (cellCount + 1) / priceMicros, 1, MAX_PRICE_COUNT));
+        long shareMicros = remainingMicros / (MIN_SHARE_COUNT + cellCount / CELLS_PER_SHARE);
+        int minCount = Math.clamp(remainingMicros / priceMicros, 1, MIN_PRICE_COUNT);
+        return priceMicros * Math.clamp(Long.highestOneBit(shareMicros / priceMicros), minCount, MAX_PRICE_COUNT);
     }
 }

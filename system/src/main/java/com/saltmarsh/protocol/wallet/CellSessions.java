@@ -40,6 +40,11 @@ final class CellSessions {
         return byConnection.get(connection);
     }
 
+    @Nullable
+    CellSession findSession(long leaseId) {
+        return byLeaseId.get(leaseId);
+    }
+
     CellSession getOrCreateSession(long leaseId, LeaseTerms terms) {
         return byLeaseId.computeIfAbsent(leaseId, _ -> {
             var session = new CellSession(leaseId, terms);

@@ -9,8 +9,6 @@ import java.util.function.Consumer;
 
 /** The commands that the leader of one term has appended and not yet applied, each with its continuation. */
 final class CommandPipeline {
-    /** For each cell, a quarter of the largest allowance, so that deferral does not make a burst wait for commits. */
-    private static final int MAX_DEFERRED_GRANTS = 64;
 
     /** Grants wait while a group of commands is appended or applied. */
     private static final int MAX_DEFERRED_COMMANDS = 64;
@@ -44,11 +42,18 @@ final class CommandPipeline {
         deferred.add(new DeferredCommand(command, continuation));
         if (command instanceof LeaderCommand.RecordGrants batch
                 && batch.answered()
-                && deferred.size() < MAX_DEFERRED_COMMANDS
-                && deferredGrantCounts.mergeInt(batch.leaseId(), batch.grants().size(), Integer::sum)
-                        <= MAX_DEFERRED_GRANTS) {
-            return;
+                && deferred.size() < MAX_DEFERRED_COMMANDS) {
+            deferredGrantCounts.addTo(batch.leaseId(), batch.grants().size());
+        } else {
+            appendDeferredCommands();
         }
+    }
+
+    int countDeferredGrants(long leaseId) {
+        return deferredGrantCounts.get(leaseId);
+    }
+
+    void appendDeferredCommands() {
         deferredGrantCounts.clear();
         while (!deferred.isEmpty()) {
             DeferredCommand next = deferred.remove();

@@ -8,9 +8,7 @@ import com.saltmarsh.protocol.ledger.LeaderCommand.FenceLease;
 import com.saltmarsh.protocol.ledger.LeaderCommand.RecordGrants;
 import com.saltmarsh.protocol.model.Grant;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -33,20 +31,6 @@ class CommandPipelineTest {
 
         pipeline.appendCommand(awaitedCommand, _ -> {});
         assertThat(appended).containsExactly(first, second, awaitedCommand);
-    }
-
-    @Test
-    void limitsTheDeferredGrantsOfEachCell() {
-        List<LeaderCommand> appended = new ArrayList<>();
-        var pipeline = new CommandPipeline(1, (_, command) -> appended.add(command), new SystemClock());
-        List<Grant> grants = Collections.nCopies(40, new Grant(3, 0, 0, 1000));
-
-        pipeline.appendCommand(new RecordGrants(1, grants, true), _ -> {});
-        pipeline.appendCommand(new RecordGrants(2, grants, true), _ -> {});
-        assertThat(appended).isEmpty();
-        pipeline.appendCommand(new RecordGrants(1, grants, true), _ -> {});
-
-        assertThat(appended).hasSize(3);
     }
 
     private static LeaderCommand createGrants(long sequence, boolean answered) {

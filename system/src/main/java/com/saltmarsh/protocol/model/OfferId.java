@@ -1,0 +1,4 @@
+package com.saltmarsh.protocol.model;
+
+/** Identifies an offer in the whole cluster. */
+public record OfferId(long streamId, long sequence) {}
