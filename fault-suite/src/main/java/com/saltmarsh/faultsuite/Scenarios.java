@@ -54,6 +54,7 @@ final class Scenarios {
         local.addPartition(GATEWAY, Direction.OUTBOUND);
         local.addPartition(LEADER, Direction.OUTBOUND);
         Stream.of(Direction.INBOUND, Direction.OUTBOUND).forEach(local::addLeaderPartitionFromCells);
+        local.addLeaderPartitionFromBidders();
         local.addDiskScenarios();
         Stream.of(LEADER, FOLLOWER).forEach(local::addRestartWithDeadReplica);
         local.addScenario("rotate-tokens", Requirement.NONE, RecoveryLimits.ONE_NODE, 18, TokenRotation::rotateTokens);
@@ -123,6 +124,19 @@ final class Scenarios {
                         injector.selectNodes(LEADER),
                         excludeNodes(injector.selectNodes(ALL), injector.cluster.getNodes(NodeRole.WALLET)),
                         direction,
+                        PARTITION_DURATION));
+    }
+
+    private void addLeaderPartitionFromBidders() {
+        addScenario(
+                "partition-leader-from-bidders",
+                Requirement.NAMESPACES,
+                RecoveryLimits.ONE_NODE,
+                31,
+                injector -> injector.partitionNodes(
+                        injector.selectNodes(LEADER),
+                        injector.cluster.getNodes(NodeRole.BIDDER),
+                        Direction.BOTH,
                         PARTITION_DURATION));
     }
 

@@ -93,6 +93,53 @@ class LeaderReachabilityTest implements Caller {
         assertThat(countTransfers()).isZero();
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, true, 0", "true, false, 3", "false, true, 0"})
+    void cellsBidWhenBiddersLoseOnlyTheLeader(boolean dropsInbound, boolean dropsOutbound, int expectedNewStreamCount) {
+        startCluster(Durability.LOCAL, 3);
+        List<SimulatedNode> bidders = cluster.listNodes(Role.BIDDER);
+        long lastId = cluster.getLedger().getLeaseTable().getLastId();
+        dropPackets(dropsInbound ? bidders : List.of(), List.of(firstLeader));
+        dropPackets(List.of(firstLeader), dropsOutbound ? bidders : List.of());
+        scheduler.runFor(Duration.ofSeconds(4));
+        assertThat(sendRequests()).containsExactly("bid", "bid", "bid");
+        scheduler.runFor(PARTITION_DURATION);
+        assertThat(countTransfers()).isOne();
+        // A bidder that still hears the leader notices the partition only when the leader closes the connection.
+        assertThat(cluster.getLedger().getLeaseTable().getLastId()).isEqualTo(lastId + expectedNewStreamCount);
+    }
+
+    @Test
+    void biddersRecoverAndJoinWhileNoneReachesTheFirstLeader() {
+        startCluster(Durability.LOCAL, 3);
+        cluster.getNetwork()
+                .addPartition(
+                        (source, destination) -> source.getRole() == Role.BIDDER && destination.equals(firstLeader));
+        SimulatedNode newBidder = cluster.addNode(Role.BIDDER, "host-new");
+        gateways.getFirst().getProcess().kill();
+        gateways = gateways.subList(1, 3);
+        scheduler.runFor(Timeouts.DEFAULT.leaseTtl());
+        assertThat(countTransfers()).isOne();
+        assertThat(cluster.getLedger().getLeaseTable().getLeases()).hasSize(2).allMatch(CellLease::isOpen);
+        assertThat(cluster.getLedger().getLeaseTable().getOpenStreamCount()).isEqualTo(4);
+        assertThat(newBidder.getProcess().isReady()).isTrue();
+        assertThat(sendRequests()).containsExactly("bid", "bid");
+    }
+
+    @Test
+    void keepsTheLeaderWhenGatewaysReachOnlyItAndBiddersOnlyItsFollowers() {
+        startCluster(Durability.LOCAL, 3);
+        dropPackets(
+                gateways,
+                cluster.listNodes(Role.WALLET).stream()
+                        .filter(node -> !node.equals(firstLeader))
+                        .toList());
+        scheduler.runFor(Duration.ofSeconds(3));
+        dropPackets(cluster.listNodes(Role.BIDDER), List.of(firstLeader));
+        scheduler.runFor(PARTITION_DURATION);
+        assertThat(countTransfers()).isZero();
+    }
+
     @Test
     void keepsALeaderWhoseCommitsAreSlow() {
         startCluster(Durability.LOCAL, 3);

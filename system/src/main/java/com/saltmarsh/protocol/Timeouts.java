@@ -8,7 +8,7 @@ import java.util.List;
  *
  * @param leaseTtl how long a cell bids after it requested its last successful renewal
  * @param fenceTimeout the silence after which the wallet may fence a cell lease
- * @param streamTimeout the silence after which either end stops a stream, and a bidder counts as isolated
+ * @param streamTimeout the silence after which either end stops a stream
  */
 public record Timeouts(Duration leaseTtl, Duration fenceTimeout, Duration streamTimeout) {
     /** The interval of stream heartbeats and of an idle cell's reports. */

@@ -2,6 +2,7 @@ package com.saltmarsh.protocol;
 
 import com.saltmarsh.protocol.message.Message;
 import com.saltmarsh.protocol.message.Message.LeaderAnnouncement;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,5 +55,10 @@ public final class WalletLink {
         if (leader != null) {
             leader.send(message);
         }
+    }
+
+    /** Returns whether there is a leader whose ping is overdue by less than {@code timeout}. */
+    public boolean isLeaderReachable(Duration timeout) {
+        return leader != null && leader.getOverdueNanos() < timeout.toNanos();
     }
 }

@@ -41,6 +41,30 @@ class WalletConnectionTest {
     }
 
     @Test
+    void keepsIdleConnectionOpenWithRarePingsInLargeFleet(@TempDir Path secrets) throws Exception {
+        SecretsDirectory.initialize(secrets);
+        var loop = EventLoops.createLoop("test");
+        var transport = new Transport(loop, ClusterTls.load(secrets));
+        var wallet = new RecordingHandler();
+        var bidder = new RecordingHandler();
+        try (var socket = transport.listen(
+                new Address("127.0.0.1", 0),
+                Map.of(WalletConnection.SERVICE, () -> new WalletConnection(loop, wallet, () -> 8000)))) {
+            transport.connect(
+                    new Address("127.0.0.1", socket.getPort()),
+                    WalletConnection.SERVICE,
+                    new WalletConnection(Runnable::run, bidder));
+            WalletConnection connection = bidder.connected.get(30, TimeUnit.SECONDS);
+            Thread.sleep(3500); // Longer than the timeout of a small fleet, and shorter than this ping interval.
+            assertThat(connection.getOverdueNanos()).isZero();
+            connection.send(new Message.ProbeReply());
+            assertThat(wallet.messages.poll(30, TimeUnit.SECONDS)).isEqualTo(new Message.ProbeReply());
+        } finally {
+            loop.shutdownGracefully();
+        }
+    }
+
+    @Test
     void refusesOnlyTheGrantBatchThatTimedOutInTheQueue(@TempDir Path secrets) throws Exception {
         SecretsDirectory.initialize(secrets);
         var loop = EventLoops.createLoop("test");

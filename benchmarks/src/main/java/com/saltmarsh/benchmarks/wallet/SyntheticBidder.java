@@ -7,7 +7,7 @@ import com.saltmarsh.protocol.message.Message;
 import com.saltmarsh.protocol.model.NodeInfo;
 import java.util.List;
 
-/** Keeps its first stream, and sends statuses at a real bidder's rate. */
+/** Keeps its first stream. Like a real bidder, it repeats its status until then. */
 final class SyntheticBidder extends SyntheticNode {
     static final long STATUS_INTERVAL_MILLIS = 500;
     private static final int BIDDERS_PER_HOST = 8;
@@ -18,7 +18,13 @@ final class SyntheticBidder extends SyntheticNode {
         super(NodeInfo.Role.BIDDER, "bidder-" + index, "bidder-host-" + index / BIDDERS_PER_HOST, "");
     }
 
-    void sendStatus() {
+    void repeatStatus() {
+        if (streamId == 0) {
+            sendStatus();
+        }
+    }
+
+    private void sendStatus() {
         BidderPhase phase = streamId == 0 ? BidderPhase.STARTING : BidderPhase.READY;
         sendToLeader(new BidderStatus(nodeInfo, phase, streamId, streamId, List.of(), 0));
     }

@@ -179,7 +179,7 @@ public final class WalletCeiling implements Callable<Integer> {
             var bidder = new SyntheticBidder(index);
             bidder.connectToWallets(new Transport(loop, tls), bidderWallets);
             var _ = loop.scheduleWithFixedDelay(
-                    bidder::sendStatus, 0, SyntheticBidder.STATUS_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+                    bidder::repeatStatus, 0, SyntheticBidder.STATUS_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
             starting.add(bidder);
             awaitNodes(starting, MAX_STARTING_BIDDERS);
         }

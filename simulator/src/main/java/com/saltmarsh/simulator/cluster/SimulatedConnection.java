@@ -69,6 +69,11 @@ public final class SimulatedConnection implements Connection {
     }
 
     @Override
+    public long getOverdueNanos() {
+        return Math.max(0, missedPingCount - 1) * PING_INTERVAL.toNanos();
+    }
+
+    @Override
     public void close() {
         if (owner != null) {
             owner.queueOutput(this, () -> abandon(true));

@@ -104,7 +104,7 @@ final class ReplicatedWallet implements WalletAccess {
     }
 
     ConnectionListener createPeerListener() {
-        return new WalletConnection(driver, new PeerHandler());
+        return new WalletConnection(driver, new PeerHandler(), () -> (int) metrics.peerConnections.get());
     }
 
     @Override
@@ -174,7 +174,7 @@ final class ReplicatedWallet implements WalletAccess {
 
         @Override
         public void requestLeadership(long term) {
-            log.requestLeadership(term, "most gateways reach this replica and not the leader");
+            log.requestLeadership(term, "most gateways or bidders reach this replica and not the leader");
         }
     }
 

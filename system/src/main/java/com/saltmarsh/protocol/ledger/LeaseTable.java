@@ -50,6 +50,10 @@ public final class LeaseTable {
         return Collections.unmodifiableCollection(leases.values());
     }
 
+    public int getOpenStreamCount() {
+        return openStreams.size();
+    }
+
     public long getLastId() {
         return lastId;
     }

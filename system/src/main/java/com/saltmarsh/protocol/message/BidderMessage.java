@@ -19,7 +19,7 @@ public sealed interface BidderMessage extends Message {
     }
 
     /**
-     * The bidder's registration and heartbeat.
+     * The bidder's registration and each change of it. It is repeated until it {@link #isSteady}.
      *
      * @param activeStreamId 0 if the bidder has no stream
      * @param highestStreamId the bidder refuses every assignment at or below it
@@ -33,7 +33,12 @@ public sealed interface BidderMessage extends Message {
             long highestStreamId,
             List<Long> endedStreamIds,
             long unreachableLeaseId)
-            implements BidderMessage {}
+            implements BidderMessage {
+        /** Returns whether the bidder only serves its stream. The wallet then expects no message until it asks for one. */
+        public boolean isSteady() {
+            return phase == BidderPhase.READY && endedStreamIds.isEmpty() && unreachableLeaseId == 0;
+        }
+    }
 
     /** From a restarted bidder host: these incarnations have crashed, so they will never send a recovery report. */
     record CrashedBidders(List<Long> incarnations) implements BidderMessage {}

@@ -3,6 +3,7 @@ package com.saltmarsh.protocol.message;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import com.saltmarsh.protocol.model.CatalogEntry;
+import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.TokenTable;
 import com.saltmarsh.wire.Codec;
 import com.saltmarsh.wire.Codecs;
@@ -23,6 +24,7 @@ public sealed interface Message
                 Message.TokenList,
                 Message.ReplicaProbe,
                 Message.ProbeReply,
+                Message.PingInterval,
                 Message.CatalogRequest,
                 Message.CatalogDelta {
     /**
@@ -39,14 +41,17 @@ public sealed interface Message
     record ReplicaList(List<String> peerAddresses) implements Message {}
 
     /**
-     * A gateway to every replica, every 100 ms while the leader is silent.
+     * A gateway or bidder to every replica, repeatedly while the leader is silent. A gateway also sends one on connection.
      *
      * @param answeredCount the consecutive probes of this silence that the receiver has answered
      */
-    record ReplicaProbe(long incarnation, int answeredCount) implements Message {}
+    record ReplicaProbe(NodeInfo.Role role, long incarnation, int answeredCount) implements Message {}
 
     /** Any replica's answer to a {@link ReplicaProbe}. */
     record ProbeReply() implements Message {}
+
+    /** Any replica to a node: from now on, both ends ping the idle connection once in this many liveness checks. */
+    record PingInterval(int checkCount) implements Message {}
 
     /**
      * Asks for one {@link CatalogDelta}, which is sent as soon as the source is past {@code afterVersion}.

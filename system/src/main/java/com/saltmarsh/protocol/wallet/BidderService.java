@@ -22,10 +22,16 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The leader's end of the conversation with bidders: liveness, stream assignment and recovery reports. */
 final class BidderService {
     private static final Duration REBALANCE_INTERVAL = Duration.ofMillis(50);
+
+    private static final Duration LEADER_TRANSFER_TIMEOUT = Duration.ofMillis(500);
+    private static final Duration SWAP_PASS_TIMEOUT = Duration.ofSeconds(1);
+
+    private record Layout(List<CellSession> servingCells, long lastId, int openStreamCount) {}
 
     private final LeaseTable leases;
     private final CommandPipeline pipeline;
@@ -33,12 +39,15 @@ final class BidderService {
     private final CellSessions cells;
     private final Ticker ticker;
     private final Timeouts timeouts;
+    private final Duration isolationTimeout;
     private final Map<Long, BidderSession> byIncarnation = new LinkedHashMap<>();
     private final Map<Connection, BidderSession> byConnection = new HashMap<>();
 
     /** When each incarnation was reported as crashed. After one lease TTL, its silence has the same effect. */
     private final Map<Long, Long> crashReportNanos = new HashMap<>();
 
+    private @Nullable Layout lastLayout;
+    private long lastChangeNanos;
     private long lastRebalanceNanos;
     private int rebalanceCount;
 
@@ -55,6 +64,7 @@ final class BidderService {
         this.cells = cells;
         this.ticker = ticker;
         this.timeouts = timeouts;
+        this.isolationTimeout = timeouts.streamTimeout().plus(LEADER_TRANSFER_TIMEOUT);
     }
 
     void onStatus(Connection connection, BidderStatus status) {
@@ -77,6 +87,8 @@ final class BidderService {
         }
         session.status = status;
         session.lastContactNanos = ticker.getRunningNanos();
+        session.isSteady = status.isSteady() && session.requestedRecoveries.isEmpty();
+        lastChangeNanos = ticker.getRunningNanos();
         status.endedStreamIds().forEach(streamId -> settleIfClosed(session, streamId));
         LedgerStream activeStream = leases.findOpenStream(status.activeStreamId());
         if (activeStream != null && !session.moving) {
@@ -121,20 +133,23 @@ final class BidderService {
     void onClosed(Connection connection) {
         BidderSession session = byConnection.remove(connection);
         if (session != null) {
+            session.expectMessage(ticker.getRunningNanos());
             session.connection = null;
+            lastChangeNanos = ticker.getRunningNanos();
         }
     }
 
     void requestRecovery(LedgerStream stream) {
         BidderSession session = byIncarnation.get(stream.getBidder().incarnation());
         if (session != null) {
+            session.expectMessage(ticker.getRunningNanos());
             session.requestRecovery(stream.getId());
         }
     }
 
-    /** Returns whether the wallet could not get a recovery report for the stream now. */
+    /** Returns whether the stream's bidder has lost the wallet for longer than a transfer of the leadership takes. */
     boolean isIsolated(LedgerStream stream) {
-        return isSilent(stream, timeouts.streamTimeout());
+        return isSilent(stream, isolationTimeout);
     }
 
     /** Returns whether the stream's bidder has crashed, has a successor, or has been silent for a whole lease. */
@@ -157,7 +172,7 @@ final class BidderService {
         int majority = 0;
         for (LedgerStream stream : lease.getStreams()) {
             BidderSession session = byIncarnation.get(stream.getBidder().incarnation());
-            if (session != null && !isIsolated(stream)) {
+            if (session != null && !isSilent(session, timeouts.streamTimeout())) {
                 majority += session.status.activeStreamId() == stream.getId() ? -1 : 1;
             }
         }
@@ -166,7 +181,22 @@ final class BidderService {
 
     private boolean isSilent(LedgerStream stream, Duration duration) {
         BidderSession session = byIncarnation.get(stream.getBidder().incarnation());
-        return ticker.hasElapsed(session == null ? 0 : session.lastContactNanos, duration);
+        return session == null ? ticker.hasElapsed(0, duration) : isSilent(session, duration);
+    }
+
+    private boolean isSilent(BidderSession session, Duration duration) {
+        return session.getSilenceNanos(ticker.getRunningNanos()) >= duration.toNanos();
+    }
+
+    /** Returns whether a bidder, a stream or a cell has changed recently. Otherwise no session needs to be visited. */
+    private boolean hasRecentChange(List<CellSession> servingCells) {
+        var layout = new Layout(servingCells, leases.getLastId(), leases.getOpenStreamCount());
+        if (!layout.equals(lastLayout)) {
+            lastLayout = layout;
+            lastChangeNanos = ticker.getRunningNanos();
+        }
+        // This covers a bidder's timeout, and then a whole pass of swaps.
+        return !ticker.hasElapsed(lastChangeNanos, timeouts.streamTimeout().plus(SWAP_PASS_TIMEOUT));
     }
 
     void assignBidders() {
@@ -174,12 +204,21 @@ final class BidderService {
             return;
         }
         lastRebalanceNanos = ticker.getRunningNanos();
+        List<CellSession> servingCells = cells.listServingSessions();
+        if (!hasRecentChange(servingCells)) {
+            return;
+        }
+        for (BidderSession session : byIncarnation.values()) {
+            if (session.isSteady && leases.findOpenStream(session.status.activeStreamId()) == null) {
+                session.expectMessage(ticker.getRunningNanos());
+                settleIfClosed(session, session.status.activeStreamId());
+            }
+        }
         byIncarnation
                 .values()
                 .removeIf(session ->
                         session.connection == null && ticker.hasElapsed(session.lastContactNanos, timeouts.leaseTtl()));
         crashReportNanos.values().removeIf(reportNanos -> ticker.hasElapsed(reportNanos, timeouts.leaseTtl()));
-        List<CellSession> servingCells = cells.listServingSessions();
         if (servingCells.isEmpty()) {
             return;
         }
@@ -187,7 +226,7 @@ final class BidderService {
                 .filter(session -> session.connection != null
                         && session.status.phase() != BidderPhase.DRAINING
                         && session.status.phase() != BidderPhase.WARMING_UP
-                        && !ticker.hasElapsed(session.lastContactNanos, timeouts.streamTimeout()))
+                        && !isSilent(session, timeouts.streamTimeout()))
                 .toList();
         var placement = new Placement(servingCells, liveBidders);
         for (BidderSession session : liveBidders) {

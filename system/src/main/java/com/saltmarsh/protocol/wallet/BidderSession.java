@@ -22,7 +22,11 @@ final class BidderSession {
     PartSequencer recoveryParts = new PartSequencer();
 
     BidderStatus status;
+    /** The start of the bidder's silence, unless it {@link #isSteady}. */
     long lastContactNanos;
+
+    /** The wallet expects no message, and relies on the connection's pings. */
+    boolean isSteady;
     /** The cell that the bidder is in or is moving to; 0 if there is none. */
     long leaseId;
     /** The latest assignment sent on the present connection. */
@@ -52,6 +56,16 @@ final class BidderSession {
         if (connection != null) {
             connection.send(message);
         }
+    }
+
+    long getSilenceNanos(long nowNanos) {
+        return isSteady && connection != null ? connection.getOverdueNanos() : nowNanos - lastContactNanos;
+    }
+
+    /** From now on, only messages end the bidder's silence. */
+    void expectMessage(long nowNanos) {
+        lastContactNanos = nowNanos - getSilenceNanos(nowNanos);
+        isSteady = false;
     }
 
     void requestRecovery(long streamId) {

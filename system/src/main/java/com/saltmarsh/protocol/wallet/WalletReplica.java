@@ -113,7 +113,7 @@ public final class WalletReplica implements ProtocolNode {
             }
         } else if (message instanceof Message.ReplicaProbe probe) {
             connection.send(new Message.ProbeReply());
-            leadershipRequester.onProbe(probe, ledger);
+            leadershipRequester.onProbe(connection, probe);
         } else if (leader != null) {
             leader.onMessage(connection, message);
         }
@@ -122,6 +122,7 @@ public final class WalletReplica implements ProtocolNode {
     @Override
     public void onClosed(Connection connection) {
         connections.remove(connection);
+        leadershipRequester.onClosed(connection);
         if (leader != null) {
             leader.onClosed(connection);
         }
@@ -136,7 +137,7 @@ public final class WalletReplica implements ProtocolNode {
     @Override
     public long poll() {
         if (ticker.tryTick()) {
-            leadershipRequester.observeTerm();
+            leadershipRequester.requestLeadershipIfDue(ledger);
         }
         while (!samples.isEmpty()
                 && ticker.hasElapsed(samples.firstEntry().getValue().startNanos(), SAMPLE_TIMEOUT)) {
