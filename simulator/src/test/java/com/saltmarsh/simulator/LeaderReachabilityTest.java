@@ -2,6 +2,7 @@ package com.saltmarsh.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.saltmarsh.load.record.Bid;
 import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.cell.Caller;
 import com.saltmarsh.protocol.ledger.CellLease;
@@ -94,7 +95,7 @@ class LeaderReachabilityTest implements Caller {
     }
 
     @ParameterizedTest
-    @CsvSource({"true, true, 0", "true, false, 3", "false, true, 0"})
+    @CsvSource({"true, true, 0", "true, false, 6", "false, true, 0"})
     void cellsBidWhenBiddersLoseOnlyTheLeader(boolean dropsInbound, boolean dropsOutbound, int expectedNewStreamCount) {
         startCluster(Durability.LOCAL, 3);
         List<SimulatedNode> bidders = cluster.listNodes(Role.BIDDER);
@@ -106,6 +107,7 @@ class LeaderReachabilityTest implements Caller {
         scheduler.runFor(PARTITION_DURATION);
         assertThat(countTransfers()).isOne();
         // A bidder that still hears the leader notices the partition only when the leader closes the connection.
+        // It then joins again, with a first stream and its successor.
         assertThat(cluster.getLedger().getLeaseTable().getLastId()).isEqualTo(lastId + expectedNewStreamCount);
     }
 

@@ -101,7 +101,10 @@ final class ClusterEndpoints {
                         "as_of",
                         Instant.ofEpochMilli(lease.getProgress().asOfMillis()).toString())
                 .putArray("bidders");
-        lease.getStreams().forEach(stream -> bidders.add(stream.getBidder().name()));
+        lease.getStreams().stream()
+                .map(stream -> stream.getBidder().name())
+                .distinct()
+                .forEach(bidders::add);
         if (!lease.isOpen()) {
             description.put("write_off_micros", ledger.computeWriteOffMicros(lease));
         }

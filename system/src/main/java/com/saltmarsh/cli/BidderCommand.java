@@ -13,7 +13,6 @@ import com.saltmarsh.node.bidder.IncarnationFile;
 import com.saltmarsh.node.warmup.WarmUp;
 import com.saltmarsh.os.CompilerPriority;
 import com.saltmarsh.protocol.Timeouts;
-import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.NodeInfo.Role;
 import com.saltmarsh.transport.EventLoops;
 import java.io.IOException;
@@ -41,7 +40,8 @@ import picocli.CommandLine.Spec;
         })
 final class BidderCommand implements Callable<Integer> {
     private static final int MAX_COUNT = 1000;
-    private static final Set<String> UNSHARED_OPTIONS = Set.of("--count", "--name", "--data-dir", "--http-port");
+    private static final Set<String> UNSHARED_OPTIONS =
+            Set.of("--count", "--name", "--data-dir", "--http-port", "--peer-port");
 
     @Spec
     private CommandSpec spec;
@@ -59,7 +59,7 @@ final class BidderCommand implements Callable<Integer> {
             names = "--count",
             paramLabel = "N",
             description =
-                    "Start N processes. Number i, from 0, gets the name NAME-i, the directory DIR/NAME-i, the log DIR/NAME-i.log and --http-port plus i.")
+                    "Start N processes. Number i, from 0, gets the name NAME-i, the directory DIR/NAME-i, the log DIR/NAME-i.log and --http-port and --peer-port plus i.")
     private @Nullable Integer count;
 
     @Override
@@ -72,10 +72,13 @@ final class BidderCommand implements Callable<Integer> {
         }
         NodeProcess process = NodeProcess.start(nodeOptions);
         NodeContext context = NodeContext.create(process, "bidder", memberOptions.getWalletAddresses());
-        NodeInfo identity = nodeOptions.createIdentity(Role.BIDDER);
+        var bidder = new BidderNode(
+                context,
+                nodeOptions.getBidderListenAddress(),
+                port -> nodeOptions.createIdentity(Role.BIDDER, port),
+                timeouts);
         var incarnationFile = new IncarnationFile(nodeOptions.getDataDirectory());
-        incarnationFile.writeIncarnation(identity.incarnation());
-        var bidder = new BidderNode(context, identity, timeouts);
+        incarnationFile.writeIncarnation(bidder.getIncarnation());
         var router = new Router();
         new HealthEndpoints(process.getRegistry(), bidder::isReady).addRoutes(router);
         HttpServer.start(EventLoops.createLoop("http"), process.getHttpBinding(), router, process.getTokens());

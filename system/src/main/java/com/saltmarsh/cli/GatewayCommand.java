@@ -44,6 +44,9 @@ final class GatewayCommand implements Callable<Integer> {
     @Mixin
     private TimeoutOptions timeoutOptions;
 
+    @Mixin
+    private WitnessOptions witnessOptions;
+
     @Option(
             names = "--deadline-ms",
             paramLabel = "MS",
@@ -78,7 +81,8 @@ final class GatewayCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         var config = new CellConfig(
-                new LeaseTerms(nodeOptions.createIdentity(Role.GATEWAY), durability, grantMode),
+                new LeaseTerms(
+                        nodeOptions.createIdentity(Role.GATEWAY), durability, grantMode, witnessOptions.toPolicy()),
                 CellMemberOptions.toDuration("--deadline-ms", deadlineMillis, 1),
                 timeoutOptions.toTimeouts());
         Duration drainGrace = CellMemberOptions.toDuration("--drain-grace-ms", drainGraceMillis, 0);

@@ -65,7 +65,8 @@ public final class NodeOptions {
     @Option(
             names = "--peer-port",
             paramLabel = "PORT",
-            description = "The port on which other nodes connect; a bidder opens none. Default: --http-port plus 1.")
+            description =
+                    "The port on which other nodes connect. Default: --http-port plus 1, or any free port for a bidder.")
     private @Nullable Integer peerPort;
 
     @Option(
@@ -127,8 +128,11 @@ public final class NodeOptions {
 
     /** Describes this node with a new random incarnation. */
     public NodeInfo createIdentity(NodeInfo.Role role) {
-        String peerAddress =
-                role == NodeInfo.Role.BIDDER ? "" : getAdvertisedPeerAddress().toString();
+        return createIdentity(role, getPeerListenAddress().port());
+    }
+
+    public NodeInfo createIdentity(NodeInfo.Role role, int boundPeerPort) {
+        String peerAddress = new Address(getAdvertiseHost(), boundPeerPort).toString();
         return new NodeInfo(role, name, new SecureRandom().nextLong(), getHostId(), zone, peerAddress, getHttpUrl());
     }
 
@@ -142,6 +146,11 @@ public final class NodeOptions {
 
     public Address getPeerListenAddress() {
         return new Address(listenHost, Objects.requireNonNullElse(peerPort, httpPort + 1));
+    }
+
+    /** Witnesses learn a bidder's address from their gateway, so its port is 0, any free one, unless it is given. */
+    public Address getBidderListenAddress() {
+        return new Address(listenHost, Objects.requireNonNullElse(peerPort, 0));
     }
 
     public Address getAdvertisedPeerAddress() {

@@ -45,7 +45,10 @@ class WalletDialerTest {
         var context = new NodeContext(
                 loop, transport, List.of(followerAddress), new PrometheusRegistry(), (_, _) -> {}, _ -> {});
         try (var bidder = new BidderNode(
-                context, new NodeInfo(NodeInfo.Role.BIDDER, "bidder", 1, "b", "", "", ""), Timeouts.DEFAULT)) {
+                context,
+                new Address("127.0.0.1", 0),
+                _ -> new NodeInfo(NodeInfo.Role.BIDDER, "bidder", 1, "b", "", "", ""),
+                Timeouts.DEFAULT)) {
             bidder.joinCluster();
             assertThat(leaderMessage.get(30, TimeUnit.SECONDS)).isInstanceOf(BidderStatus.class);
         } finally {

@@ -2,9 +2,11 @@ package com.saltmarsh.simulator.check;
 
 import com.saltmarsh.protocol.cell.Caller;
 import com.saltmarsh.protocol.ledger.ClosedStream;
+import com.saltmarsh.protocol.ledger.ClosedStream.Closer;
 import com.saltmarsh.protocol.ledger.LeaseTable;
 import com.saltmarsh.protocol.message.Message;
 import com.saltmarsh.protocol.message.StreamMessage.StreamHello;
+import com.saltmarsh.protocol.message.StreamMessage.StreamSwitched;
 import com.saltmarsh.protocol.model.LeaseTerms.Durability;
 import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;
@@ -42,6 +44,8 @@ public final class ReceiptChecker implements ClusterObserver {
     public void onMessageSent(SimulatedProcess sender, Message message) {
         if (message instanceof StreamHello hello) {
             biddersByStreamId.put(hello.streamId(), sender);
+        } else if (message instanceof StreamSwitched switched) {
+            biddersByStreamId.put(switched.streamId(), sender);
         }
     }
 
@@ -96,7 +100,9 @@ public final class ReceiptChecker implements ClusterObserver {
 
     private boolean wereBothCopiesDestroyed(SentBid bid) {
         // Under quorum durability the ledger, not the bidder, holds the second copy until the backup does.
+        ClosedStream closed = leases.findClosedStream(bid.receipt().streamId());
         boolean isBidderCopyLost = cluster.getConfig().durability() == Durability.LOCAL
+                && (closed == null || closed.closer() != Closer.WITNESSES)
                 && crashedProcesses.contains(biddersByStreamId.get(bid.receipt().streamId()));
         return bid.gateway().getDisk().hasLostRecords(bid.leaseId())
                 && (isBidderCopyLost

@@ -4,6 +4,7 @@ import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.bidder.Matcher;
 import com.saltmarsh.protocol.model.LeaseTerms.Durability;
 import com.saltmarsh.protocol.model.LeaseTerms.GrantMode;
+import com.saltmarsh.protocol.model.WitnessPolicy;
 import java.time.Duration;
 import java.util.function.LongFunction;
 
@@ -21,4 +22,27 @@ public record ClusterConfig(
         Timeouts timeouts,
         Latencies latencies,
         LongFunction<Matcher> matcherFactory,
-        boolean encodesMessages) {}
+        boolean encodesMessages,
+        WitnessPolicy witnesses) {
+    /** Creates settings with the default witnesses. */
+    public ClusterConfig(
+            int walletCount,
+            Durability durability,
+            GrantMode grantMode,
+            Duration deadline,
+            Timeouts timeouts,
+            Latencies latencies,
+            LongFunction<Matcher> matcherFactory,
+            boolean encodesMessages) {
+        this(
+                walletCount,
+                durability,
+                grantMode,
+                deadline,
+                timeouts,
+                latencies,
+                matcherFactory,
+                encodesMessages,
+                WitnessPolicy.DEFAULT);
+    }
+}

@@ -1,5 +1,6 @@
 package com.saltmarsh.simulator.cluster;
 
+import com.saltmarsh.load.record.Bid;
 import com.saltmarsh.protocol.cell.Caller;
 import com.saltmarsh.protocol.cell.Cell;
 import com.saltmarsh.protocol.cell.CellConfig;
@@ -17,7 +18,7 @@ public final class GatewayProcess extends SimulatedProcess {
     GatewayProcess(SimulatedCluster cluster, SimulatedNode node) {
         super(cluster, node);
         ClusterConfig config = cluster.getConfig();
-        var terms = new LeaseTerms(info, config.durability(), config.grantMode());
+        var terms = new LeaseTerms(info, config.durability(), config.grantMode(), config.witnesses());
         log = new SimulatedReceiptLog(this);
         cell = new Cell(new CellConfig(terms, config.deadline(), config.timeouts()), clock, log, this::publishEvent);
     }

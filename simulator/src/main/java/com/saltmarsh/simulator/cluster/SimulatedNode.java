@@ -81,7 +81,7 @@ public final class SimulatedNode {
     }
 
     NodeInfo createInfo(long incarnation) {
-        return new NodeInfo(role, name, incarnation, hostId, "", role == Role.BIDDER ? "" : name, "");
+        return new NodeInfo(role, name, incarnation, hostId, "", name, "");
     }
 
     @Override

@@ -12,6 +12,7 @@ import com.saltmarsh.protocol.message.Message;
 import com.saltmarsh.protocol.model.LeaseTerms.Durability;
 import com.saltmarsh.protocol.model.LeaseTerms.GrantMode;
 import com.saltmarsh.protocol.model.NodeInfo.Role;
+import com.saltmarsh.protocol.model.WitnessPolicy;
 import com.saltmarsh.simulator.check.LeaseChecker;
 import com.saltmarsh.simulator.check.MoneyChecker;
 import com.saltmarsh.simulator.check.ReceiptChecker;
@@ -44,6 +45,16 @@ public final class FaultSimulation {
     private static final Timeouts SHORT_LEASE =
             new Timeouts(Duration.ofSeconds(3), Timeouts.DEFAULT.fenceTimeout(), Timeouts.DEFAULT.streamTimeout());
 
+    private static final List<WitnessPolicy> WITNESS_POLICIES = List.of(
+            WitnessPolicy.NONE,
+            WitnessPolicy.NONE,
+            new WitnessPolicy(1, 1),
+            WitnessPolicy.DEFAULT,
+            WitnessPolicy.DEFAULT,
+            WitnessPolicy.DEFAULT,
+            new WitnessPolicy(2, 2),
+            new WitnessPolicy(3, 2));
+
     private final Scheduler scheduler;
     private final RandomGenerator random;
     private final SimulatedCluster cluster;
@@ -64,13 +75,19 @@ public final class FaultSimulation {
                 random.nextInt(4) == 0 ? Timeouts.DEFAULT : SHORT_LEASE,
                 Latencies.DEFAULT,
                 _ -> new SyntheticMatcher(),
-                random.nextInt(8) == 0);
+                random.nextInt(8) == 0,
+                scheduler.pickElement(WITNESS_POLICIES));
         cluster = new SimulatedCluster(scheduler, config);
         Consumer<String> trace = _ -> {};
         if (traceOutput != null) {
             trace = line -> traceOutput.accept("%9d us %s".formatted(scheduler.getNanos() / 1000, line));
-            trace.accept("durability=%s grantMode=%s deadline=%s %s"
-                    .formatted(config.durability(), config.grantMode(), config.deadline(), config.timeouts()));
+            trace.accept("durability=%s grantMode=%s deadline=%s %s %s"
+                    .formatted(
+                            config.durability(),
+                            config.grantMode(),
+                            config.deadline(),
+                            config.timeouts(),
+                            config.witnesses()));
             cluster.addObserver(new Tracer(trace));
         }
         moneyChecker = new MoneyChecker(cluster);
@@ -114,7 +131,7 @@ public final class FaultSimulation {
         for (int index = 0; index < gatewayCount; index++) {
             cluster.addNode(Role.GATEWAY, "host-" + index);
         }
-        for (int remaining = gatewayCount + random.nextInt(random.nextInt(16) == 0 ? 10 : 4);
+        for (int remaining = gatewayCount + random.nextInt(random.nextInt(4) == 0 ? 10 : 4);
                 remaining > 0;
                 remaining--) {
             cluster.addNode(Role.BIDDER, "host-" + random.nextInt(6));
@@ -197,7 +214,8 @@ public final class FaultSimulation {
                 "no bidder retains an offer",
                 PROGRESS_TIMEOUT,
                 () -> streamProcesses(BidderProcess.class)
-                        .allMatch(bidder -> bidder.getProtocol().getRetainedOfferCount() == 0));
+                        .allMatch(bidder -> bidder.getProtocol().getRetainedOfferCount() == 0
+                                && bidder.getProtocol().getWitnessedOfferCount() == 0));
         streamProcesses(WalletProcess.class).forEach(WalletProcess::saveSnapshot);
         scheduler.runFor(Duration.ofMillis(100));
         receiptChecker.reconcileReceipts();

@@ -11,7 +11,7 @@ import java.util.random.RandomGenerator;
 
 /** How the delays of a {@link SliceSimulation} vary around their configured values. */
 enum NetworkProfile {
-    /** No jitter, sync time or CPU time, so responses keep the order in which they were funded. */
+    /** No jitter, sync time, witnesses or CPU time, so responses keep the order in which they were funded. */
     CONSTANT,
     /** Every delay varies by 10%. */
     UNIFORM,

@@ -11,27 +11,42 @@ import com.saltmarsh.protocol.bidder.Bidder;
 import com.saltmarsh.protocol.bidder.IndexMatcher;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.transport.Address;
+import com.saltmarsh.transport.ServerSocket;
 import com.saltmarsh.transport.Transport;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
+import java.util.function.IntFunction;
 
-/** A {@link Bidder} connected to its gateway and the wallet replicas. */
+/** A {@link Bidder} connected to its gateway, its witnesses and the wallet replicas. */
 public final class BidderNode implements AutoCloseable {
     private final Transport transport;
+    private final ServerSocket peerSocket;
+    private final NodeInfo identity;
     private final Bidder bidder;
     private final ProtocolDriver driver;
     private final WalletDialer walletDialer;
 
-    public BidderNode(NodeContext context, NodeInfo identity, Timeouts timeouts) {
+    /** Listens for witnesses on {@code listenAddress}. {@code identityFactory} gets the bound port. */
+    public BidderNode(
+            NodeContext context, Address listenAddress, IntFunction<NodeInfo> identityFactory, Timeouts timeouts)
+            throws IOException {
         transport = context.transport();
+        var createdDriver = new CompletableFuture<ProtocolDriver>();
+        peerSocket = transport.listen(
+                listenAddress, Map.of(StreamConnection.SERVICE, () -> new StreamConnection(createdDriver.join())));
+        identity = identityFactory.apply(peerSocket.getPort());
         bidder = new Bidder(
                 identity,
                 timeouts,
                 new SystemClock(),
                 new IndexMatcher(identity.incarnation()),
-                this::dialGateway,
+                this::dialPeer,
                 context.events());
         driver = new ProtocolDriver(context.loop(), bidder);
+        createdDriver.complete(driver);
         walletDialer = WalletDialer.create(context, driver);
         driver.addGauge(
                 context.registry(),
@@ -45,9 +60,18 @@ public final class BidderNode implements AutoCloseable {
                 bidder::getRetainedOfferCount);
         driver.addGauge(
                 context.registry(),
+                "saltmarsh_bidder_witnessed_offers",
+                "Offers of other bidders that this one keeps as a witness",
+                bidder::getWitnessedOfferCount);
+        driver.addGauge(
+                context.registry(),
                 "saltmarsh_catalog_version",
                 "The latest campaign revision on this node",
                 bidder::getCatalogVersion);
+    }
+
+    public long getIncarnation() {
+        return identity.incarnation();
     }
 
     /** Asks the wallet for a cell. */
@@ -73,10 +97,11 @@ public final class BidderNode implements AutoCloseable {
     @Override
     public void close() {
         walletDialer.close();
+        peerSocket.close();
         driver.stopPolling();
     }
 
-    private Connection dialGateway(String address) {
+    private Connection dialPeer(String address) {
         return StreamConnection.dial(transport, Address.parse(address), driver);
     }
 }

@@ -43,7 +43,7 @@ public final class BidderProcesses {
     /**
      * Blocks until every bidder has exited, and returns 0 if all exited with status 0.
      *
-     * @param sharedArguments the options of each bidder other than its name, data directory and HTTP port
+     * @param sharedArguments the options of each bidder other than its name, data directory and ports
      */
     public static int runBidders(
             NodeOptions options, List<Address> walletAddresses, int count, List<String> sharedArguments)
@@ -110,6 +110,10 @@ public final class BidderProcesses {
         command.add("--name=" + name);
         command.add("--data-dir=" + options.getDataDirectory().resolve(name));
         command.add("--http-port=" + (options.getHttpPort() + index));
+        int firstPeerPort = options.getBidderListenAddress().port();
+        if (firstPeerPort != 0) {
+            command.add("--peer-port=" + (firstPeerPort + index));
+        }
         command.addAll(sharedArguments);
         Process process = new ProcessBuilder(command)
                 .redirectErrorStream(true)

@@ -1,6 +1,7 @@
 package com.saltmarsh.node.warmup;
 
 import com.saltmarsh.http.HttpBinding;
+import com.saltmarsh.load.record.Bid;
 import com.saltmarsh.node.HeapSizer;
 import com.saltmarsh.node.NodeContext;
 import com.saltmarsh.node.NodeProcess;
@@ -37,7 +38,8 @@ public final class WarmUp {
     /** Many requests miss this deadline, so they take the paths of hedges, timeouts and late grants. */
     private static final Duration SHORT_DEADLINE = Duration.ofMillis(2);
 
-    static final int GATEWAY_BIDDER_COUNT = 2;
+    /** Each is the witness of the other. */
+    static final int BIDDER_COUNT = 2;
 
     /** Sends every body of the traffic once, and waits for the answers. */
     private interface Round {
@@ -63,7 +65,12 @@ public final class WarmUp {
         WarmUpTraffic traffic = WarmUpTraffic.generate();
         var caller = new ReleasingCaller(new Semaphore(MAX_IN_FLIGHT_REQUESTS));
         try (var cluster = new WarmUpCluster(
-                context, traffic.campaigns(), Durability.LOCAL, WarmUpCluster.DEADLINE, 1, DiscardingReceiptLog::new)) {
+                context,
+                traffic.campaigns(),
+                Durability.LOCAL,
+                WarmUpCluster.DEADLINE,
+                BIDDER_COUNT,
+                DiscardingReceiptLog::new)) {
             int roundCount = runRounds(cluster, duration, MIN_ROUND_COUNT, () -> {
                 for (byte[] body : traffic.bodies()) {
                     caller.permits().acquire();
@@ -112,12 +119,7 @@ public final class WarmUp {
         Path storeDirectory = directory.resolve(UUID.randomUUID().toString());
         try (ReceiptNode receipts = ReceiptNode.open(storeDirectory, process.getTls(), new PrometheusRegistry());
                 var cluster = new WarmUpCluster(
-                        context,
-                        traffic.campaigns(),
-                        durability,
-                        stage.deadline(),
-                        GATEWAY_BIDDER_COUNT,
-                        receipts::startLog);
+                        context, traffic.campaigns(), durability, stage.deadline(), BIDDER_COUNT, receipts::startLog);
                 var gateway = new GatewayNode(
                         cluster.createContext(), cluster.getCell(), binding, new TokenStore(List.of(token)))) {
             var client = new WarmUpHttpClient(

@@ -14,6 +14,7 @@ import com.saltmarsh.protocol.model.LeaseTerms.Durability;
 import com.saltmarsh.protocol.model.LeaseTerms.GrantMode;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.NodeInfo.Role;
+import com.saltmarsh.protocol.model.WitnessPolicy;
 import com.saltmarsh.receipt.LogListener;
 import com.saltmarsh.transport.Address;
 import com.saltmarsh.transport.ServerSocket;
@@ -66,12 +67,24 @@ final class WarmUpCluster implements AutoCloseable {
                         StreamConnection.SERVICE,
                         () -> getCell().createStreamListener()));
         peerAddress = new Address(ANY_LOOPBACK_PORT.host(), peerSocket.getPort());
-        var terms = new LeaseTerms(createIdentity(Role.GATEWAY, peerAddress), durability, GrantMode.MEMORY);
+        var terms = new LeaseTerms(
+                createIdentity(Role.GATEWAY, peerAddress), durability, GrantMode.MEMORY, WitnessPolicy.DEFAULT);
         cell = new CellNode(createContext(), new CellConfig(terms, deadline, TIMEOUTS), logFactory);
         cell.joinCluster();
         for (int index = 0; index < bidderCount; index++) {
-            var identity = new NodeInfo(Role.BIDDER, "bidder-" + index, index, "bidder-host", "", "", "");
-            bidders.add(new BidderNode(createContext(), identity, TIMEOUTS));
+            String name = "bidder-" + index;
+            bidders.add(new BidderNode(
+                    createContext(),
+                    ANY_LOOPBACK_PORT,
+                    port -> new NodeInfo(
+                            Role.BIDDER,
+                            name,
+                            port,
+                            name,
+                            "",
+                            new Address(ANY_LOOPBACK_PORT.host(), port).toString(),
+                            ""),
+                    TIMEOUTS));
         }
         bidders.forEach(BidderNode::joinCluster);
     }

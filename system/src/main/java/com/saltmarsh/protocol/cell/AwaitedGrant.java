@@ -18,7 +18,7 @@ final class AwaitedGrant {
     }
 
     OfferId getOfferId() {
-        return new OfferId(pending.stream.id, pending.offer.sequence());
+        return new OfferId(pending.offerStream.id, pending.offer.sequence());
     }
 
     boolean isObsolete() {

@@ -8,15 +8,18 @@ import com.saltmarsh.protocol.message.StreamMessage.AuctionBatch;
 import com.saltmarsh.protocol.message.StreamMessage.StreamUpdate;
 import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.ByteRange;
+import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.Offer;
 import com.saltmarsh.protocol.model.Outcome;
 import com.saltmarsh.protocol.model.Receipt;
+import com.saltmarsh.protocol.model.WitnessPolicy;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The gateway's end of one stream. */
+/** The gateway's end of one bidder's connection, which carries a stream and its successors. */
 final class BidderStream {
     /**
      * ASSIGNED to LOADING: the bidder connected. LOADING to READY: it has the catalog. LOADING or READY to LEAVING: it
@@ -45,10 +48,14 @@ final class BidderStream {
     private static final long SERVICE_NANOS_PER_REQUEST = 2_000;
     private static final long SERVICE_NANOS_PER_BYTE = 8;
 
-    final long id;
+    final long firstStreamId;
     final BidderSlices slices = new BidderSlices();
-    final UnreportedOffers unreported;
+    final StreamChain chain;
     State state = State.ASSIGNED;
+
+    /** Null until the bidder has connected. */
+    @Nullable
+    NodeInfo bidder;
 
     @Nullable
     Connection connection;
@@ -74,14 +81,22 @@ final class BidderStream {
     private int dispatchCount;
     private long queuedServiceNanos;
 
-    private int undecidedOfferCount;
     private long lastUpdateNanos;
     private int silentTickCount;
 
-    BidderStream(long id, LeaseLog log) {
-        this.id = id;
+    BidderStream(long firstStreamId, LeaseLog log, WitnessPolicy witnessPolicy) {
+        this.firstStreamId = firstStreamId;
         this.log = log;
-        this.unreported = new UnreportedOffers(id, log);
+        this.chain = new StreamChain(firstStreamId, log, witnessPolicy);
+    }
+
+    NodeInfo getBidder() {
+        return Objects.requireNonNull(bidder);
+    }
+
+    /** Returns whether the bidder is connected and stays. */
+    boolean isActive() {
+        return state == State.LOADING || state == State.READY;
     }
 
     /** Adds a request to the open batch, and sends that if it is full. */
@@ -91,7 +106,7 @@ final class BidderStream {
         }
         request.dispatchCount++;
         request.awaitedReplyCount++;
-        request.streamId = id;
+        request.streamId = firstStreamId;
         dispatchCount++;
         batchRequests.add(request);
         batchBodies.add(ByteRange.wrap(request.body));
@@ -146,7 +161,9 @@ final class BidderStream {
     }
 
     long estimateLatencyNanos(long nowNanos) {
-        return Math.max(latency.getEstimateNanos(), getBacklogNanos(nowNanos)) + queuedServiceNanos;
+        return Math.max(latency.getEstimateNanos(), getBacklogNanos(nowNanos))
+                + queuedServiceNanos
+                + chain.getNextWitnesses().estimateDelayNanos(nowNanos);
     }
 
     /** Returns how long the bidder has owed a reply and sent none. A pause of the gateway counts as one tick. */
@@ -156,20 +173,21 @@ final class BidderStream {
 
     void onTick() {
         latency.onTick();
+        chain.current.witnesses.onTick();
         silentTickCount += hasDispatches() ? 1 : 0;
     }
 
     PendingOffer addOffer(Offer offer) {
         var pending = new PendingOffer(this, offer);
-        unreported.addOffer(pending);
-        undecidedOfferCount++;
+        pending.offerStream.unreported.addOffer(pending);
+        pending.offerStream.undecidedOfferCount++;
         return pending;
     }
 
     /** Records that a funded offer is sent, or that an unfunded one is void. */
     void recordOutcome(PendingOffer pending) {
         pending.decided = true;
-        undecidedOfferCount--;
+        pending.offerStream.undecidedOfferCount--;
         long sequence = pending.offer.sequence();
         Receipt receipt = pending.receipt;
         if (receipt != null) {
@@ -177,14 +195,14 @@ final class BidderStream {
         }
         if (receipt != null && pending.funding != null) {
             outcomes.add(new Outcome(sequence, pending.funding.candidateIndex(), receipt.timeMillis()));
-            unreported.onSent(sequence);
+            pending.offerStream.unreported.onSent(sequence);
         } else {
             outcomes.add(new Outcome(sequence, Outcome.VOID, 0));
         }
     }
 
     boolean isIdle() {
-        return !hasDispatches() && undecidedOfferCount == 0;
+        return !hasDispatches() && !chain.hasUndecidedOffers();
     }
 
     /** Returns the delay until the next update is due. */
@@ -208,7 +226,7 @@ final class BidderStream {
                 outcomes,
                 slices.sliceChanges,
                 slices.exhaustionChanges,
-                unreported.advanceReleasedSequence(),
+                chain.advanceReleasedSequence(),
                 log.getSyncedPosition());
         outcomes = new ArrayList<>(outcomes.size());
         slices.sliceChanges = new Amounts();

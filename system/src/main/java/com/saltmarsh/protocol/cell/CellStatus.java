@@ -10,6 +10,7 @@ package com.saltmarsh.protocol.cell;
 public record CellStatus(
         long leaseId,
         int readyBidderCount,
+        int degradedStreamCount,
         int inFlightRequestCount,
         int catalogVersion,
         long reportAgeNanos,

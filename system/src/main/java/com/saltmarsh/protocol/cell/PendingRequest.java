@@ -89,7 +89,10 @@ final class PendingRequest {
         if (awaitedStoreCount > 0) {
             return RequestStage.STORE;
         }
-        return needsFunding() ? RequestStage.GRANT : RequestStage.RESPONSE;
+        if (needsFunding()) {
+            return RequestStage.GRANT;
+        }
+        return offers.getLast().isWitnessed() ? RequestStage.RESPONSE : RequestStage.WITNESS;
     }
 
     boolean needsFunding() {

@@ -83,7 +83,7 @@ final class ReceiptRecorder {
             log.appendOutcome(predicted, false);
         }
         pending.receipt = pending.offer.createReceipt(
-                pending.stream.id, request.requestId, candidateIndex, clock.getEpochMillis());
+                pending.offerStream.id, request.requestId, candidateIndex, clock.getEpochMillis());
         pending.receiptPosition = log.appendReceipt(pending.receipt);
         request.logPosition = pending.receiptPosition;
     }

@@ -69,6 +69,12 @@ final class RequestHedger {
         return Long.MAX_VALUE;
     }
 
+    /** Returns whether a wait is long, and another bidder would have been much faster. */
+    boolean isWorthHedging(long waitNanos, long nowNanos) {
+        BidderStream stream = waitNanos < minWaitNanos ? null : router.findFastestStream(0, nowNanos);
+        return stream != null && stream.estimateLatencyNanos(nowNanos) * MIN_LATENCY_RATIO <= waitNanos;
+    }
+
     private void sendProbe(PendingRequest request, long nowNanos) {
         BidderStream stream = request.isWaitingForBidder() ? router.selectIdleStream() : null;
         if (stream != null) {

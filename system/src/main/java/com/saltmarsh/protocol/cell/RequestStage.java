@@ -8,6 +8,8 @@ public enum RequestStage {
     GRANT,
     /** The sync of its receipts and, under quorum durability, their commit. */
     STORE,
+    /** The acknowledgements of its bidder's witnesses, after its receipts are stored. */
+    WITNESS,
     /** The event loop, which has yet to write the stored bid. */
     RESPONSE
 }

@@ -44,6 +44,12 @@ final class UnreportedOffers {
         this.log = log;
     }
 
+    /** Starts a successor stream. The ledger sees the sequences of its predecessors as void offers. */
+    void skipOffers(long firstSequence) {
+        summedSequence = firstSequence;
+        releasedSequence = firstSequence;
+    }
+
     void addOffer(PendingOffer pending) {
         if (pending.offer.sequence() != summedSequence + offers.size()) {
             throw new InvariantViolation("streamId=%d: sequence=%d, expected %d"

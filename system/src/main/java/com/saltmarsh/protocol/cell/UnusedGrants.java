@@ -20,10 +20,10 @@ final class UnusedGrants {
 
     /** Ignores the grant of an offer that is in a report already, because that report releases it. */
     void addGrant(PendingOffer pending, int campaignIndex, long priceMicros) {
-        if (pending.stream.unreported.isReported(pending.offer.sequence())) {
+        if (pending.offerStream.unreported.isReported(pending.offer.sequence())) {
             return;
         }
-        cancellations.add(Grant.createCancellation(pending.stream.id, pending.offer.sequence(), campaignIndex));
+        cancellations.add(Grant.createCancellation(pending.offerStream.id, pending.offer.sequence(), campaignIndex));
         totalMicros += priceMicros;
         wallet.changeUnusedGrants(campaignIndex, priceMicros);
     }

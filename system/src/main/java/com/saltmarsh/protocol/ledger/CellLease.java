@@ -109,6 +109,15 @@ public final class CellLease {
         return Collections.unmodifiableCollection(streams.values());
     }
 
+    /** Returns the latest open successor of a stream, or 0. */
+    public long findSuccessorId(long predecessorId) {
+        return streams.values().stream()
+                .filter(stream -> stream.witnesses.predecessorId == predecessorId)
+                .mapToLong(LedgerStream::getId)
+                .max()
+                .orElse(0);
+    }
+
     /** Returns whether the cell can have sent, or can still send, an unreported bid for the campaign. */
     boolean couldHoldMoney(int campaignIndex, Accounts accounts) {
         // The presumed spend of one recovered stream can take the money that funded the bids of another.

@@ -27,6 +27,9 @@ public record ClosedStream(
         BIDDER,
         LOG,
         QUORUM_FENCE,
-        OPERATOR
+        OPERATOR,
+        WITNESSES,
+        /** The lease was fenced, and its terms let only the successors of this stream bid. */
+        UNUSED
     }
 }

@@ -33,7 +33,8 @@ public final class CommandCodec {
             LeaderCommand.MarkExpired.class,
             AdminCommand.RecordLateReceipts.class,
             AdminCommand.StoreDaySegment.class,
-            AdminCommand.CommitRollup.class));
+            AdminCommand.CommitRollup.class,
+            LeaderCommand.RecoverFromWitness.class));
 
     private CommandCodec() {}
 }

@@ -2,6 +2,7 @@ package com.saltmarsh.protocol.ledger;
 
 import com.saltmarsh.protocol.message.BidderMessage;
 import com.saltmarsh.protocol.message.CellMessage;
+import com.saltmarsh.protocol.message.WitnessMessage;
 import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.Grant;
 import com.saltmarsh.protocol.model.LeaseTerms;
@@ -34,6 +35,9 @@ public sealed interface LeaderCommand extends Command {
 
     /** Closes a stream from its bidder's memory. */
     record RecoverStream(BidderMessage.RecoveryReport report) implements LeaderCommand {}
+
+    /** Records a witness's copy of a stream, and closes the stream if enough witnesses have reported. */
+    record RecoverFromWitness(WitnessMessage.WitnessReport report) implements LeaderCommand {}
 
     /** Closes all remaining streams of a lease from its gateway's log. */
     record RecoverLog(CellMessage.LogReport report) implements LeaderCommand {}

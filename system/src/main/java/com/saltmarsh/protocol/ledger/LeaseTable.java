@@ -110,8 +110,12 @@ public final class LeaseTable {
     }
 
     long openStream(CellLease lease, NodeInfo bidder) {
+        return openStream(lease, bidder, LedgerWitnesses.Snapshot.create(0, List.of()));
+    }
+
+    long openStream(CellLease lease, NodeInfo bidder, LedgerWitnesses.Snapshot witnesses) {
         var stream = new LedgerStream(
-                lease, new LedgerSnapshot.Stream(++lastId, bidder, 0, List.of(), List.of(), List.of()));
+                lease, new LedgerSnapshot.Stream(++lastId, bidder, 0, List.of(), List.of(), List.of(), witnesses));
         lease.streams.put(stream.id, stream);
         openStreams.put(stream.id, stream);
         return stream.id;
@@ -129,7 +133,10 @@ public final class LeaseTable {
                         closer,
                         stream.lease.progress.logPosition(),
                         stream.lease.progress.backupPosition(),
-                        closer == Closer.GATEWAY || closer == Closer.BIDDER,
+                        closer == Closer.GATEWAY
+                                || closer == Closer.BIDDER
+                                || closer == Closer.WITNESSES
+                                || closer == Closer.UNUSED,
                         stream.lease.progress.replayPosition()));
     }
 

@@ -106,6 +106,7 @@ public final class Ledger {
                 }
                 yield recoveryRules.recoverStream(report);
             }
+            case LeaderCommand.RecoverFromWitness(var report) -> recoveryRules.recoverFromWitness(report);
             case LeaderCommand.RecoverLog(var report) ->
                 applyToLease(report.leaseId(), RECOVERING, lease -> recoveryRules.recoverLog(lease, report));
             case LeaderCommand.LowerBudgets(var decreases) -> campaigns.lowerBudgets(decreases);

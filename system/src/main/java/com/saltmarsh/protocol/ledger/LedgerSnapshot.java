@@ -78,7 +78,8 @@ public record LedgerSnapshot(
             long reportedSequence,
             List<Grant> grants,
             List<Receipt> pendingReceipts,
-            @Since(2) List<RecoveredReceipt> stagedReceipts) {}
+            @Since(2) List<RecoveredReceipt> stagedReceipts,
+            @Since(2) LedgerWitnesses.Snapshot witnesses) {}
 
     public static LedgerSnapshot createEmpty() {
         return new LedgerSnapshot(

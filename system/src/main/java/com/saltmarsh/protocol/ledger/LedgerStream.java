@@ -17,6 +17,7 @@ public final class LedgerStream {
     final NavigableMap<Long, Receipt> pendingReceipts = new TreeMap<>();
 
     final StagedReceipts stagedReceipts;
+    final LedgerWitnesses witnesses;
     /** Every offer below it is charged or void. */
     long reportedSequence;
 
@@ -27,6 +28,7 @@ public final class LedgerStream {
         this.reportedSequence = snapshot.reportedSequence();
         this.grants = new GrantQueue(snapshot.grants());
         this.stagedReceipts = new StagedReceipts(snapshot.stagedReceipts());
+        this.witnesses = new LedgerWitnesses(lease.terms.witnesses(), snapshot.witnesses());
         snapshot.pendingReceipts().forEach(receipt -> pendingReceipts.put(receipt.sequence(), receipt));
     }
 
@@ -42,6 +44,10 @@ public final class LedgerStream {
         return bidder;
     }
 
+    public LedgerWitnesses getWitnesses() {
+        return witnesses;
+    }
+
     public long getReportedSequence() {
         return reportedSequence;
     }
@@ -53,6 +59,7 @@ public final class LedgerStream {
                 reportedSequence,
                 grants.listGrants(),
                 List.copyOf(pendingReceipts.values()),
-                stagedReceipts.listReceipts());
+                stagedReceipts.listReceipts(),
+                witnesses.captureSnapshot());
     }
 }

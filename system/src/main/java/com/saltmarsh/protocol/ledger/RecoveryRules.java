@@ -9,6 +9,7 @@ import com.saltmarsh.protocol.ledger.CommandResult.Refused;
 import com.saltmarsh.protocol.message.BidderMessage.RecoveryReport;
 import com.saltmarsh.protocol.message.CellMessage.LogOrigin;
 import com.saltmarsh.protocol.message.CellMessage.LogReport;
+import com.saltmarsh.protocol.message.WitnessMessage.WitnessReport;
 import com.saltmarsh.protocol.model.LeaseTerms;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;
@@ -44,6 +45,11 @@ final class RecoveryRules {
             }
             leases.closeLease(lease, Closer.QUORUM_FENCE);
         } else {
+            for (LedgerStream stream : List.copyOf(lease.streams.values())) {
+                if (!stream.witnesses.permitsBids()) {
+                    leases.closeStream(stream, Closer.UNUSED);
+                }
+            }
             leases.closeLeaseIfSettled(lease);
         }
         return new Applied();
@@ -75,6 +81,27 @@ final class RecoveryRules {
             chargeStagedReceipts(stream);
             leases.closeStream(stream, Closer.BIDDER);
             leases.closeLeaseIfSettled(lease);
+        }
+        return new Applied();
+    }
+
+    /** A bidder knows all that its witnesses do, so their reports count only if they close the stream. */
+    CommandResult recoverFromWitness(WitnessReport report) {
+        RecoveryReport offers = report.offers();
+        LedgerStream stream = leases.findOpenStream(offers.streamId());
+        if (stream == null || stream.lease.isOpen() || !stream.witnesses.isAwaited(offers.incarnation())) {
+            return new Refused(
+                    Reason.WRONG_STATE,
+                    "streamId=%d awaits no report of the witness with incarnation=%d"
+                            .formatted(offers.streamId(), offers.incarnation()));
+        }
+        stream.lease.updateProgress(stream.lease.progress, offers.logPosition());
+        stream.witnesses.addReport(report);
+        if (stream.witnesses.canClose(0)) {
+            stream.witnesses.listReceipts().forEach(stream.stagedReceipts::addReceipt);
+            chargeStagedReceipts(stream);
+            leases.closeStream(stream, Closer.WITNESSES);
+            leases.closeLeaseIfSettled(stream.lease);
         }
         return new Applied();
     }

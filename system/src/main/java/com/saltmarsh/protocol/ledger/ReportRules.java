@@ -4,14 +4,18 @@ import com.saltmarsh.protocol.ledger.ClosedStream.Closer;
 import com.saltmarsh.protocol.message.CellMessage.CellPhase;
 import com.saltmarsh.protocol.message.CellMessage.CellReport;
 import com.saltmarsh.protocol.message.CellMessage.StreamRange;
+import com.saltmarsh.protocol.message.CellMessage.SuccessorRequest;
 import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.Grant;
 import com.saltmarsh.protocol.model.InvariantViolation;
+import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
 
 /** Applies what a running gateway sends: reports, on-demand grants and pending receipts. */
 final class ReportRules {
@@ -34,6 +38,7 @@ final class ReportRules {
         lease.lastRefills = new Amounts();
         if (lease.isOpen()) {
             report.receivedGrants().stream().filter(Grant::isCancellation).forEach(grant -> cancelGrant(lease, grant));
+            report.successorRequests().forEach(request -> openSuccessor(lease, request));
         }
         report.ranges().forEach(range -> applyRange(lease, range));
         if (report.phase() == CellPhase.FINISHED) {
@@ -53,6 +58,16 @@ final class ReportRules {
             leases.closeLeaseIfSettled(lease);
         }
         return new CommandResult.Refilled(lease.lastRefills);
+    }
+
+    private void openSuccessor(CellLease lease, SuccessorRequest request) {
+        Function<Long, NodeInfo> getBidder = streamId -> Objects.requireNonNull(lease.streams.get(streamId)).bidder;
+        leases.openStream(
+                lease,
+                getBidder.apply(request.predecessorId()),
+                LedgerWitnesses.Snapshot.create(
+                        request.predecessorId(),
+                        request.witnessStreamIds().stream().map(getBidder).toList()));
     }
 
     private void cancelGrant(CellLease lease, Grant cancellation) {

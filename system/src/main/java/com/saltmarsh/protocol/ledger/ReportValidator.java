@@ -8,6 +8,7 @@ import com.saltmarsh.protocol.message.CellMessage.CellReport;
 import com.saltmarsh.protocol.message.CellMessage.GrantBatch;
 import com.saltmarsh.protocol.message.CellMessage.LogReport;
 import com.saltmarsh.protocol.message.CellMessage.StreamRange;
+import com.saltmarsh.protocol.message.CellMessage.SuccessorRequest;
 import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.Grant;
 import com.saltmarsh.protocol.model.OfferId;
@@ -78,6 +79,7 @@ public final class ReportValidator {
             case LeaderCommand.RecordPending pending ->
                 runCheck(() -> pending.receipts().forEach(this::requireReceipt));
             case LeaderCommand.RecoverStream(var report) -> runCheck(() -> requireRecoveryReport(report));
+            case LeaderCommand.RecoverFromWitness(var report) -> runCheck(() -> requireWitnessReport(report.offers()));
             case LeaderCommand.RecoverLog(var report) -> runCheck(() -> requireLogReport(report));
             default -> null;
         };
@@ -95,6 +97,7 @@ public final class ReportValidator {
                 requireContiguousRanges(lease, ranges);
                 if (lease.isOpen()) {
                     requireOpenReport(lease, report, ranges);
+                    report.successorRequests().forEach(request -> requireSuccessorRequest(lease, request));
                 } else {
                     Balances chargeable = createChargeableBalances(lease);
                     for (StreamRange range : ranges) {
@@ -174,6 +177,34 @@ public final class ReportValidator {
         LedgerStream stream = leases.findOpenStream(report.streamId());
         if (stream != null && !stream.lease.isOpen() && report.part().isLast()) {
             requireFundedBids(stream, report.receipts(), createChargeableBalances(stream.lease));
+        }
+    }
+
+    /** The union is charged only after several reports, so each is checked together with its predecessors. */
+    private void requireWitnessReport(RecoveryReport report) {
+        LedgerStream stream = leases.findOpenStream(report.streamId());
+        List<RecoveredReceipt> union = new ArrayList<>(report.receipts());
+        if (stream != null && report.part().isLast()) {
+            union.addAll(stream.witnesses.listReceipts());
+        }
+        requireRecoveryReport(new RecoveryReport(
+                report.streamId(), report.incarnation(), report.logPosition(), union, report.part()));
+    }
+
+    private static void requireSuccessorRequest(CellLease lease, SuccessorRequest request) {
+        requireRange(
+                "witnessCount",
+                request.witnessStreamIds().size(),
+                0,
+                lease.terms.witnesses().witnessCount());
+        List<Long> streamIds = new ArrayList<>(request.witnessStreamIds());
+        streamIds.add(request.predecessorId());
+        Set<Long> incarnations = new HashSet<>();
+        for (long streamId : streamIds) {
+            LedgerStream stream = lease.streams.get(streamId);
+            if (stream == null || !incarnations.add(stream.bidder.incarnation())) {
+                throw new InvalidReportException("%s must name open streams of distinct bidders".formatted(request));
+            }
         }
     }
 

@@ -24,6 +24,7 @@ public sealed interface BidderMessage extends Message {
      * @param activeStreamId 0 if the bidder has no stream
      * @param highestStreamId the bidder refuses every assignment at or below it
      * @param endedStreamIds streams that make no more offers, and whose offers the bidder still retains
+     * @param witnessedStreamIds streams of which the bidder retains a copy that it no longer acknowledges
      * @param unreachableLeaseId a cell whose gateway recently did not answer this bidder, or 0
      */
     record BidderStatus(
@@ -32,11 +33,26 @@ public sealed interface BidderMessage extends Message {
             long activeStreamId,
             long highestStreamId,
             List<Long> endedStreamIds,
+            List<Long> witnessedStreamIds,
             long unreachableLeaseId)
             implements BidderMessage {
+        /** Creates the status of a bidder that retains no copy. */
+        public BidderStatus(
+                NodeInfo bidder,
+                BidderPhase phase,
+                long activeStreamId,
+                long highestStreamId,
+                List<Long> endedStreamIds,
+                long unreachableLeaseId) {
+            this(bidder, phase, activeStreamId, highestStreamId, endedStreamIds, List.of(), unreachableLeaseId);
+        }
+
         /** Returns whether the bidder only serves its stream. The wallet then expects no message until it asks for one. */
         public boolean isSteady() {
-            return phase == BidderPhase.READY && endedStreamIds.isEmpty() && unreachableLeaseId == 0;
+            return phase == BidderPhase.READY
+                    && endedStreamIds.isEmpty()
+                    && witnessedStreamIds.isEmpty()
+                    && unreachableLeaseId == 0;
         }
     }
 

@@ -19,6 +19,7 @@ public sealed interface Message
         permits StreamMessage,
                 CellMessage,
                 BidderMessage,
+                WitnessMessage,
                 Message.LeaderAnnouncement,
                 Message.ReplicaList,
                 Message.TokenList,

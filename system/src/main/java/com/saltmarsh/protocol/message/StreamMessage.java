@@ -2,16 +2,17 @@ package com.saltmarsh.protocol.message;
 
 import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.ByteRange;
+import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.Outcome;
 import com.saltmarsh.wire.WireReader;
 import com.saltmarsh.wire.WireWriter;
 import com.saltmarsh.wire.Writable;
 import java.util.List;
 
-/** Messages between a bidder and its gateway. One connection carries exactly one stream. */
+/** Messages between a bidder and its gateway. One connection carries a stream, and then its successors. */
 public sealed interface StreamMessage extends Message {
     /** The bidder's first message, which names a stream that the wallet has committed. */
-    record StreamHello(long leaseId, long streamId) implements StreamMessage {}
+    record StreamHello(long leaseId, long streamId, NodeInfo bidder) implements StreamMessage {}
 
     /**
      * Gateway to bidder: unparsed requests. The bidder applies {@code update}, and answers with one {@link ReplyBatch}.
@@ -86,6 +87,12 @@ public sealed interface StreamMessage extends Message {
 
     /** Gateway to bidder: the bidder has the catalog and its slices, and now gets requests. */
     record StreamReady() implements StreamMessage {}
+
+    /** Gateway to bidder: later offers belong to the committed successor {@code streamId}, which has other witnesses. */
+    record StreamSwitch(long streamId) implements StreamMessage {}
+
+    /** The answer to a {@link StreamSwitch}. A successor continues the sequence numbers of its predecessor. */
+    record StreamSwitched(long streamId, long firstSequence) implements StreamMessage {}
 
     /**
      * The bidder's heartbeat while it sends no {@link ReplyBatch}.

@@ -1,7 +1,25 @@
 package com.saltmarsh.protocol.model;
 
+import com.saltmarsh.wire.Since;
+
 /** What a gateway fixes for the lifetime of a cell lease. */
-public record LeaseTerms(NodeInfo gateway, Durability durability, GrantMode grantMode) {
+public record LeaseTerms(
+        NodeInfo gateway,
+        Durability durability,
+        GrantMode grantMode,
+        @Since(2) WitnessPolicy witnesses) {
+    /** Under quorum durability the ledger has every bid, so witnesses would add nothing. */
+    public LeaseTerms {
+        if (durability == Durability.QUORUM) {
+            witnesses = WitnessPolicy.NONE;
+        }
+    }
+
+    /** Creates terms without witnesses. */
+    public LeaseTerms(NodeInfo gateway, Durability durability, GrantMode grantMode) {
+        this(gateway, durability, grantMode, WitnessPolicy.NONE);
+    }
+
     /** Where a bid is recorded before its response is sent. */
     public enum Durability {
         /** On the gateway's disk and in the bidder's memory. */

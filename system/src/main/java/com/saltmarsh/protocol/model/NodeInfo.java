@@ -5,7 +5,7 @@ package com.saltmarsh.protocol.model;
  *
  * @param incarnation a random number drawn at each start of the process
  * @param zone empty if the deployment has no zones
- * @param peerAddress the {@code host:port} that other nodes connect to; empty for a bidder
+ * @param peerAddress the {@code host:port} that other nodes connect to
  */
 public record NodeInfo(
         Role role, String name, long incarnation, String hostId, String zone, String peerAddress, String httpUrl) {

@@ -16,6 +16,9 @@ import com.saltmarsh.protocol.message.BidderMessage.RecoveryReport;
 import com.saltmarsh.protocol.message.BidderMessage.RecoveryRequest;
 import com.saltmarsh.protocol.message.BidderMessage.StreamAssignment;
 import com.saltmarsh.protocol.message.BidderMessage.StreamRelease;
+import com.saltmarsh.protocol.message.WitnessMessage.StopCopy;
+import com.saltmarsh.protocol.message.WitnessMessage.WitnessReport;
+import com.saltmarsh.protocol.message.WitnessMessage.WitnessRequest;
 import com.saltmarsh.protocol.model.NodeInfo;
 import java.time.Duration;
 import java.util.HashMap;
@@ -90,6 +93,7 @@ final class BidderService {
         session.isSteady = status.isSteady() && session.requestedRecoveries.isEmpty();
         lastChangeNanos = ticker.getRunningNanos();
         status.endedStreamIds().forEach(streamId -> settleIfClosed(session, streamId));
+        status.witnessedStreamIds().forEach(streamId -> releaseCopyIfUnneeded(session, streamId));
         LedgerStream activeStream = leases.findOpenStream(status.activeStreamId());
         if (activeStream != null && !session.moving) {
             session.leaseId = activeStream.getLease().getId();
@@ -102,10 +106,47 @@ final class BidderService {
         ClosedStream closedStream = leases.findClosedStream(streamId);
         if (closedStream != null && !closedStream.replicated()) {
             session.requestRecovery(streamId);
-        } else if (leases.findOpenStream(streamId) == null) {
+        } else if (isClosed(streamId)) {
             session.requestedRecoveries.remove(streamId);
             session.send(new StreamRelease(streamId));
         }
+    }
+
+    /** A gateway can tell a bidder of a successor stream that this leader, if it is deposed, has never heard of. */
+    private boolean isClosed(long streamId) {
+        return streamId <= leases.getLastId() && leases.findOpenStream(streamId) == null;
+    }
+
+    private void releaseCopyIfUnneeded(BidderSession session, long streamId) {
+        LedgerStream stream = leases.findOpenStream(streamId);
+        if (stream == null
+                ? isClosed(streamId)
+                : !stream.getWitnesses().isAwaited(session.getNode().incarnation())) {
+            session.requestedRecoveries.remove(streamId);
+            session.send(new StopCopy(streamId));
+        }
+    }
+
+    void onWitnessReport(Connection connection, WitnessReport report) {
+        BidderSession session = byConnection.get(connection);
+        RecoveryReport offers = report.offers();
+        LedgerStream stream = leases.findOpenStream(offers.streamId());
+        if (session == null
+                || stream == null
+                || !session.recoveryParts.isContiguous(offers.streamId(), offers.part())) {
+            return;
+        }
+        PartSequencer parts = session.recoveryParts;
+        gate.appendIfValid(
+                new LeaderCommand.RecoverFromWitness(report),
+                session.getNode(),
+                result -> parts.onResult(
+                        offers.streamId(),
+                        offers.part(),
+                        offers.receipts().size(),
+                        result,
+                        firstIndex -> connection.send(
+                                new WitnessRequest(stream.getLease().getId(), offers.streamId(), firstIndex))));
     }
 
     void onRecoveryReport(Connection connection, RecoveryReport report) {
@@ -147,6 +188,28 @@ final class BidderService {
         }
     }
 
+    void requestWitnessReports(LedgerStream stream) {
+        for (NodeInfo witness : stream.getWitnesses().listAwaited()) {
+            BidderSession session = byIncarnation.get(witness.incarnation());
+            if (session != null) {
+                session.expectMessage(ticker.getRunningNanos());
+                session.requestOnce(
+                        stream.getId(), new WitnessRequest(stream.getLease().getId(), stream.getId(), 0));
+            }
+        }
+    }
+
+    /** Returns whether the witnesses that have reported, and those that are in contact, can close the stream. */
+    boolean hasReachableWitnesses(LedgerStream stream) {
+        return stream.getWitnesses()
+                .canClose(stream.getWitnesses().listAwaited().stream()
+                        .map(witness -> byIncarnation.get(witness.incarnation()))
+                        .filter(session -> session != null
+                                && session.connection != null
+                                && !isSilent(session, timeouts.streamTimeout()))
+                        .count());
+    }
+
     /** Returns whether the stream's bidder has lost the wallet for longer than a transfer of the leadership takes. */
     boolean isIsolated(LedgerStream stream) {
         return isSilent(stream, isolationTimeout);
@@ -173,7 +236,8 @@ final class BidderService {
         for (LedgerStream stream : lease.getStreams()) {
             BidderSession session = byIncarnation.get(stream.getBidder().incarnation());
             if (session != null && !isSilent(session, timeouts.streamTimeout())) {
-                majority += session.status.activeStreamId() == stream.getId() ? -1 : 1;
+                LedgerStream activeStream = leases.findOpenStream(session.status.activeStreamId());
+                majority += activeStream != null && activeStream.getLease().equals(lease) ? -1 : 1;
             }
         }
         return majority > 0 || lease.getStreams().isEmpty();

@@ -69,8 +69,12 @@ final class BidderSession {
     }
 
     void requestRecovery(long streamId) {
+        requestOnce(streamId, new RecoveryRequest(streamId, 0));
+    }
+
+    void requestOnce(long streamId, Message request) {
         if (connection != null && requestedRecoveries.add(streamId)) {
-            connection.send(new RecoveryRequest(streamId, 0));
+            connection.send(request);
         }
     }
 }

@@ -9,10 +9,14 @@ import com.saltmarsh.protocol.message.CellMessage.LogRequest;
 import com.saltmarsh.protocol.model.LeaseState;
 import com.saltmarsh.protocol.model.LeaseTerms;
 import com.saltmarsh.protocol.model.NodeInfo;
+import java.time.Duration;
 
 /** Decides when to fence a cell lease, and asks for the evidence that settles a fenced one. */
 final class FailureDetector {
     private static final long LOG_REQUEST_INTERVAL_NANOS = 2_000_000_000;
+
+    /** A bidder knows more outcomes than its witnesses, so it gets this long to close its stream itself. */
+    private static final Duration WITNESS_DELAY = Duration.ofMillis(300);
 
     private final LeaseTable leases;
     private final CommandPipeline pipeline;
@@ -73,6 +77,9 @@ final class FailureDetector {
 
     private void recoverLease(CellSession session, CellLease lease) {
         lease.getStreams().forEach(bidders::requestRecovery);
+        if (ticker.hasElapsed(session.lastOpenNanos, WITNESS_DELAY)) {
+            lease.getStreams().forEach(bidders::requestWitnessReports);
+        }
         if (lease.getState() == LeaseState.FENCED
                 && !session.inDoubtAppended
                 && ticker.hasElapsed(session.lastOpenNanos, timeouts.streamTimeout())) {
@@ -85,9 +92,11 @@ final class FailureDetector {
             session.expiryAppended = true;
             pipeline.appendCommand(new LeaderCommand.MarkExpired(lease.getId()), _ -> {});
         }
-        // The log is the weaker evidence, so it is used only when no remaining bidder can report.
+        // The log is the weaker evidence, so it is used only when no remaining bidder, and no quorum of witnesses, can
+        // report.
         if (ticker.getRunningNanos() < session.nextLogRequestNanos
-                || !lease.getStreams().stream().allMatch(bidders::isGone)) {
+                || !lease.getStreams().stream().allMatch(bidders::isGone)
+                || lease.getStreams().stream().anyMatch(bidders::hasReachableWitnesses)) {
             return;
         }
         NodeInfo gateway = lease.getTerms().gateway();

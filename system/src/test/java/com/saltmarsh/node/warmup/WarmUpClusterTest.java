@@ -51,7 +51,7 @@ class WarmUpClusterTest {
                 traffic.campaigns(),
                 durability,
                 WarmUpCluster.DEADLINE,
-                WarmUp.GATEWAY_BIDDER_COUNT,
+                WarmUp.BIDDER_COUNT,
                 DiscardingReceiptLog::new)) {
             NodeContext context = cluster.createContext();
             var gateway = new GatewayNode(

@@ -1,5 +1,6 @@
 package com.saltmarsh.protocol.cell;
 
+import com.saltmarsh.load.record.Bid;
 import com.saltmarsh.protocol.message.AuctionReply.Offers;
 import com.saltmarsh.protocol.message.CellMessage.CellPhase;
 import com.saltmarsh.protocol.message.CellMessage.ReportReply;
@@ -22,8 +23,8 @@ abstract class PipelineFixture extends CellFixture implements Caller {
     void createPipeline() {
         log.onSynced(logPosition);
         reporter.sendReportIfDue(CellPhase.SERVING, 0, clock.getNanos());
-        reporter.tryAcceptReply(
-                new ReportReply(1, 1, LeaseState.OPEN, 0, 0, 0, new Amounts(), new Amounts(), List.of(), List.of()));
+        reporter.tryAcceptReply(new ReportReply(
+                1, 1, LeaseState.OPEN, 0, 0, 0, new Amounts(), new Amounts(), List.of(), List.of(), List.of()));
         stream.state = BidderStream.State.READY;
         pipeline = new RequestPipeline(
                 DEADLINE_NANOS,

@@ -1,0 +1,147 @@
+package com.saltmarsh.protocol.bidder;
+
+import com.saltmarsh.protocol.Connection;
+import com.saltmarsh.protocol.Ticker;
+import com.saltmarsh.protocol.message.WitnessMessage.CopyAck;
+import com.saltmarsh.protocol.message.WitnessMessage.CopyRequest;
+import com.saltmarsh.protocol.message.WitnessMessage.OfferCopy;
+import com.saltmarsh.protocol.message.WitnessMessage.StartCopy;
+import com.saltmarsh.protocol.message.WitnessMessage.WitnessReport;
+import com.saltmarsh.protocol.message.WitnessMessage.WitnessRequest;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A bidder's copies of other bidders' streams. A copy grows and is acknowledged only while the bidder's own connection
+ * to the gateway lasts, and is kept until the gateway or the wallet stops it.
+ */
+final class Witness {
+    private static final Duration REDIAL_INTERVAL = Duration.ofMillis(200);
+
+    private static final class ActiveCopy {
+        final StartCopy start;
+        final Connection gateway;
+        final RetainedOffers offers;
+
+        @Nullable
+        Connection bidder;
+
+        long dialNanos;
+
+        @Nullable
+        CopyAck lastAck;
+
+        ActiveCopy(StartCopy start, Connection gateway) {
+            this.start = start;
+            this.gateway = gateway;
+            this.offers = new RetainedOffers(start.streamId());
+        }
+    }
+
+    private final Function<String, Connection> dialer;
+    private final Ticker ticker;
+    private final Map<Long, ActiveCopy> activeCopies = new TreeMap<>();
+    private final Map<Connection, ActiveCopy> byConnection = new HashMap<>();
+    private final Map<Long, RetainedOffers> endedCopies = new TreeMap<>();
+
+    Witness(Function<String, Connection> dialer, Ticker ticker) {
+        this.dialer = dialer;
+        this.ticker = ticker;
+    }
+
+    void startCopy(StartCopy start, Connection gateway) {
+        var copy = new ActiveCopy(start, gateway);
+        activeCopies.put(start.streamId(), copy);
+        dialBidder(copy);
+    }
+
+    void stopCopy(long streamId) {
+        endedCopies.remove(streamId);
+        ActiveCopy copy = activeCopies.remove(streamId);
+        if (copy != null) {
+            disconnectCopy(copy);
+        }
+    }
+
+    void onOfferCopy(Connection connection, OfferCopy message, long timeMillis) {
+        ActiveCopy copy = byConnection.get(connection);
+        if (copy != null) {
+            copy.offers.applyCopy(message, timeMillis);
+            var ack =
+                    new CopyAck(copy.start.streamId(), copy.offers.getNextSequence(), copy.offers.getDecidedSequence());
+            if (!ack.equals(copy.lastAck)) {
+                copy.lastAck = ack;
+                copy.gateway.send(ack);
+            }
+        }
+    }
+
+    void onClosed(Connection connection) {
+        ActiveCopy copy = byConnection.remove(connection);
+        if (copy != null) {
+            copy.bidder = null;
+        }
+    }
+
+    void redialBidders() {
+        for (ActiveCopy copy : activeCopies.values()) {
+            if (copy.bidder == null && ticker.hasElapsed(copy.dialNanos, REDIAL_INTERVAL)) {
+                dialBidder(copy);
+            }
+        }
+    }
+
+    /** Ends all acknowledgements. */
+    void endCopies() {
+        activeCopies.forEach((streamId, copy) -> {
+            disconnectCopy(copy);
+            endedCopies.put(streamId, copy.offers);
+        });
+        activeCopies.clear();
+    }
+
+    List<Long> listEndedStreamIds() {
+        return List.copyOf(endedCopies.keySet());
+    }
+
+    boolean hasEndedCopies() {
+        return !endedCopies.isEmpty();
+    }
+
+    /** The connection on which the copy was, or would have been, started must have ended. */
+    WitnessReport createReport(WitnessRequest request, long incarnation) {
+        RetainedOffers offers = endedCopies.computeIfAbsent(request.streamId(), RetainedOffers::new);
+        return new WitnessReport(
+                offers.getDecidedSequence(),
+                offers.getRecoveryReport(request.streamId(), incarnation).createPart(request.firstIndex()));
+    }
+
+    int countOffers() {
+        return activeCopies.values().stream()
+                        .mapToInt(copy -> copy.offers.size())
+                        .sum()
+                + endedCopies.values().stream().mapToInt(RetainedOffers::size).sum();
+    }
+
+    private void dialBidder(ActiveCopy copy) {
+        Connection connection = dialer.apply(copy.start.bidderAddress());
+        copy.bidder = connection;
+        copy.dialNanos = ticker.getRunningNanos();
+        byConnection.put(connection, copy);
+        connection.send(new CopyRequest(
+                copy.start.streamId(), copy.offers.getNextSequence(), copy.offers.getDecidedSequence()));
+    }
+
+    private void disconnectCopy(ActiveCopy copy) {
+        Connection connection = copy.bidder;
+        if (connection != null) {
+            connection.close();
+            onClosed(connection);
+        }
+    }
+}

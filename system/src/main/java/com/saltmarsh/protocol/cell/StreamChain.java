@@ -1,0 +1,111 @@
+package com.saltmarsh.protocol.cell;
+
+import com.saltmarsh.protocol.message.StreamMessage.StreamSwitched;
+import com.saltmarsh.protocol.model.WitnessPolicy;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The open streams of one connection. A successor continues its predecessor's sequence numbers, so outcomes and
+ * releases name no stream.
+ */
+final class StreamChain {
+    /** The streams whose close is not committed, oldest first. */
+    final List<OfferStream> openStreams = new ArrayList<>();
+
+    /** The stream of the next offer. */
+    OfferStream current;
+
+    /** A committed stream that the bidder has not switched to. */
+    @Nullable
+    OfferStream successor;
+
+    /** The bidder was told to switch to {@link #successor}, which can therefore no longer be abandoned. */
+    boolean switching;
+
+    /** The witnesses that the report in flight asks for. */
+    @Nullable
+    List<BidderStream> requestedWitnesses;
+
+    /** When each host was found unable to copy from this bidder, in the gateway's running time. */
+    final Map<String, Long> unreachableHosts = new HashMap<>();
+
+    /** The number of other bidders' open streams that this bidder is a witness of. */
+    int witnessedStreamCount;
+
+    private boolean permitsBids;
+    private long bidderDecidedSequence;
+
+    StreamChain(long firstStreamId, LeaseLog log, WitnessPolicy policy) {
+        current = new OfferStream(firstStreamId, log, StreamWitnesses.createEmpty());
+        openStreams.add(current);
+        permitsBids = policy.witnessCount() == 0;
+    }
+
+    /** Under a lease with witnesses the first stream must not bid, because a fence closes it without a report. */
+    boolean permitsBids() {
+        return permitsBids;
+    }
+
+    /** Returns the witnesses of the offers for a request that is dispatched now. */
+    StreamWitnesses getNextWitnesses() {
+        return (switching && successor != null ? successor : current).witnesses;
+    }
+
+    void addSuccessor(OfferStream stream) {
+        successor = stream;
+        openStreams.add(stream);
+    }
+
+    void abandonSuccessor() {
+        Objects.requireNonNull(successor).replaced = true;
+        successor = null;
+    }
+
+    /** Returns false if no such switch was asked for. */
+    boolean trySwitch(StreamSwitched switched) {
+        if (!switching || successor == null || successor.id != switched.streamId()) {
+            return false;
+        }
+        current.replaced = true;
+        current = successor;
+        current.unreported.skipOffers(switched.firstSequence());
+        successor = null;
+        switching = false;
+        permitsBids = true;
+        return true;
+    }
+
+    /** The bidder has the outcomes below {@code sequence}. */
+    void onDecided(long sequence) {
+        bidderDecidedSequence = sequence;
+        acknowledgeOutcomes();
+    }
+
+    void acknowledgeOutcomes() {
+        for (int index = 0; index < openStreams.size(); index++) {
+            openStreams.get(index).acknowledgeOutcomes(bidderDecidedSequence);
+        }
+    }
+
+    /** A release covers all lower sequences, so it follows the oldest open stream. */
+    long advanceReleasedSequence() {
+        return openStreams.getFirst().unreported.advanceReleasedSequence();
+    }
+
+    long countRetainedOffers() {
+        long offerCount = 0;
+        for (int index = 0; index < openStreams.size(); index++) {
+            offerCount += openStreams.get(index).unreported.countRetainedOffers();
+        }
+        return offerCount;
+    }
+
+    boolean hasUndecidedOffers() {
+        return openStreams.stream().anyMatch(stream -> stream.undecidedOfferCount > 0);
+    }
+}

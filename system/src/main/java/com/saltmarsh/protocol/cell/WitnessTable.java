@@ -1,0 +1,203 @@
+package com.saltmarsh.protocol.cell;
+
+import com.saltmarsh.protocol.Clock;
+import com.saltmarsh.protocol.Ticker;
+import com.saltmarsh.protocol.message.CellMessage.SuccessorRequest;
+import com.saltmarsh.protocol.message.StreamMessage.StreamSwitch;
+import com.saltmarsh.protocol.message.WitnessMessage.CopyAck;
+import com.saltmarsh.protocol.message.WitnessMessage.StartCopy;
+import com.saltmarsh.protocol.message.WitnessMessage.StopCopy;
+import com.saltmarsh.protocol.model.LeaseTerms;
+import com.saltmarsh.protocol.model.WitnessPolicy;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+
+/**
+ * Keeps the streams of one lease supplied with witnesses. To change them, a report asks for a successor stream. Its
+ * witnesses then connect, the bidder switches, and a later report closes the predecessor. See journal/witnesses.md.
+ */
+final class WitnessTable {
+    private static final Duration UNREACHABLE_TIMEOUT = Duration.ofSeconds(5);
+
+    private final List<BidderStream> streams;
+    private final WitnessPolicy policy;
+    private final WitnessSelector selector;
+    private final LeaseLog log;
+    private final Clock clock;
+    private final Ticker ticker;
+    private final Consumer<PendingRequest> continuation;
+
+    /** The connection of each open successor stream. */
+    private final Long2ObjectOpenHashMap<BidderStream> bySuccessorId = new Long2ObjectOpenHashMap<>();
+
+    /** {@code continuation} gets each request that waited for its witnesses. */
+    WitnessTable(
+            List<BidderStream> streams,
+            LeaseTerms terms,
+            LeaseLog log,
+            Clock clock,
+            Ticker ticker,
+            Consumer<PendingRequest> continuation) {
+        this.streams = streams;
+        this.policy = terms.witnesses();
+        this.selector = new WitnessSelector(streams, terms);
+        this.log = log;
+        this.clock = clock;
+        this.ticker = ticker;
+        this.continuation = continuation;
+    }
+
+    WitnessPolicy getPolicy() {
+        return policy;
+    }
+
+    void onAck(BidderStream witness, CopyAck ack) {
+        BidderStream stream = bySuccessorId.get(ack.streamId());
+        if (stream == null) {
+            return;
+        }
+        for (OfferStream offerStream : stream.chain.openStreams) {
+            if (offerStream.id == ack.streamId()) {
+                offerStream.witnesses.onAck(witness, ack, clock.getNanos(), continuation);
+            }
+        }
+        stream.chain.acknowledgeOutcomes();
+        switchIfConnected(stream);
+    }
+
+    /** Returns whether an offer, present or future, depends on the acknowledgements of {@code witness}. */
+    boolean isNeeded(BidderStream witness) {
+        return streams.stream()
+                .anyMatch(stream -> stream.chain.openStreams.stream()
+                        .anyMatch(offerStream ->
+                                offerStream.witnesses.getMembers().contains(witness)
+                                        && (offerStream.undecidedOfferCount > 0
+                                                || (!offerStream.replaced
+                                                        && (stream.isActive() || stream.hasDispatches())))));
+    }
+
+    /** Returns the number of ready bidders that have fewer witnesses than the policy asks for. */
+    int countDegradedStreams() {
+        return (int) streams.stream()
+                .filter(stream -> stream.state == BidderStream.State.READY
+                        && stream.chain.current.witnesses.getMembers().size() < policy.witnessCount())
+                .count();
+    }
+
+    /** Finds the witnesses that cannot reach their bidder, and abandons each successor that has lost a witness. */
+    void checkWitnesses() {
+        for (BidderStream stream : streams) {
+            if (!stream.isActive()) {
+                continue;
+            }
+            StreamChain chain = stream.chain;
+            // A host is tried again only while the stream can bid, so that a search for reachable hosts ends.
+            if (chain.permitsBids()
+                    && chain.current.witnesses.hasQuorum()
+                    && hasEligibleWitnesses(stream, chain.current)) {
+                chain.unreachableHosts.values().removeIf(nanos -> ticker.hasElapsed(nanos, UNREACHABLE_TIMEOUT));
+            }
+            checkLag(stream, chain.current);
+            OfferStream successor = chain.successor;
+            if (successor != null && !chain.switching) {
+                checkLag(stream, successor);
+                if (!hasEligibleWitnesses(stream, successor)) {
+                    chain.abandonSuccessor();
+                }
+            }
+        }
+    }
+
+    /** See {@link StreamWitnesses#removeWaitingRequests}. */
+    void removeWaitingRequests(BiPredicate<PendingRequest, Long> remover) {
+        for (BidderStream stream : streams) {
+            stream.chain.openStreams.forEach(
+                    offerStream -> offerStream.witnesses.removeWaitingRequests(clock.getNanos(), remover));
+        }
+    }
+
+    /** Returns a request for each stream whose witnesses are lost, leaving, lagging or too few. */
+    List<SuccessorRequest> requestSuccessors() {
+        List<SuccessorRequest> requests = new ArrayList<>();
+        for (BidderStream stream : streams) {
+            StreamChain chain = stream.chain;
+            if (!stream.isActive() || chain.successor != null) {
+                continue;
+            }
+            List<BidderStream> witnesses = selector.selectWitnesses(stream);
+            if (!chain.permitsBids() || !witnesses.equals(chain.current.witnesses.getMembers())) {
+                chain.requestedWitnesses = witnesses;
+                witnesses.forEach(witness -> witness.chain.witnessedStreamCount++);
+                requests.add(new SuccessorRequest(
+                        chain.current.id,
+                        witnesses.stream()
+                                .map(witness -> witness.chain.current.id)
+                                .toList()));
+            }
+        }
+        return requests;
+    }
+
+    /** Starts the successors that {@link #requestSuccessors} asked for. A fenced lease gets none. */
+    void startSuccessors(List<Long> successorIds) {
+        Iterator<Long> ids = successorIds.iterator();
+        for (BidderStream stream : streams) {
+            List<BidderStream> members = stream.chain.requestedWitnesses;
+            stream.chain.requestedWitnesses = null;
+            if (members != null && ids.hasNext()) {
+                long streamId = ids.next();
+                var witnesses = new StreamWitnesses(
+                        members, policy.shrinkTo(members.size()).ackCount(), ticker.getRunningNanos());
+                stream.chain.addSuccessor(new OfferStream(streamId, log, witnesses));
+                bySuccessorId.put(streamId, stream);
+                members.forEach(witness ->
+                        witness.send(new StartCopy(streamId, stream.getBidder().peerAddress())));
+                switchIfConnected(stream);
+            }
+        }
+    }
+
+    /** Forgets the streams whose close is now committed, and lets their witnesses do so. */
+    void removeClosedStreams() {
+        for (BidderStream stream : streams) {
+            stream.chain.openStreams.stream()
+                    .filter(offerStream -> offerStream.closing)
+                    .forEach(this::stopCopies);
+            stream.chain.openStreams.removeIf(offerStream -> offerStream.closing);
+        }
+        streams.removeIf(stream -> stream.chain.openStreams.isEmpty());
+    }
+
+    private void stopCopies(OfferStream offerStream) {
+        bySuccessorId.remove(offerStream.id);
+        for (BidderStream witness : offerStream.witnesses.getMembers()) {
+            witness.chain.witnessedStreamCount--;
+            witness.send(new StopCopy(offerStream.id));
+        }
+    }
+
+    private void switchIfConnected(BidderStream stream) {
+        OfferStream successor = stream.chain.successor;
+        if (successor != null && !stream.chain.switching && successor.witnesses.isConnected() && stream.isActive()) {
+            stream.chain.switching = true;
+            stream.send(new StreamSwitch(successor.id));
+        }
+    }
+
+    private void checkLag(BidderStream stream, OfferStream offerStream) {
+        long runningNanos = ticker.getRunningNanos();
+        offerStream.witnesses.checkLag(
+                stream,
+                runningNanos,
+                witness -> stream.chain.unreachableHosts.put(witness.getBidder().hostId(), runningNanos));
+    }
+
+    private boolean hasEligibleWitnesses(BidderStream stream, OfferStream offerStream) {
+        return offerStream.witnesses.getMembers().stream().allMatch(witness -> selector.isEligible(witness, stream));
+    }
+}

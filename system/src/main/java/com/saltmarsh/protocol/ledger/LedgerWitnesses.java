@@ -1,0 +1,84 @@
+package com.saltmarsh.protocol.ledger;
+
+import com.saltmarsh.protocol.message.WitnessMessage.WitnessReport;
+import com.saltmarsh.protocol.model.NodeInfo;
+import com.saltmarsh.protocol.model.RecoveredReceipt;
+import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;
+import com.saltmarsh.protocol.model.WitnessPolicy;
+import java.util.List;
+
+/** The witnesses of one open stream, which never change, and what they have reported after the fence. */
+public final class LedgerWitnesses {
+    /** The stored form. {@code predecessorId} is 0 for the first stream of a connection, which has no witnesses. */
+    public record Snapshot(
+            long predecessorId,
+            List<NodeInfo> awaited,
+            int reportedCount,
+            long decidedSequence,
+            List<RecoveredReceipt> receipts) {
+        static Snapshot create(long predecessorId, List<NodeInfo> witnesses) {
+            return new Snapshot(predecessorId, witnesses, 0, 0, List.of());
+        }
+    }
+
+    final long predecessorId;
+    private final WitnessPolicy leasePolicy;
+    private final StagedReceipts receipts;
+    private List<NodeInfo> awaited;
+    private int reportedCount;
+
+    /** A witness whose report is complete knew every outcome below it. */
+    private long decidedSequence;
+
+    LedgerWitnesses(WitnessPolicy leasePolicy, Snapshot snapshot) {
+        this.leasePolicy = leasePolicy;
+        predecessorId = snapshot.predecessorId();
+        awaited = snapshot.awaited();
+        reportedCount = snapshot.reportedCount();
+        decidedSequence = snapshot.decidedSequence();
+        receipts = new StagedReceipts(snapshot.receipts());
+    }
+
+    /** Returns the witnesses whose report is not complete. */
+    public List<NodeInfo> listAwaited() {
+        return awaited;
+    }
+
+    public boolean isAwaited(long incarnation) {
+        return awaited.stream().anyMatch(witness -> witness.incarnation() == incarnation);
+    }
+
+    /** Under a lease with witnesses, only a successor gets requests, even if it has too few hosts for any witness. */
+    public boolean permitsBids() {
+        return predecessorId != 0 || leasePolicy.witnessCount() == 0;
+    }
+
+    /** Returns whether the stream can be closed after {@code furtherReportCount} more witnesses have reported. */
+    public boolean canClose(long furtherReportCount) {
+        return reportedCount + furtherReportCount
+                >= leasePolicy.shrinkTo(reportedCount + awaited.size()).getCloseCount();
+    }
+
+    void addReport(WitnessReport report) {
+        report.offers().receipts().forEach(receipts::addReceipt);
+        if (report.offers().part().isLast()) {
+            decidedSequence = Math.max(decidedSequence, report.decidedSequence());
+            reportedCount++;
+            awaited = awaited.stream()
+                    .filter(witness -> witness.incarnation() != report.offers().incarnation())
+                    .toList();
+        }
+    }
+
+    /** Returns the union of the reports, without the offers that one of the witnesses knew to be void. */
+    List<RecoveredReceipt> listReceipts() {
+        return receipts.listReceipts().stream()
+                .filter(recovered -> recovered.kind() == Kind.CONFIRMED
+                        || recovered.receipt().sequence() >= decidedSequence)
+                .toList();
+    }
+
+    Snapshot captureSnapshot() {
+        return new Snapshot(predecessorId, awaited, reportedCount, decidedSequence, receipts.listReceipts());
+    }
+}
