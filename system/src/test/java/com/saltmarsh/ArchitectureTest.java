@@ -107,6 +107,17 @@ class ArchitectureTest {
     }
 
     @Test
+    void nodesUseNoTool() {
+        noClasses()
+                .that()
+                .resideInAnyPackage(expandPackages("node.."))
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage(expandPackages("load.. verify cluster cli"))
+                .check(CLASSES);
+    }
+
+    @Test
     void raftLibraryIsUsedInOnePackage() {
         noClasses()
                 .that()

@@ -2,16 +2,12 @@ package com.saltmarsh.auction;
 
 import com.saltmarsh.campaign.Campaign;
 import com.saltmarsh.campaign.Creative;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a creative that decides its eligibility. */
 record IndexedCreative(
-        long formatTerm,
-        AdvertiserClass advertiser,
-        ContentClass content,
-        MarkupClass markup,
-        List<Pods.DeduplicationKey> podKeys) {
+        long formatTerm, AdvertiserClass advertiser, ContentClass content, MarkupClass markup, long[] podKeys) {
+    private static final long[] NO_POD_KEYS = {};
 
     static IndexedCreative of(Campaign campaign, int creativeIndex, Terms terms) {
         Creative creative = campaign.creatives().get(creativeIndex);
@@ -21,7 +17,7 @@ record IndexedCreative(
                 terms.internValue(AdvertiserClass.of(campaign.seat(), creative, terms)),
                 terms.internValue(ContentClass.of(creative, terms)),
                 terms.internValue(MarkupClass.of(creative, terms)),
-                isVideo ? Pods.listKeys(creative, terms) : List.of());
+                isVideo ? Pods.listKeys(creative, terms) : NO_POD_KEYS);
     }
 
     /** Returns the duration of a video, or 0 for a banner. */

@@ -8,9 +8,8 @@ import com.saltmarsh.openrtb.BidRequest;
 import com.saltmarsh.openrtb.Impression.Video;
 import com.saltmarsh.openrtb.Spans;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 final class Pods {
     private static final int NO_POD = -1;
 
-    /** A value that two ads of a pod must not share if its {@code poddedupe} lists {@code setting}. */
-    record DeduplicationKey(int setting, long term) {}
+    /** A key is a term that two ads of a pod must not share, with the {@code poddedupe} setting in these low bits. */
+    private static final int SETTING_MASK = 7;
 
     private static final class Pod {
         int impressionCount;
@@ -40,8 +39,8 @@ final class Pods {
             maxSeconds = maxAdCount = Integer.MAX_VALUE;
         }
 
-        boolean deduplicates(DeduplicationKey key) {
-            return (settingMask & (1 << key.setting())) != 0;
+        boolean deduplicates(long key) {
+            return (settingMask & (1 << (int) (key & SETTING_MASK))) != 0;
         }
     }
 
@@ -64,20 +63,24 @@ final class Pods {
         Arrays.setAll(pods, _ -> new Pod());
     }
 
-    static List<DeduplicationKey> listKeys(Creative creative, Terms terms) {
-        List<DeduplicationKey> keys = new ArrayList<>();
+    static long[] listKeys(Creative creative, Terms terms) {
+        var keys = new LongArrayList();
         if (!creative.advertiserDomain().isEmpty()) {
-            keys.add(new DeduplicationKey(AdCom.DEDUPLICATE_DOMAIN, terms.hashDomain(creative.advertiserDomain())));
+            keys.add(createKey(AdCom.DEDUPLICATE_DOMAIN, terms.hashDomain(creative.advertiserDomain())));
         }
         for (String category : creative.categories()) {
             long term = terms.hashIgnoringCase(creative.metadata().categoryTaxonomy() + ":" + category);
-            keys.add(new DeduplicationKey(AdCom.DEDUPLICATE_CATEGORY, term));
+            keys.add(createKey(AdCom.DEDUPLICATE_CATEGORY, term));
         }
-        keys.add(new DeduplicationKey(AdCom.DEDUPLICATE_CREATIVE_ID, terms.hashId(creative.id())));
+        keys.add(createKey(AdCom.DEDUPLICATE_CREATIVE_ID, terms.hashId(creative.id())));
         for (long urlHash : creative.facts().mediaUrlHashes()) {
-            keys.add(new DeduplicationKey(AdCom.DEDUPLICATE_MEDIA_URL, terms.hashNumber(urlHash)));
+            keys.add(createKey(AdCom.DEDUPLICATE_MEDIA_URL, terms.hashNumber(urlHash)));
         }
-        return List.copyOf(keys);
+        return keys.toLongArray();
+    }
+
+    private static long createKey(int setting, long term) {
+        return (term & ~SETTING_MASK) | setting;
     }
 
     /** Groups the impressions of {@code request}, and drops all reservations. */
@@ -117,9 +120,8 @@ final class Pods {
             return false;
         }
         int podIndex = podIndexes[impressionIndex];
-        for (int index = 0; index < creative.podKeys().size(); index++) {
-            int keyIndex =
-                    reservedKeys.indexOf(qualifyKey(podIndex, creative.podKeys().get(index)));
+        for (long key : creative.podKeys()) {
+            int keyIndex = reservedKeys.indexOf(qualifyKey(podIndex, key));
             if (keyIndex != TermSet.ABSENT && keyOwners.getInt(keyIndex) != impressionIndex) {
                 return true;
             }
@@ -139,8 +141,7 @@ final class Pods {
             pod.reservedSeconds += creative.getDurationSeconds() - ownSeconds;
             longestReservedSeconds[impressionIndex] = creative.getDurationSeconds();
         }
-        for (int index = 0; index < creative.podKeys().size(); index++) {
-            DeduplicationKey key = creative.podKeys().get(index);
+        for (long key : creative.podKeys()) {
             if (pod.deduplicates(key) && reservedKeys.add(qualifyKey(podIndex, key))) {
                 keyOwners.add(impressionIndex);
             }
@@ -172,7 +173,7 @@ final class Pods {
     }
 
     /** Returns a term that differs for each pod and setting. */
-    private static long qualifyKey(int podIndex, DeduplicationKey key) {
-        return key.term() + (long) key.setting() * MAX_IMPRESSIONS + podIndex;
+    private static long qualifyKey(int podIndex, long key) {
+        return key + (SETTING_MASK + 1L) * podIndex;
     }
 }

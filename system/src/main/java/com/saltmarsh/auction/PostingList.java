@@ -13,9 +13,12 @@ final class PostingList {
     static final int CHUNK_CAPACITY = Long.SIZE;
 
     private static final int SIZE_OFFSET = 0;
+    /** Never written, because it has no capacity. */
+    private static final long[] EMPTY_CHUNK = {0};
+
     private static final @Nullable ChunkBitmaps[] NO_BITMAPS = {};
 
-    private long[][] chunks = {new long[getOffset(1)]};
+    private long[][] chunks = {EMPTY_CHUNK};
 
     /** Parallel to {@link #chunks}, or empty until a match needs bitmaps. */
     private @Nullable ChunkBitmaps[] bitmaps = NO_BITMAPS;
@@ -74,29 +77,29 @@ final class PostingList {
         return chunkIndex * CHUNK_CAPACITY + findSlot(chunks[chunkIndex], sortKey);
     }
 
-    void addPosting(long[] posting) {
+    void addPosting(long[] posting, ChunkPool pool) {
         long sortKey = posting[Postings.SORT_KEY];
         int chunkIndex = findChunkIndex(sortKey);
         if (getSize(chunks[chunkIndex]) == CHUNK_CAPACITY) {
-            splitChunk(chunkIndex);
+            splitChunk(chunkIndex, pool);
             chunkIndex = findChunkIndex(sortKey);
         }
         int size = getSize(chunks[chunkIndex]);
         int offset = getOffset(findSlot(chunks[chunkIndex], sortKey));
-        long[] chunk = resizeChunk(chunkIndex, size + 1);
+        long[] chunk = resizeChunk(chunkIndex, size + 1, pool);
         System.arraycopy(chunk, offset, chunk, offset + Postings.WORD_COUNT, getOffset(size) - offset);
         System.arraycopy(posting, 0, chunk, offset, Postings.WORD_COUNT);
     }
 
-    void removePosting(long sortKey) {
+    void removePosting(long sortKey, ChunkPool pool) {
         int position = getPosition(sortKey);
         int chunkIndex = getChunkIndex(position);
         int offset = getOffset(getSlot(position));
         int size = getSize(chunks[chunkIndex]) - 1;
-        long[] chunk = resizeChunk(chunkIndex, size);
+        long[] chunk = resizeChunk(chunkIndex, size, pool);
         System.arraycopy(chunk, offset + Postings.WORD_COUNT, chunk, offset, getOffset(size) - offset);
-        mergeSmallChunks(chunkIndex);
-        mergeSmallChunks(chunkIndex - 1);
+        mergeSmallChunks(chunkIndex, pool);
+        mergeSmallChunks(chunkIndex - 1, pool);
     }
 
     void flipSignatureBits(long sortKey, long bits) {
@@ -148,10 +151,10 @@ final class PostingList {
     }
 
     /** Sets the size of a chunk whose postings are about to change, and returns the chunk. */
-    private long[] resizeChunk(int chunkIndex, int size) {
+    private long[] resizeChunk(int chunkIndex, int size, ChunkPool pool) {
         if (chunks[chunkIndex].length < getOffset(size)) {
             int capacity = Math.min(CHUNK_CAPACITY, size + size / 3);
-            chunks[chunkIndex] = Arrays.copyOf(chunks[chunkIndex], getOffset(capacity));
+            chunks[chunkIndex] = pool.growChunk(chunks[chunkIndex], capacity);
         }
         if (bitmaps.length > 0) {
             bitmaps[chunkIndex] = null;
@@ -160,7 +163,7 @@ final class PostingList {
         return chunks[chunkIndex];
     }
 
-    private void splitChunk(int chunkIndex) {
+    private void splitChunk(int chunkIndex, ChunkPool pool) {
         int movedCount = chunks.length - chunkIndex;
         chunks = Arrays.copyOf(chunks, chunks.length + 1);
         System.arraycopy(chunks, chunkIndex, chunks, chunkIndex + 1, movedCount);
@@ -169,14 +172,14 @@ final class PostingList {
             System.arraycopy(bitmaps, chunkIndex, bitmaps, chunkIndex + 1, movedCount);
         }
         int halfSize = CHUNK_CAPACITY / 2;
-        chunks[chunkIndex + 1] = new long[0];
-        long[] first = resizeChunk(chunkIndex, halfSize);
-        long[] second = resizeChunk(chunkIndex + 1, halfSize);
+        chunks[chunkIndex + 1] = EMPTY_CHUNK;
+        long[] first = resizeChunk(chunkIndex, halfSize, pool);
+        long[] second = resizeChunk(chunkIndex + 1, halfSize, pool);
         System.arraycopy(first, getOffset(halfSize), second, getOffset(0), halfSize * Postings.WORD_COUNT);
     }
 
     /** Merges a chunk with the next if either is empty, or if together they fill at most half a chunk. */
-    private void mergeSmallChunks(int chunkIndex) {
+    private void mergeSmallChunks(int chunkIndex, ChunkPool pool) {
         if (chunkIndex < 0 || chunkIndex + 1 >= chunks.length) {
             return;
         }
@@ -186,7 +189,7 @@ final class PostingList {
         if (firstSize > 0 && secondSize > 0 && firstSize + secondSize > CHUNK_CAPACITY / 2) {
             return;
         }
-        long[] first = resizeChunk(chunkIndex, firstSize + secondSize);
+        long[] first = resizeChunk(chunkIndex, firstSize + secondSize, pool);
         System.arraycopy(second, getOffset(0), first, getOffset(firstSize), secondSize * Postings.WORD_COUNT);
         int movedCount = chunks.length - chunkIndex - 2;
         System.arraycopy(chunks, chunkIndex + 2, chunks, chunkIndex + 1, movedCount);

@@ -37,6 +37,8 @@ final class PostingTable {
             .limit(1 << SHARD_BITS)
             .toList();
 
+    private final ChunkPool chunkPool = new ChunkPool();
+
     /** A prefix is a deal with an audience dimension. A query skips the terms of a prefix that no campaign has. */
     private final Long2IntOpenHashMap campaignCountsByPrefix = new Long2IntOpenHashMap();
 
@@ -55,7 +57,7 @@ final class PostingTable {
                 list = new PostingList();
                 getShard(key).put(key, list);
             }
-            list.addPosting(posting);
+            list.addPosting(posting, chunkPool);
         });
     }
 
@@ -63,7 +65,7 @@ final class PostingTable {
         countPrefixes(campaign, -1);
         visitKeys(campaign, key -> {
             PostingList list = getList(key);
-            list.removePosting(getSortKey(campaign));
+            list.removePosting(getSortKey(campaign), chunkPool);
             if (list.isEmpty()) {
                 getShard(key).remove(key);
             }

@@ -9,6 +9,7 @@ import com.saltmarsh.node.NodeProcess;
 import com.saltmarsh.node.TimeoutOptions;
 import com.saltmarsh.node.bidder.BidderNode;
 import com.saltmarsh.node.bidder.BidderProcesses;
+import com.saltmarsh.node.bidder.HeapCompactor;
 import com.saltmarsh.node.bidder.IncarnationFile;
 import com.saltmarsh.node.warmup.WarmUp;
 import com.saltmarsh.os.CompilerPriority;
@@ -65,7 +66,7 @@ final class BidderCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         Timeouts timeouts = timeoutOptions.toTimeouts();
-        Duration warmUpLimit = memberOptions.getWarmUpLimit(Duration.ofMillis(1500));
+        Duration warmUpLimit = memberOptions.getWarmUpLimit(Duration.ofMillis(300));
         Duration drainTimeout = memberOptions.getDrainTimeout();
         if (count != null) {
             return runProcesses(count);
@@ -91,6 +92,7 @@ final class BidderCommand implements Callable<Integer> {
         new WarmUp(context, warmUpLimit).warmBidder();
         bidder.setWarmingUp(false);
         CompilerPriority.lowerPriority();
+        HeapCompactor.start();
         process.awaitExit();
         return 0;
     }

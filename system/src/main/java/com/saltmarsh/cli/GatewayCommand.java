@@ -86,7 +86,7 @@ final class GatewayCommand implements Callable<Integer> {
                 CellMemberOptions.toDuration("--deadline-ms", deadlineMillis, 1),
                 timeoutOptions.toTimeouts());
         Duration drainGrace = CellMemberOptions.toDuration("--drain-grace-ms", drainGraceMillis, 0);
-        Duration warmUpLimit = memberOptions.getWarmUpLimit(Duration.ofSeconds(10));
+        Duration warmUpLimit = memberOptions.getWarmUpLimit(Duration.ofSeconds(3));
         Duration drainTimeout = memberOptions.getDrainTimeout();
         FileDescriptors.growTable();
         NodeProcess process = NodeProcess.start(nodeOptions);

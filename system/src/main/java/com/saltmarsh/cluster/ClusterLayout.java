@@ -37,8 +37,6 @@ final class ClusterLayout {
 
     ClusterLayout(Path directory) {
         this.directory = directory;
-        // A local cluster should start quickly, and rarely gets its peak load at once.
-        nodeOptions.put(NodeRole.GATEWAY, List.of("--warm-up-ms=3000"));
     }
 
     /** Reads {@code cluster.json}. Paths are derived from {@code directory}, so that a cluster can be moved. */

@@ -3,9 +3,10 @@ package com.saltmarsh.node;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 
-/** Builds the command that starts a node, with the JVM options in {@code conf/} that {@code bin/saltmarsh} uses. */
+/** Builds the command that starts a node, with the JVM options and the cache that {@code bin/saltmarsh} uses. */
 public final class JvmCommand {
     private static final String COMMON_OPTIONS = "conf/common.jvm";
 
@@ -19,16 +20,23 @@ public final class JvmCommand {
                 .getLocation()
                 .toString()));
         Path root = findInstallationRoot(codeSource);
-        return List.of(
+        List<String> command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "@" + root.resolve(COMMON_OPTIONS),
-                "@" + root.resolve("conf/" + role + ".jvm"),
+                "@" + root.resolve("conf/" + role + ".jvm")));
+        String cacheDirectory = System.getenv().getOrDefault("SALTMARSH_CACHE_DIR", "");
+        Path cache = Path.of(cacheDirectory, role + ".aot").toAbsolutePath();
+        if (!cacheDirectory.isEmpty() && Files.exists(cache)) {
+            command.add("-XX:AOTCache=" + cache);
+        }
+        command.addAll(List.of(
                 "-Djava.io.tmpdir="
                         + Path.of(System.getProperty("java.io.tmpdir")).toAbsolutePath(),
                 "-cp",
                 Files.isDirectory(codeSource) ? System.getProperty("java.class.path") : codeSource.toString(),
                 "com.saltmarsh.cli.Main",
-                role);
+                role));
+        return command;
     }
 
     private static Path findInstallationRoot(Path codeSource) {

@@ -26,5 +26,7 @@ class PackageIT {
 
         assertThat(demo.expectSuccess()).contains("P1", "P2", "P3", "P4", "P5", "verdict=valid");
         assertThat(demo.errors()).contains("Killed bidder-0");
+        assertThat(root.resolve("cache/gateway.aot")).isNotEmptyFile();
+        assertThat(root.resolve("cache/bidder.aot")).isNotEmptyFile();
     }
 }

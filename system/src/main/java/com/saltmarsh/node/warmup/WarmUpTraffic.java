@@ -3,8 +3,6 @@ package com.saltmarsh.node.warmup;
 import com.saltmarsh.campaign.Campaign;
 import com.saltmarsh.campaign.Creative;
 import com.saltmarsh.campaign.Targeting;
-import com.saltmarsh.load.workload.Workload;
-import com.saltmarsh.load.workload.WorkloadSpec;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -55,12 +53,11 @@ record WarmUpTraffic(List<Campaign> campaigns, List<byte[]> bodies) {
             "");
 
     static WarmUpTraffic generate() {
-        var workload = new Workload(
-                WorkloadSpec.createZipf(1, CAMPAIGN_COUNT, BODY_COUNT, 1).withDefaultRestrictions());
+        var market = new SyntheticMarket();
         List<Campaign> campaigns = new ArrayList<>();
-        for (Campaign campaign : workload.getCampaigns()) {
-            long priceCount = campaigns.size() % SMALL_BUDGET_INTERVAL == 0 ? 1 + campaigns.size() / 8 : 1_000_000;
-            campaigns.add(campaign.withBudgetMicros(priceCount * campaign.maxBidPriceMicros()));
+        for (int index = 0; index < CAMPAIGN_COUNT; index++) {
+            campaigns.add(market.drawCampaign(
+                    "campaign-" + index, index % SMALL_BUDGET_INTERVAL == 0 ? 1 + index / 8 : 1_000_000));
         }
         campaigns.add(createBannerCampaign("untargeted", Targeting.ANY));
         campaigns.add(createBannerCampaign(
@@ -77,7 +74,7 @@ record WarmUpTraffic(List<Campaign> campaigns, List<byte[]> bodies) {
         }
         List<byte[]> bodies = new ArrayList<>();
         for (int index = 0; index < BODY_COUNT; index++) {
-            bodies.add(workload.createRequestJson(0, index));
+            bodies.add(market.drawRequest(index));
         }
         for (int index = 0; index < IRREGULAR_BODIES.size(); index++) {
             bodies.set(

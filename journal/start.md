@@ -1,0 +1,48 @@
+# Start-up and a bidder's memory
+
+## Problem
+
+With 40,000 campaigns, a bidder was ready after 3.6 s on a quiet machine (1.2 initialization, 2.0 warm-up, 0.4 catalog), and a
+gateway after 14.3 s, most of it a fixed warm-up. On three shared CPUs a bidder took 5.5 s and 10 s of CPU time, which
+matters where four of them share a core. With 400,000 campaigns it took 507 MB.
+
+## The ahead-of-time cache
+
+Single starts of a bidder on three shared CPUs:
+
+| warm-up | cache | HTTP port open, s | ready, s | CPU time, s |
+|---|---|---|---|---|
+| 1.5 s | no | 1.2; 1.4 | 5.5; 5.5 | 10.3; 10.5 |
+| 1.5 s | yes | 0.8 | 4.1 | 7.8 |
+| The minimum of four rounds | no | 1.4 | 4.8 | 8.7 |
+| The minimum of four rounds | yes | 0.7 | 2.9 | 6.2 |
+| The same, without the optimizing compiler | yes | 0.8 | 3.5 | 4.5 |
+| None | no | 1.2 | 3.2 | 5.7 |
+| None | yes | 0.8 | 2.5 | 4.7 |
+
+An [earlier trial](speed.md#cold-start) had rejected the cache, because a warm-up of fixed duration hid most of its gain.
+
+| where the cache comes from | verdict |
+|---|---|
+| The release archive | No. It fits one build of the JDK, and adds 90 MB. |
+| Maven's build | No. It is invalid once a copy changes a jar's modification time, and most builds start no node. |
+| A running node, in the background | No. Training takes about 15 s of CPU time, just as traffic arrives. |
+| **The launcher, before the first start** | Kept. That start takes 10 to 16 s longer. |
+
+The collectors of the two roles use different object layouts, so each role has its own cache. By default JDK 25 can also store
+call adapters, which are machine code for the CPU that trained. That is turned off. Wallets have no cache.
+
+## Memory
+
+The serial collector of JDK 25 extends the old generation at each promotion, and ran no full collection in 709 young ones. So a
+bidder's memory was everything that it had ever promoted, up to a quarter of the machine's memory, and `MinHeapFreeRatio` had no
+effect on that growth. The index of 400,000 generated campaigns, in a process of its own:
+
+| version | heap in use after loading, MiB | after a full collection | load time, s |
+|---|---|---|---|
+| Before | 346 | 271, with 17 of dead space | 9.3 |
+| Outgrown chunks are reused, and a video's pod keys are one array | 271 | 242 | 7.9 |
+
+Edits still leave garbage, so `HeapCompactor` runs a full collection when the old generation has grown by half. With 400,000
+campaigns it pauses the bidder for about 1 s, in which the gateway uses the others. The check runs at random times, because all
+bidders of a cell get the same edits.

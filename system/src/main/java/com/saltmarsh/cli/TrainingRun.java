@@ -1,0 +1,46 @@
+package com.saltmarsh.cli;
+
+import com.saltmarsh.http.HealthEndpoints;
+import com.saltmarsh.node.NodeContext;
+import com.saltmarsh.node.NodeOptions;
+import com.saltmarsh.node.NodeProcess;
+import com.saltmarsh.node.warmup.WarmUp;
+import com.saltmarsh.protocol.model.LeaseTerms.Durability;
+import com.saltmarsh.security.SecretsDirectory;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import picocli.CommandLine;
+
+/** The run from which {@code bin/update-aot-cache} records a role's classes and profiles. It joins no cluster. */
+public final class TrainingRun {
+    private static final Duration WARM_UP_DURATION = Duration.ofMillis(1500);
+
+    private TrainingRun() {}
+
+    /** The arguments are {@code gateway} or {@code bidder}, and a temporary directory. */
+    public static void main(String[] arguments) throws IOException, InterruptedException {
+        String role = arguments[0];
+        Path directory = Path.of(arguments[1]);
+        Main.createCommandLine(role);
+        Path secretsDirectory = directory.resolve("secrets");
+        SecretsDirectory.initialize(secretsDirectory);
+        NodeOptions options = CommandLine.populateCommand(
+                new NodeOptions(),
+                "--name=training",
+                "--http-port=0",
+                "--data-dir=" + directory.resolve("data"),
+                "--secrets-dir=" + secretsDirectory);
+        NodeProcess process = NodeProcess.start(options);
+        NodeContext context = NodeContext.create(process, "training", List.of());
+        var _ = new HealthEndpoints(process.getRegistry(), () -> true).createResponse("/metrics");
+        var warmUp = new WarmUp(context, WARM_UP_DURATION);
+        if (role.equals("gateway")) {
+            warmUp.warmGateway(process, Durability.LOCAL);
+        } else {
+            warmUp.warmBidder();
+        }
+        System.exit(0);
+    }
+}

@@ -1,0 +1,215 @@
+package com.saltmarsh.node.warmup;
+
+import com.saltmarsh.campaign.Campaign;
+import com.saltmarsh.campaign.Creative;
+import com.saltmarsh.campaign.CreativeMetadata;
+import com.saltmarsh.campaign.Targeting;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/**
+ * Draws campaigns and requests from a few values of each field, so that every common rule both admits and excludes some.
+ * The compiler omits a branch that it has not seen taken, and must compile the method again when a request takes it.
+ */
+final class SyntheticMarket {
+    private static final int DOMAIN_COUNT = 40;
+    private static final int SEGMENT_COUNT = 60;
+    private static final int DEAL_COUNT = 12;
+    private static final int ADVERTISER_COUNT = 20;
+    private static final int SEAT_COUNT = 3;
+    private static final List<String> COUNTRIES = List.of("USA", "GBR", "DEU", "CAN", "FR");
+    private static final List<String> LANGUAGES = List.of("en", "en", "de");
+    private static final List<String> CATEGORIES = List.of("IAB1", "IAB7", "IAB7-1", "IAB12", "IAB25-3");
+    private static final List<Integer> WIDTHS = List.of(300, 300, 320, 728);
+    private static final List<Integer> DEVICE_TYPES = List.of(2, 3, 4, 5);
+    private static final Instant FAR_FUTURE = Instant.parse("9999-01-01T00:00:00Z");
+
+    private static final List<String> BANNER_MARKUPS = List.of(
+            "<a href=\"https://a.example/click\"><img src=\"https://a.example/a.png?p=${AUCTION_PRICE}\"></a>",
+            "<script src=\"https://a.example/a.js\"></script>",
+            "<iframe src=\"http://a.example/a.html\"></iframe>");
+
+    private static final List<String> VIDEO_ADS =
+            List.of("<Wrapper><VASTAdTagURI><![CDATA[https://a.example/a.xml]]></VASTAdTagURI></Wrapper>", """
+            <InLine><Creatives><Creative><Linear><MediaFiles>
+            <MediaFile delivery="progressive" type="video/mp4" bitrate="2000">https://a.example/a.mp4</MediaFile>
+            </MediaFiles></Linear></Creative></Creatives></InLine>""");
+
+    private final SplittableRandom random = new SplittableRandom(1);
+
+    /** Analyzing markup is slow before compilation, and only a wallet does it, so campaigns share these. */
+    private final List<Creative> templates = new ArrayList<>();
+
+    SyntheticMarket() {
+        for (String markup : BANNER_MARKUPS) {
+            templates.add(new Creative("banner", Creative.Format.BANNER, 1, 250, 0, "", markup, "", List.of()));
+        }
+        for (String ad : VIDEO_ADS) {
+            String markup = "<VAST version=\"%d.0\"><Ad>%s</Ad></VAST>".formatted(templates.size(), ad);
+            templates.add(new Creative("video", Creative.Format.VIDEO, 0, 0, 1, "video/mp4", markup, "", List.of()));
+        }
+    }
+
+    Campaign drawCampaign(String id, long budgetPriceCount) {
+        long priceMicros = random.nextLong(300, 9000);
+        long maxPriceMicros = priceMicros * random.nextInt(1, 3);
+        var targeting = new Targeting(
+                drawNames(0.3, 2, "deal-", DEAL_COUNT),
+                drawList(0.6, 2, COUNTRIES),
+                drawNames(0.6, random.nextInt(50) == 0 ? 200 : 4, "site", random.nextInt(5) == 0 ? 1000 : DOMAIN_COUNT),
+                drawList(0.4, 2, DEVICE_TYPES),
+                drawNames(0.5, 4, "segment-", SEGMENT_COUNT));
+        List<Creative> creatives = new ArrayList<>();
+        for (int index = random.nextInt(3); index >= 0; index--) {
+            creatives.add(drawCreative("creative-" + index));
+        }
+        return new Campaign(
+                id,
+                "warm-up",
+                Campaign.Status.ACTIVE,
+                budgetPriceCount * maxPriceMicros,
+                priceMicros,
+                maxPriceMicros,
+                random.nextInt(4) == 0 ? Instant.EPOCH : null,
+                random.nextInt(4) == 0 ? FAR_FUTURE : null,
+                targeting,
+                creatives,
+                random.nextInt(4) == 0 ? "" : "seat-" + random.nextInt(SEAT_COUNT));
+    }
+
+    byte[] drawRequest(int index) {
+        var json = new StringBuilder("{\"at\":1,\"cur\":[\"USD\"],\"imp\":[{\"id\":\"1\",\"tagid\":\"slot\"");
+        appendImpression(json);
+        String domain = "site" + random.nextInt(DOMAIN_COUNT);
+        json.append(
+                switch (random.nextInt(8)) {
+                    case 0, 1 -> "}],\"app\":{\"bundle\":\"" + domain + "\",\"storeurl\":\"https://store.example/a\"";
+                    case 2 -> "}],\"site\":{\"page\":\"https://www." + domain + "/topics/latest\"";
+                    default ->
+                        "}],\"site\":{\"domain\":\"" + domain + "\",\"page\":\"https://a.example/topics/latest\"";
+                });
+        json.append(",\"id\":\"inventory\",\"cat\":[\"IAB12\"],\"publisher\":{\"id\":\"publisher\"}}");
+        appendList(json, "bcat", drawList(0.5, 2, CATEGORIES));
+        appendList(json, "acat", drawList(0.03, 4, CATEGORIES));
+        appendList(json, "badv", drawNames(0.5, 4, "advertiser", ADVERTISER_COUNT));
+        appendList(json, "wseat", drawNames(0.05, 2, "seat-", SEAT_COUNT));
+        appendList(json, "bseat", drawNames(0.1, 1, "seat-", SEAT_COUNT));
+        appendList(json, "wlang", drawList(0.1, 2, LANGUAGES));
+        appendList(json, "bapp", drawNames(0.2, 2, "com.app", 4));
+        json.append(",\"regs\":{\"coppa\":").append(drawFlag(0.03));
+        json.append(random.nextBoolean() ? ",\"gdpr\":" + drawFlag(0.2) : ",\"ext\":{\"gdpr\":" + drawFlag(0.2) + "}");
+        json.append("},\"id\":\"").append(Long.toHexString(random.nextLong())).append(index);
+        json.append("\",\"source\":{\"fd\":1,\"tid\":\"t\"},\"device\":{\"ua\":\"Mozilla/5.0 (X11; Linux x86_64)\"");
+        json.append(",\"ip\":\"198.51.100.1\",\"language\":\"en\",\"js\":1,\"dnt\":0,\"connectiontype\":2");
+        json.append(",\"lmt\":")
+                .append(drawFlag(0.1))
+                .append(",\"devicetype\":")
+                .append(drawElement(DEVICE_TYPES));
+        json.append(",\"geo\":{\"type\":2,\"country\":\"").append(drawElement(COUNTRIES));
+        json.append("\"}},\"user\":{\"id\":\"user\",\"data\":[{\"id\":\"data\",\"segment\":[{\"id\":\"");
+        json.append(String.join("\"},{\"id\":\"", drawNames(1, random.nextInt(1, 9), "segment-", SEGMENT_COUNT)));
+        return json.append("\"}]}]}}").toString().getBytes(StandardCharsets.UTF_8);
+    }
+
+    private Creative drawCreative(String id) {
+        Creative template = drawElement(templates);
+        var metadata = new CreativeMetadata(
+                drawList(0.3, 2, List.of(1, 6, 8, 14)),
+                random.nextInt(4) == 0 ? "" : drawElement(LANGUAGES),
+                random.nextInt(4) == 0 ? "com.app" + random.nextInt(4) : "",
+                drawList(0.3, 1, List.of("image/png", "image/gif")),
+                drawList(0.1, 1, List.of(3, 5)),
+                CreativeMetadata.DEFAULT_TAXONOMY);
+        return new Creative(
+                id,
+                template.format(),
+                template.width() * drawElement(WIDTHS),
+                template.height(),
+                template.durationSeconds() * 15 * random.nextInt(1, 4),
+                template.mimeType(),
+                template.markup(),
+                (random.nextInt(4) == 0 ? "www.advertiser" : "advertiser") + random.nextInt(ADVERTISER_COUNT),
+                drawList(0.9, 2, CATEGORIES),
+                metadata,
+                template.facts());
+    }
+
+    private void appendImpression(StringBuilder json) {
+        json.append(",\"secure\":").append(drawFlag(0.7));
+        appendFloor(json);
+        if (random.nextInt(5) == 0) {
+            json.append(",\"video\":{\"w\":1280,\"h\":720,\"linearity\":1,\"minduration\":5,\"maxduration\":30");
+            appendList(json, "mimes", drawList(1, 3, List.of("video/mp4", "video/webm")));
+            appendList(json, "protocols", drawList(0.8, 6, List.of(2, 3, 6, 7, 8)));
+            json.append(
+                    random.nextBoolean() ? "" : ",\"minbitrate\":300,\"maxbitrate\":" + 1500 * random.nextInt(1, 4));
+        } else {
+            json.append(",\"banner\":{\"pos\":1,\"format\":[{\"w\":").append(drawElement(WIDTHS));
+            json.append(random.nextBoolean() ? ",\"h\":250}]" : ",\"h\":250},{\"w\":728,\"h\":250}]");
+            appendList(json, "btype", drawList(0.3, 1, List.of(1, 3, 4)));
+            appendList(json, "mimes", drawList(0.2, 1, List.of("image/png", "image/gif")));
+        }
+        appendList(json, "battr", drawList(0.5, 2, List.of(1, 3, 8, 9)));
+        appendList(json, "api", drawList(0.4, 3, List.of(3, 5, 7)));
+        json.append('}');
+        String separator = ",\"pmp\":{\"private_auction\":" + drawFlag(0.3) + ",\"deals\":[";
+        List<String> dealIds = drawNames(0.6, random.nextInt(1, 5), "deal-", DEAL_COUNT);
+        for (String dealId : dealIds) {
+            json.append(separator)
+                    .append("{\"id\":\"")
+                    .append(dealId)
+                    .append(random.nextInt(5) == 0 ? "\",\"at\":3" : "\"");
+            appendFloor(json);
+            appendList(json, "wseat", drawNames(0.2, 2, "seat-", SEAT_COUNT));
+            appendList(json, "wadomain", drawNames(0.05, 8, "advertiser", ADVERTISER_COUNT));
+            json.append('}');
+            separator = ",";
+        }
+        json.append(dealIds.isEmpty() ? "" : "]}");
+    }
+
+    /** A floor above most bid prices makes campaigns tie. */
+    private void appendFloor(StringBuilder json) {
+        if (random.nextInt(10) > 0) {
+            json.append(",\"bidfloor\":").append(random.nextInt(random.nextInt(4) == 0 ? 15 : 2));
+            json.append('.').append(random.nextInt(1, 1000)).append(",\"bidfloorcur\":\"USD\"");
+        }
+    }
+
+    private static void appendList(StringBuilder json, String name, List<?> values) {
+        String separator = ",\"" + name + "\":[";
+        for (Object value : values) {
+            json.append(separator).append(value instanceof String ? "\"" + value + "\"" : value);
+            separator = ",";
+        }
+        json.append(values.isEmpty() ? "" : "]");
+    }
+
+    /** Returns an empty list except with {@code probability}. */
+    private List<String> drawNames(double probability, int drawCount, String prefix, int nameCount) {
+        List<String> names = new ArrayList<>();
+        for (int count = drawFlag(probability) * drawCount; count > 0; count--) {
+            names.add(prefix + random.nextInt(nameCount));
+        }
+        return names;
+    }
+
+    private <T> List<T> drawList(double probability, int drawCount, List<T> choices) {
+        List<T> values = new ArrayList<>();
+        for (int count = drawFlag(probability) * drawCount; count > 0; count--) {
+            values.add(drawElement(choices));
+        }
+        return values;
+    }
+
+    private <T> T drawElement(List<T> choices) {
+        return choices.get(random.nextInt(choices.size()));
+    }
+
+    private int drawFlag(double probability) {
+        return random.nextDouble() < probability ? 1 : 0;
+    }
+}

@@ -1,0 +1,39 @@
+package com.saltmarsh.node.bidder;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class HeapCompactorTest {
+    private final List<Long> collectedSizes = new ArrayList<>();
+    private long liveBytes;
+    private long garbageBytes;
+    private final HeapCompactor compactor = new HeapCompactor(() -> liveBytes + garbageBytes, this::collect, 100);
+
+    @Test
+    void collectsASmallCatalogOnlyAtTheMinimumLimit() {
+        addGarbage(/* newLiveBytes= */ 40, /* stepCount= */ 14);
+        assertThat(collectedSizes).containsExactly(110L, 110L);
+    }
+
+    @Test
+    void collectsALargeCatalogWhenItHasGrownByHalf() {
+        addGarbage(/* newLiveBytes= */ 200, /* stepCount= */ 23);
+        assertThat(collectedSizes).containsExactly(320L, 310L);
+    }
+
+    private void addGarbage(long newLiveBytes, int stepCount) {
+        liveBytes = newLiveBytes;
+        for (int step = 0; step < stepCount; step++) {
+            garbageBytes += 10;
+            compactor.checkUsage();
+        }
+    }
+
+    private void collect() {
+        collectedSizes.add(liveBytes + garbageBytes);
+        garbageBytes = 0;
+    }
+}
