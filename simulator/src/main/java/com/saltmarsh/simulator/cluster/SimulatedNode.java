@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What outlives a process: its name, which is also its address, its host and its disk. */
 public final class SimulatedNode {
+    /** The entries of this interval share their packets. */
+    private static final long RAFT_BATCH_INTERVAL_NANOS = 1_000_000;
+
     private final Role role;
     private final String name;
     private final String hostId;
@@ -24,6 +27,9 @@ public final class SimulatedNode {
 
     /** An append and its acknowledgement for each follower that the simulation omits. */
     private List<PacketQueue.Flow> raftFlows = List.of();
+
+    private long nextRaftBatchNanos;
+    private long raftDelayNanos;
 
     long extraWalletDelayNanos;
 
@@ -54,12 +60,17 @@ public final class SimulatedNode {
 
     /** Adds the packets that replicate a log entry, and returns their delay in the node's queue. */
     long enqueueRaftPackets(long nowNanos) {
+        if (raftFlows.isEmpty() || nowNanos < nextRaftBatchNanos) {
+            return raftDelayNanos;
+        }
+        nextRaftBatchNanos = nowNanos + RAFT_BATCH_INTERVAL_NANOS;
         long departureNanos = nowNanos;
         for (PacketQueue.Flow flow : raftFlows) {
             departureNanos = Objects.requireNonNull(packetQueue).enqueueMessage(flow, nowNanos);
         }
         // The append and its acknowledgement pass the queue one after the other.
-        return 2 * (departureNanos - nowNanos);
+        raftDelayNanos = 2 * (departureNanos - nowNanos);
+        return raftDelayNanos;
     }
 
     /** Adds {@code delay} to each packet between this node and a wallet replica. */
