@@ -5,8 +5,11 @@ package com.saltmarsh.protocol;
  * counted in bid prices, which most bids pay, so that a small cap reaches more cells. See docs/slices.md.
  */
 public final class SlicePolicy {
-    /** The largest slice of a cell without demand, in prices. Under a lower limit, its bidders get no slices. */
-    public static final int MAX_CELL_STANDING_PRICES = 128;
+    /**
+     * The largest slice of a cell without demand, in prices. It lasts until a refill even if the campaign gets all of the
+     * cell's traffic. Under a lower limit, the cell's bidders get no slices.
+     */
+    public static final int MAX_CELL_STANDING_PRICES = 256;
     /** The smallest slice that a bidder is offered, in prices. */
     public static final int BIDDER_STANDING_PRICES = 2;
     /** Recent demand is halved at this interval, so it averages three seconds of traffic. */
@@ -14,8 +17,12 @@ public final class SlicePolicy {
 
     /** One price to bid with, and one for the time until its refill. */
     private static final int MIN_CELL_STANDING_PRICES = 2;
-    /** Cells without demand then hold about 5% of a remainder, so demand in other cells can spend 95% without a recall. */
-    private static final int STANDING_LIMIT_DIVISOR = 10;
+    /** Funds the cells that spend their slices first, until the others have spent theirs. */
+    private static final double MIN_WALLET_SHARE = 0.2;
+
+    private static final double MAX_WALLET_SHARE = 0.5;
+    /** The wallet keeps money for this many times the grants of one recall's duration. */
+    private static final int GRANT_DEMAND_MULTIPLIER = 3;
     /** From this share of late grants on, one cell spends the last price about as soon as the wallet. */
     private static final double LAST_PRICE_LATE_SHARE = 0.95;
     /** Turns recent demand into about ten seconds of traffic. */
@@ -24,14 +31,19 @@ public final class SlicePolicy {
     private SlicePolicy() {}
 
     /**
-     * Returns the most unspent money that may be below the wallet. The wallet keeps half of {@code remaining} for grants
-     * if all are in time, and one maximum price if none is.
+     * Returns the most unspent money that may be below the wallet. The wallet keeps 20 to 50% of {@code remaining} for
+     * grants if all are in time, and one maximum price if none is.
      *
-     * @param lateShare the mean of the cells' shares of late grants
      * @param leased the part of {@code remaining} that the cells hold
+     * @param grantDemand the money that grant requests asked for in about the time that a recall takes
+     * @param lateShare the mean of the cells' shares of late grants
      */
-    public static long computeCap(long remaining, long leased, double lateShare, long price, long maxPrice) {
-        long cap = Math.min((long) (remaining * (1 + lateShare) / 2), remaining - maxPrice);
+    public static long computeCap(
+            long remaining, long leased, long grantDemand, double lateShare, long price, long maxPrice) {
+        double kept = Math.min(
+                remaining * MAX_WALLET_SHARE,
+                Math.max(remaining * MIN_WALLET_SHARE, (double) grantDemand * GRANT_DEMAND_MULTIPLIER));
+        long cap = remaining - Math.max((long) (kept * (1 - lateShare)), maxPrice);
         if (cap >= price) {
             return cap - cap % price;
         }
@@ -48,7 +60,7 @@ public final class SlicePolicy {
     }
 
     public static int computeCellStandingPrices(long limit, long price) {
-        return Math.clamp(limit / STANDING_LIMIT_DIVISOR / price, MIN_CELL_STANDING_PRICES, MAX_CELL_STANDING_PRICES);
+        return Math.clamp(Math.ceilDiv(limit, price), MIN_CELL_STANDING_PRICES, MAX_CELL_STANDING_PRICES);
     }
 
     /** Returns one holder's equal share of {@code total} in whole prices, because a fraction of one cannot bid. */

@@ -30,16 +30,46 @@ final class CandidateSelector {
 
     /** Returns the index of the first candidate that the cell can pay for, or the number of candidates. */
     int findLocalCandidate(PendingOffer pending) {
+        return findPayableCandidate(pending, /* usesUnusedGrants= */ !pending.awaitingGrant);
+    }
+
+    private int findPayableCandidate(PendingOffer pending, boolean usesUnusedGrants) {
         List<Candidate> candidates = pending.offer.candidates();
         for (int index = 0; index < candidates.size(); index++) {
             CellAccount account = findCurrentAccount(candidates.get(index));
+            long priceMicros = candidates.get(index).priceMicros();
             if (account != null
-                    && Math.max(account.heldMicros, pending.awaitingGrant ? 0 : account.unusedGrantMicros)
-                            >= candidates.get(index).priceMicros()) {
+                    && (account.heldMicros - (index == pending.fallbackIndex ? 0 : account.reservedMicros)
+                                    >= priceMicros
+                            || (usesUnusedGrants && account.unusedGrantMicros >= priceMicros))) {
                 return index;
             }
         }
         return candidates.size();
+    }
+
+    /**
+     * Reserves the price of the best candidate that a slice can pay for. The wallet is then asked only for better ones,
+     * so it keeps its part of each runner-up's budget until the cell has spent its own.
+     */
+    void reserveFallback(PendingOffer pending) {
+        int index = findPayableCandidate(pending, /* usesUnusedGrants= */ false);
+        if (index < pending.offer.candidates().size()) {
+            pending.fallbackIndex = index;
+            changeReservation(pending, 1);
+        }
+    }
+
+    void releaseFallback(PendingOffer pending) {
+        if (pending.fallbackIndex >= 0) {
+            changeReservation(pending, -1);
+            pending.fallbackIndex = -1;
+        }
+    }
+
+    private void changeReservation(PendingOffer pending, int sign) {
+        Candidate fallback = pending.offer.candidates().get(pending.fallbackIndex);
+        wallet.getAccount(fallback.campaignIndex()).reservedMicros += sign * fallback.priceMicros();
     }
 
     /** Returns the index of the candidate that an offer which needs a grant will probably bid for. */
@@ -51,9 +81,9 @@ final class CandidateSelector {
         return findGrantableCandidate(pending, candidateIndex) < candidateIndex;
     }
 
-    Amounts listGrantablePrices(List<Candidate> candidates) {
+    Amounts listGrantablePrices(PendingOffer pending) {
         var prices = new Amounts();
-        for (Candidate candidate : candidates) {
+        for (Candidate candidate : pending.listCandidatesAboveFallback()) {
             if (isGrantable(candidate)) {
                 prices.add(candidate.campaignIndex(), candidate.priceMicros());
             }
@@ -65,8 +95,8 @@ final class CandidateSelector {
      * A campaign whose remainder is between its bid price and a floor is not exhausted, and stays the first candidate of
      * every impression with that floor.
      */
-    void cacheRefusals(List<Candidate> candidates, @Nullable Grant grant) {
-        for (Candidate candidate : candidates) {
+    void cacheRefusals(PendingOffer pending, @Nullable Grant grant) {
+        for (Candidate candidate : pending.listCandidatesAboveFallback()) {
             if (grant != null && grant.campaignIndex() == candidate.campaignIndex()) {
                 return;
             }

@@ -10,6 +10,7 @@ import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.message.CellMessage.CellReport;
 import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.CampaignDefinition;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
@@ -29,13 +30,12 @@ final class BudgetReviewer {
     /** Campaigns for which a cell got less than its limit, because other cells hold more than theirs. */
     private final BitSet contended = new BitSet();
 
-    /** Campaigns whose standing slices were sized for fewer cells. */
-    private final BitSet oversized = new BitSet();
+    /** The prices that grant requests asked for, by campaign. They decay by an eighth in each tick. */
+    private final Int2LongOpenHashMap grantDemand = new Int2LongOpenHashMap();
 
     private final BitSet exhausted = new BitSet();
     private final BitSet uncommittedDecreases = new BitSet();
     private int sweepIndex;
-    private int lastCellCount;
     private double meanLateShare;
 
     BudgetReviewer(Ledger ledger, Allocator allocator, CellSessions sessions) {
@@ -52,6 +52,15 @@ final class BudgetReviewer {
 
     void scheduleReview(int campaignIndex) {
         scheduled.set(campaignIndex);
+    }
+
+    void recordGrantDemand(int campaignIndex, long priceMicros) {
+        grantDemand.addTo(campaignIndex, priceMicros);
+    }
+
+    private void decayGrantDemand() {
+        grantDemand.int2LongEntrySet().forEach(entry -> entry.setValue(entry.getLongValue() / 8 * 7));
+        grantDemand.values().removeIf(micros -> micros == 0);
     }
 
     void sendExhaustedCampaigns(CellSession session) {
@@ -110,22 +119,18 @@ final class BudgetReviewer {
     void reviewCampaigns() {
         slices.removeEndedLeases();
         rankCells();
+        decayGrantDemand();
         int sweepEnd = Math.min(sweepIndex + SWEEP_CAMPAIGNS_PER_TICK, campaigns.size());
         scheduled.set(sweepIndex, sweepEnd);
         sweepIndex = sweepEnd == campaigns.size() ? 0 : sweepEnd;
 
         int cellCount = countOpenLeases();
-        if (cellCount > lastCellCount) {
-            oversized.set(0, campaigns.size());
-        }
-        lastCellCount = cellCount;
         var decreases = new Amounts();
         for (int index = scheduled.nextSetBit(0); index >= 0; index = scheduled.nextSetBit(index + 1)) {
             updateExhaustion(index);
             recallExcess(index, cellCount);
             reserveDecrease(index, decreases);
         }
-        oversized.andNot(scheduled);
         allocator.allowances.reviewCampaigns(scheduled, cellCount);
         scheduled.clear();
         contended.clear();
@@ -154,6 +159,7 @@ final class BudgetReviewer {
         return SlicePolicy.computeCap(
                 allocator.getRemainingMicros(campaignIndex, slices.getTotalMicros(campaignIndex)),
                 slices.getTotalMicros(campaignIndex),
+                grantDemand.get(campaignIndex),
                 meanLateShare,
                 definition.bidPriceMicros(),
                 definition.maxPriceMicros());
@@ -163,18 +169,14 @@ final class BudgetReviewer {
         long capMicros = getCapMicros(campaignIndex);
         if (slices.getTotalMicros(campaignIndex) <= capMicros
                 && !contended.get(campaignIndex)
-                && !oversized.get(campaignIndex)
                 && !exhausted.get(campaignIndex)) {
             return;
         }
         long priceMicros = campaigns.getDefinition(campaignIndex).bidPriceMicros();
-        long maxPriceMicros = campaigns.getDefinition(campaignIndex).maxPriceMicros();
         for (CellSession session : sessions.getAll()) {
             CellLease lease = sessions.findGrantableLease(session);
             long limitMicros = SlicePolicy.computeCellLimit(capMicros, session.rank, cellCount, priceMicros);
-            long standingMicros = SlicePolicy.computeCellStandingPrices(limitMicros, maxPriceMicros) * maxPriceMicros;
-            long thresholdMicros = oversized.get(campaignIndex) ? Math.min(limitMicros, standingMicros) : limitMicros;
-            if (lease != null && slices.getBalanceMicros(lease, campaignIndex) > thresholdMicros) {
+            if (lease != null && slices.getBalanceMicros(lease, campaignIndex) > limitMicros) {
                 session.recalls.put(campaignIndex, limitMicros);
             }
         }

@@ -137,6 +137,7 @@ final class OnDemandGranter {
                     || priceMicros > campaigns.getDefinition(campaignIndex).maxPriceMicros()) {
                 continue;
             }
+            reviewer.recordGrantDemand(campaignIndex, priceMicros);
             long remainingMicros = allocator.getGrantableMicros(campaignIndex) - priceMicros;
             if (remainingMicros >= 0) {
                 allocator.reserveMoney(campaignIndex, priceMicros);

@@ -33,7 +33,6 @@ abstract class PipelineFixture extends CellFixture implements Caller {
                 funder,
                 grants,
                 new ReceiptRecorder(1, config, clock, link, log, selector),
-                new RunnerUpDelay(wallet, clock, DEADLINE_NANOS),
                 reporter,
                 log);
     }
