@@ -262,6 +262,18 @@ tests:
 
   - interval: 1m
     input_series:
+      - series: saltmarsh_events_total{instance="a",event="invalid_report"}
+        values: 0x20 1x20
+    alert_rule_test:
+      - {alertname: SaltmarshInvalidReport, eval_time: 20m, exp_alerts: []}
+      - alertname: SaltmarshInvalidReport
+        eval_time: 34m
+        exp_alerts:
+          - exp_labels: {instance: a, event: invalid_report, severity: critical}
+            exp_annotations: {summary: The wallet refused a report that no correct node sends}
+
+  - interval: 1m
+    input_series:
       - series: saltmarsh_receipt_sync_seconds_bucket{instance="a",le="0.005"}
         values: 0+1000x20 20900+900x20
       - series: saltmarsh_receipt_sync_seconds_bucket{instance="a",le="0.01"}

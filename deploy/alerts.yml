@@ -84,6 +84,11 @@ groups:
         labels: {severity: critical}
         annotations: {summary: The wallet lacks commits that a gateway has seen}
 
+      - alert: SaltmarshInvalidReport
+        expr: increase(saltmarsh_events_total{event="invalid_report"}[15m]) > 0
+        labels: {severity: critical}
+        annotations: {summary: The wallet refused a report that no correct node sends}
+
       - alert: SaltmarshDuplicateGatewayName
         expr: increase(saltmarsh_events_total{event="duplicate_name"}[15m]) > 0
         labels: {severity: warning}

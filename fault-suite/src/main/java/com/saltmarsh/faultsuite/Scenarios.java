@@ -57,6 +57,8 @@ final class Scenarios {
         local.addLeaderPartitionFromBidders();
         local.addDiskScenarios();
         Stream.of(LEADER, FOLLOWER).forEach(local::addRestartWithDeadReplica);
+        local.addScenario(
+                "write-off", Requirement.NONE, RecoveryLimits.AFTER_REPAIR, 45, WriteOff::loseCellAndWriteOff);
         local.addScenario("rotate-tokens", Requirement.NONE, RecoveryLimits.ONE_NODE, 18, TokenRotation::rotateTokens);
 
         var quorum = new Scenarios(Durability.QUORUM);

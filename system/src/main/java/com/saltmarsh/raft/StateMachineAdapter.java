@@ -74,7 +74,20 @@ final class StateMachineAdapter<E, S> implements com.alipay.sofa.jraft.StateMach
             long term = iterator.getTerm();
             byte[] data = sequence.acceptEntry(term, iterator.getData());
             if (data != null) {
-                E entry = stateMachine.decodeEntry(data);
+                E entry;
+                try {
+                    entry = stateMachine.decodeEntry(data);
+                } catch (RuntimeException exception) {
+                    // JRaft would only log an exception that leaves this method, and keep the replica running.
+                    iterator.setErrorAndRollback(
+                            1,
+                            new Status(
+                                    RaftError.ESTATEMACHINE,
+                                    "cannot decode the entry at index=%d: %s",
+                                    index,
+                                    exception));
+                    return;
+                }
                 queueCallback(() -> stateMachine.applyEntry(index, term, entry));
             }
             if (iterator.done() != null) {

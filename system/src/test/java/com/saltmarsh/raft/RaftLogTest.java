@@ -259,6 +259,18 @@ class RaftLogTest {
     }
 
     @Test
+    void failsAtAnUndecodableEntryAndAppliesNoLaterOne() throws Exception {
+        try (var group = new TestGroup(directory, 1)) {
+            Member leader = group.awaitLeader();
+            for (String entry : List.of("first", TestGroup.UNDECODABLE_ENTRY, "third")) {
+                leader.log.appendEntry(leader.leaderTerm, entry.getBytes(UTF_8));
+            }
+            assertThat(leader.failure.get(30, TimeUnit.SECONDS)).hasMessageContaining("unknown format");
+            assertThat(leader.entries).doesNotContain("third");
+        }
+    }
+
+    @Test
     void reportsADiskFailure() throws Exception {
         try (var group = new TestGroup(directory, 3)) {
             group.members.forEach(Member::readEntries);

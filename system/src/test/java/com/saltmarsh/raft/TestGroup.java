@@ -28,6 +28,7 @@ import org.apache.commons.io.FileUtils;
 
 /** Replicas with real sockets and disks in one JVM. Their state is the list of applied entries. */
 final class TestGroup implements AutoCloseable {
+    static final String UNDECODABLE_ENTRY = "undecodable";
     static final Duration TIMEOUT = Duration.ofSeconds(30);
     static final int ELECTION_TIMEOUT_MILLIS = 500;
 
@@ -184,7 +185,11 @@ final class TestGroup implements AutoCloseable {
 
         @Override
         public String decodeEntry(byte[] entry) {
-            return new String(entry, UTF_8);
+            String text = new String(entry, UTF_8);
+            if (text.equals(UNDECODABLE_ENTRY)) {
+                throw new IllegalArgumentException("unknown format");
+            }
+            return text;
         }
 
         @Override
