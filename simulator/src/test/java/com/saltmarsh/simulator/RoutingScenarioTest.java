@@ -4,18 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.cell.Caller;
+import com.saltmarsh.protocol.message.Message;
+import com.saltmarsh.protocol.message.StreamMessage.AuctionBatch;
 import com.saltmarsh.protocol.model.LeaseTerms.Durability;
 import com.saltmarsh.protocol.model.LeaseTerms.GrantMode;
 import com.saltmarsh.protocol.model.NoBidReason;
 import com.saltmarsh.protocol.model.NodeInfo.Role;
 import com.saltmarsh.simulator.cluster.ClusterConfig;
+import com.saltmarsh.simulator.cluster.ClusterObserver;
 import com.saltmarsh.simulator.cluster.Latencies;
 import com.saltmarsh.simulator.cluster.Scheduler;
 import com.saltmarsh.simulator.cluster.SimulatedCluster;
 import com.saltmarsh.simulator.cluster.SimulatedNode;
+import com.saltmarsh.simulator.cluster.SimulatedProcess;
 import com.saltmarsh.simulator.fault.SyntheticMatcher;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -27,6 +32,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class RoutingScenarioTest {
     private static final Duration DEADLINE = Duration.ofMillis(10);
     private static final Duration SETTLING_TIME = Duration.ofSeconds(10);
+
+    private record ReceivedBatch(SimulatedNode bidder, int requestCount) {}
 
     private final Scheduler scheduler = new Scheduler(1);
     private final SimulatedCluster cluster = new SimulatedCluster(
@@ -60,7 +67,7 @@ class RoutingScenarioTest {
 
     /** The sync is too slow for a hedge to save a request. */
     @Test
-    void slowBidderGetsOnlyProbesUntilItIsTheFastest() {
+    void slowBidderGetsNoRequestsUntilItIsTheFastest() {
         SimulatedNode gateway = startGateway();
         SimulatedNode first = addBidder();
         SimulatedNode second = addBidder();
@@ -71,6 +78,81 @@ class RoutingScenarioTest {
 
         sendRequestsWithSlowBidder(gateway, second);
         assertThat(sendRequestsWithSlowBidder(gateway, second)).containsOnly("bid");
+    }
+
+    @Test
+    void steadyTrafficGoesToOneBidderInOneBatchPerMillisecond() {
+        SimulatedNode gateway = startGateway();
+        for (int index = 0; index < 4; index++) {
+            addBidder();
+        }
+        List<ReceivedBatch> batches = recordBatches();
+
+        sendRequestsForMillis(gateway, 1000);
+        scheduler.runFor(DEADLINE);
+
+        assertThat(answers).hasSize(8000).containsOnly("bid");
+        assertThat(batches).hasSizeBetween(800, 1001);
+        assertThat(batches.stream().map(ReceivedBatch::bidder).distinct()).hasSize(1);
+    }
+
+    @Test
+    void isolatedRequestDoesNotWaitForABatch() {
+        SimulatedNode gateway = startGateway();
+        addBidder();
+        List<ReceivedBatch> batches = recordBatches();
+
+        sendRequest(gateway);
+        scheduler.runFor(Duration.ofNanos(1_300_000));
+
+        assertThat(batches).hasSize(1);
+    }
+
+    @Test
+    void requestsThatGatherDuringAPauseFormBoundedBatches() {
+        SimulatedNode gateway = startGateway();
+        addBidder();
+        List<ReceivedBatch> batches = recordBatches();
+
+        gateway.getProcess().pauseFor(Duration.ofMillis(1));
+        for (int index = 0; index < 130; index++) {
+            sendRequest(gateway);
+        }
+        scheduler.runFor(DEADLINE);
+
+        assertThat(batches).extracting(ReceivedBatch::requestCount).containsExactly(64, 64, 2);
+    }
+
+    @Test
+    void requestsAvoidTheBidderThatHasALargeRequest() {
+        SimulatedNode gateway = startGateway();
+        SimulatedNode first = addBidder();
+        SimulatedNode second = addBidder();
+        List<ReceivedBatch> batches = recordBatches();
+
+        cluster.sendRequest(gateway, Arrays.copyOf(SyntheticMatcher.createRequest(1, 0, 1, 0), 256 << 10), caller);
+        sendRequest(gateway);
+        scheduler.runFor(DEADLINE);
+
+        assertThat(batches).containsExactly(new ReceivedBatch(first, 1), new ReceivedBatch(second, 1));
+    }
+
+    @Test
+    void bidderThatBecameSlowWithoutRequestsIsAvoidedWithinASecond() {
+        SimulatedNode gateway = startGateway();
+        SimulatedNode first = addBidder();
+        SimulatedNode slow = addBidder();
+        SimulatedNode third = addBidder();
+        for (int index = 0; index < 1000 / 7; index++) {
+            slow.getProcess().pauseFor(Duration.ofNanos(6_900_000));
+            sendRequestsForMillis(gateway, 7);
+        }
+        List<ReceivedBatch> batches = recordBatches();
+
+        first.getProcess().kill();
+        sendRequestsForMillis(gateway, 50);
+
+        assertThat(batches).extracting(ReceivedBatch::bidder).containsOnly(third);
     }
 
     @Test
@@ -155,6 +237,28 @@ class RoutingScenarioTest {
             scheduler.runFor(Duration.ofNanos(250_000));
         }
         return answers;
+    }
+
+    private void sendRequestsForMillis(SimulatedNode gateway, int durationMillis) {
+        for (int index = 0; index < 8 * durationMillis; index++) {
+            sendRequest(gateway);
+            scheduler.runFor(Duration.ofNanos(125_000));
+        }
+    }
+
+    /** Returns a list that collects the batches with requests from now on. */
+    private List<ReceivedBatch> recordBatches() {
+        List<ReceivedBatch> batches = new ArrayList<>();
+        cluster.addObserver(new ClusterObserver() {
+            @Override
+            public void onMessageReceived(SimulatedProcess receiver, Message message) {
+                if (message instanceof AuctionBatch batch && !batch.bodies().isEmpty()) {
+                    batches.add(
+                            new ReceivedBatch(receiver.getNode(), batch.bodies().size()));
+                }
+            }
+        });
+        return batches;
     }
 
     private String sendRequestAndWait(SimulatedNode gateway) {

@@ -41,8 +41,11 @@ final class BidderStream {
     /** A larger request is a batch of its own. */
     private static final int MAX_BATCH_BYTES = 96 << 10;
 
-    /** An update normally travels with the next batch. Without one, it waits at most this long. */
-    private static final long MAX_UPDATE_DELAY_NANOS = 2_000_000;
+    /**
+     * Outcomes wait at most this long for a batch of requests, because a recovery presumes the offers without one. Other
+     * changes matter only to requests, so they wait for the next batch or heartbeat.
+     */
+    private static final long MAX_OUTCOME_DELAY_NANOS = 2_000_000;
 
     // About what a queued request adds to the latency of the next, so that others avoid a burst or a large request.
     private static final long SERVICE_NANOS_PER_REQUEST = 2_000;
@@ -74,6 +77,7 @@ final class BidderStream {
     // The open batch, which has not been sent.
     private List<PendingRequest> batchRequests = new ArrayList<>();
     private List<ByteRange> batchBodies = new ArrayList<>();
+    private long batchArrivalNanos;
     private int batchBytes;
     private int batchCandidateLimit;
 
@@ -101,8 +105,11 @@ final class BidderStream {
 
     /** Adds a request to the open batch, and sends that if it is full. */
     void dispatchRequest(PendingRequest request, int candidateLimit, long nowNanos) {
-        if (batchBytes + request.body.length > MAX_BATCH_BYTES) {
+        if (hasOpenBatch() && batchBytes + request.body.length > MAX_BATCH_BYTES) {
             sendBatch(nowNanos);
+        }
+        if (!hasOpenBatch() || request.arrivalNanos - batchArrivalNanos < 0) {
+            batchArrivalNanos = request.arrivalNanos;
         }
         request.dispatchCount++;
         request.awaitedReplyCount++;
@@ -121,11 +128,13 @@ final class BidderStream {
         return !batchRequests.isEmpty();
     }
 
-    /** Sends the open batch, if there is one. */
+    /** Returns when the oldest request of the open batch arrived. */
+    long getBatchArrivalNanos() {
+        return batchArrivalNanos;
+    }
+
+    /** Sends the open batch, which may have no request. */
     void sendBatch(long nowNanos) {
-        if (!hasOpenBatch()) {
-            return;
-        }
         long serviceNanos = batchRequests.size() * SERVICE_NANOS_PER_REQUEST + batchBytes * SERVICE_NANOS_PER_BYTE;
         sentBatches.add(new SentBatch(batchRequests, serviceNanos, nowNanos));
         queuedServiceNanos += serviceNanos;
@@ -142,14 +151,14 @@ final class BidderStream {
         return dispatchCount;
     }
 
-    boolean hasDispatches() {
-        return dispatchCount > 0;
+    boolean hasUnansweredBatch() {
+        return !sentBatches.isEmpty();
     }
 
     /** Removes the oldest batch that the bidder has not answered, and returns its requests. */
     List<PendingRequest> takeBatch(long nowNanos) {
         SentBatch batch = sentBatches.remove();
-        latency.recordSample(nowNanos - batch.sendNanos(), batch.requests().size());
+        latency.recordSample(nowNanos - batch.sendNanos());
         silentTickCount = 0;
         dispatchCount -= batch.requests().size();
         queuedServiceNanos -= batch.serviceNanos();
@@ -174,7 +183,7 @@ final class BidderStream {
     void onTick() {
         latency.onTick();
         chain.current.witnesses.onTick();
-        silentTickCount += hasDispatches() ? 1 : 0;
+        silentTickCount += hasUnansweredBatch() ? 1 : 0;
     }
 
     PendingOffer addOffer(Offer offer) {
@@ -202,23 +211,18 @@ final class BidderStream {
     }
 
     boolean isIdle() {
-        return !hasDispatches() && !chain.hasUndecidedOffers();
+        return dispatchCount == 0 && !chain.hasUndecidedOffers();
     }
 
     /** Returns the delay until the next update is due. */
     long sendUpdateIfDue(long nowNanos) {
-        sendBatch(nowNanos);
         long delayNanos =
-                lastUpdateNanos - nowNanos + (hasChanges() ? MAX_UPDATE_DELAY_NANOS : Timeouts.HEARTBEAT_NANOS);
+                lastUpdateNanos - nowNanos + (outcomes.isEmpty() ? Timeouts.HEARTBEAT_NANOS : MAX_OUTCOME_DELAY_NANOS);
         if (delayNanos > 0) {
             return delayNanos;
         }
-        sendUpdate(nowNanos);
+        sendBatch(nowNanos);
         return Timeouts.HEARTBEAT_NANOS;
-    }
-
-    void sendUpdate(long nowNanos) {
-        send(takeUpdate(nowNanos));
     }
 
     private StreamUpdate takeUpdate(long nowNanos) {
@@ -239,9 +243,5 @@ final class BidderStream {
         if (connection != null) {
             connection.send(message);
         }
-    }
-
-    private boolean hasChanges() {
-        return !outcomes.isEmpty() || !slices.sliceChanges.isEmpty() || !slices.exhaustionChanges.isEmpty();
     }
 }

@@ -2,7 +2,6 @@ package com.saltmarsh.protocol.cell;
 
 import java.util.ArrayDeque;
 import java.util.function.IntSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a request whose bidder is late to a second bidder; the first reply wins. The second bidder must be much faster
@@ -12,9 +11,6 @@ final class RequestHedger {
     /** A request is hedged once it has waited this many times the second bidder's estimated latency. */
     private static final double MIN_LATENCY_RATIO = 1.5;
 
-    /** One request in this many is also sent to an idle bidder, which measures its latency without risking a bid. */
-    private static final int PROBE_INTERVAL = 128;
-
     /** A larger request is itself the likely cause of its delay, and would occupy the second bidder too. */
     private static final int MAX_HEDGED_BYTES = 32 << 10;
 
@@ -23,8 +19,6 @@ final class RequestHedger {
     private final long minWaitNanos;
     private final long retryIntervalNanos;
     private final ArrayDeque<PendingRequest> requests = new ArrayDeque<>();
-    private long requestCount;
-    private @Nullable PendingRequest probeRequest;
 
     RequestHedger(StreamRouter router, IntSupplier candidateLimit, long deadlineNanos) {
         this.router = router;
@@ -34,21 +28,13 @@ final class RequestHedger {
     }
 
     void addRequest(PendingRequest request) {
-        if (request.body.length > MAX_HEDGED_BYTES) {
-            return;
-        }
-        requests.add(request);
-        if (++requestCount % PROBE_INTERVAL == 0) {
-            probeRequest = request;
+        if (request.body.length <= MAX_HEDGED_BYTES) {
+            requests.add(request);
         }
     }
 
     /** Returns the delay until the next request may need a hedge. */
     long hedgeLateRequests(long nowNanos) {
-        if (probeRequest != null) {
-            sendProbe(probeRequest, nowNanos);
-            probeRequest = null;
-        }
         for (; !requests.isEmpty(); requests.remove()) {
             PendingRequest request = requests.element();
             if (!request.isWaitingForBidder() || request.dispatchCount > 1) {
@@ -58,7 +44,7 @@ final class RequestHedger {
             if (waitNanos < minWaitNanos) {
                 return minWaitNanos - waitNanos;
             }
-            BidderStream stream = router.findFastestStream(request.streamId, nowNanos);
+            BidderStream stream = router.findPreferredStream(request.streamId, nowNanos);
             if (stream == null || stream.estimateLatencyNanos(nowNanos) * MIN_LATENCY_RATIO > waitNanos) {
                 return retryIntervalNanos;
             }
@@ -71,15 +57,7 @@ final class RequestHedger {
 
     /** Returns whether a wait is long, and another bidder would have been much faster. */
     boolean isWorthHedging(long waitNanos, long nowNanos) {
-        BidderStream stream = waitNanos < minWaitNanos ? null : router.findFastestStream(0, nowNanos);
+        BidderStream stream = waitNanos < minWaitNanos ? null : router.findPreferredStream(0, nowNanos);
         return stream != null && stream.estimateLatencyNanos(nowNanos) * MIN_LATENCY_RATIO <= waitNanos;
-    }
-
-    private void sendProbe(PendingRequest request, long nowNanos) {
-        BidderStream stream = request.isWaitingForBidder() ? router.selectIdleStream() : null;
-        if (stream != null) {
-            stream.dispatchRequest(request, candidateLimit.getAsInt(), nowNanos);
-            request.dispatchCount--; // A probe uses up neither the request's hedge nor a retry.
-        }
     }
 }

@@ -16,6 +16,7 @@ public sealed interface StreamMessage extends Message {
 
     /**
      * Gateway to bidder: unparsed requests. The bidder applies {@code update}, and answers with one {@link ReplyBatch}.
+     * A batch without requests and its reply are the heartbeats, and measure the round trip.
      *
      * @param candidateLimit the most candidates that an unfunded offer may list
      * @param bodies valid only while the message is being handled, because they are ranges of the received frame
@@ -52,7 +53,7 @@ public sealed interface StreamMessage extends Message {
     }
 
     /**
-     * Gateway to bidder, in each {@link AuctionBatch}. A bidder without requests gets it alone, also as a heartbeat.
+     * What has changed since the previous {@link AuctionBatch}.
      *
      * @param sliceChanges added to the bidder's slices; negative for a recall
      * @param exhaustionChanges 1 for a campaign that became exhausted, 0 for one that has money again
@@ -65,7 +66,7 @@ public sealed interface StreamMessage extends Message {
             Amounts exhaustionChanges,
             long releasedSequence,
             long logPosition)
-            implements StreamMessage, Writable {
+            implements Writable {
         @Override
         public void write(WireWriter output) {
             output.writeList(outcomes, Outcome::write);
@@ -94,10 +95,6 @@ public sealed interface StreamMessage extends Message {
     /** The answer to a {@link StreamSwitch}. A successor continues the sequence numbers of its predecessor. */
     record StreamSwitched(long streamId, long firstSequence) implements StreamMessage {}
 
-    /**
-     * The bidder's heartbeat while it sends no {@link ReplyBatch}.
-     *
-     * @param leaving asks the gateway to finish the requests in flight and end the stream
-     */
-    record StreamHeartbeat(long decidedSequence, boolean leaving) implements StreamMessage {}
+    /** Asks the gateway to finish the requests in flight and end the stream. */
+    record StreamLeave() implements StreamMessage {}
 }
