@@ -29,15 +29,12 @@ final class OfferPublisher {
         cursors.remove(connection);
     }
 
-    /**
-     * Sends one message to each witness that lacks offers. No response waits for outcomes, so they travel alone only
-     * if {@code includeOutcomes}. Returns whether a witness still lacks offers.
-     */
-    boolean sendCopies(boolean includeOutcomes) {
+    /** Sends one message to each witness that lacks offers or outcomes. Returns whether one still lacks offers. */
+    boolean sendCopies() {
         boolean hasBacklog = false;
         for (Map.Entry<Connection, RetainedOffers.Cursor> entry : cursors.entrySet()) {
             RetainedOffers.Cursor cursor = entry.getValue();
-            if (offers.hasOffersAfter(cursor) || (includeOutcomes && offers.hasChangesAfter(cursor))) {
+            if (offers.hasOffersAfter(cursor) || offers.hasChangesAfter(cursor)) {
                 entry.getKey().send(offers.createCopy(cursor));
                 entry.getKey().flush();
                 hasBacklog |= offers.hasOffersAfter(cursor);
@@ -47,7 +44,7 @@ final class OfferPublisher {
     }
 
     void close() {
-        sendCopies(true);
+        sendCopies();
         cursors.keySet().forEach(Connection::close);
         cursors.clear();
     }

@@ -169,10 +169,10 @@ final class BidderStream {
         return sentBatches.isEmpty() ? 0 : nowNanos - sentBatches.getFirst().sendNanos();
     }
 
+    /** Witnesses count only if they are slower than a round trip, because an idle bidder's delay is unknown. */
     long estimateLatencyNanos(long nowNanos) {
-        return Math.max(latency.getEstimateNanos(), getBacklogNanos(nowNanos))
-                + queuedServiceNanos
-                + chain.getNextWitnesses().estimateDelayNanos(nowNanos);
+        long roundTripNanos = Math.max(latency.getEstimateNanos(), getBacklogNanos(nowNanos));
+        return Math.max(roundTripNanos, chain.getNextWitnesses().estimateDelayNanos(nowNanos)) + queuedServiceNanos;
     }
 
     /** Returns how long the bidder has owed a reply and sent none. A pause of the gateway counts as one tick. */

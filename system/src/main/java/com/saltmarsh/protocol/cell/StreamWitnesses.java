@@ -127,7 +127,7 @@ final class StreamWitnesses {
         copies[index].decidedSequence = ack.decidedSequence();
         long sequence = findQuorumSequence(copy -> copy.nextSequence);
         if (witnessedSequence < sampleSequence && sequence >= sampleSequence) {
-            delay.recordSample(nowNanos - sampleNanos, 1);
+            delay.recordSample(nowNanos - sampleNanos);
         }
         witnessedSequence = sequence;
         while (!waitingRequests.isEmpty()

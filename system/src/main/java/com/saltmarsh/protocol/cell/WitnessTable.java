@@ -78,7 +78,7 @@ final class WitnessTable {
                                 offerStream.witnesses.getMembers().contains(witness)
                                         && (offerStream.undecidedOfferCount > 0
                                                 || (!offerStream.replaced
-                                                        && (stream.isActive() || stream.hasDispatches())))));
+                                                        && (stream.isActive() || stream.getDispatchCount() > 0)))));
     }
 
     /** Returns the number of ready bidders that have fewer witnesses than the policy asks for. */
