@@ -1,6 +1,5 @@
 package com.saltmarsh.benchmarks.wallet;
 
-import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.message.CellMessage.CellHello;
 import com.saltmarsh.protocol.message.CellMessage.CellPhase;
 import com.saltmarsh.protocol.message.CellMessage.CellProgress;
@@ -40,7 +39,7 @@ final class SyntheticCell extends SyntheticNode {
     private static final int STANDING_PRICES = 128;
     private static final int SLICE_SECONDS = 10;
     private static final int MAX_REFILLS_PER_REPORT = 2048;
-    private static final long URGENT_INTERVAL_NANOS = 25_000_000;
+    private static final long REPORT_INTERVAL_NANOS = 25_000_000;
     private static final long MAX_TICK_NANOS = 20_000_000;
     private static final long GRANT_DEADLINE_NANOS = 8_000_000;
     /** Later replies are not measured. */
@@ -86,6 +85,9 @@ final class SyntheticCell extends SyntheticNode {
     private boolean cascade;
     private double dueBidCount;
 
+    /** Like a real cell, this one first requests a slice of every campaign, in the order of the catalog. */
+    private int stockedCount;
+
     /** The cell has no receipt store, so it advertises {@code storeAddress}, that of a wallet replica. */
     SyntheticCell(
             int index,
@@ -99,9 +101,6 @@ final class SyntheticCell extends SyntheticNode {
         random = new SplittableRandom(index);
         heldMicros = new long[campaignCount];
         logCampaignCount = Math.log(campaignCount + 1.0);
-        for (int rank = 1; rank <= campaignCount; rank++) {
-            queueRefill(rank);
-        }
     }
 
     void setLoad(double newBidsPerSecond, double newOnDemandShare, boolean newCascade) {
@@ -123,8 +122,8 @@ final class SyntheticCell extends SyntheticNode {
             generateBids((long) dueBidCount);
             dueBidCount %= 1;
         }
-        long intervalNanos = refillRanks.isEmpty() ? Timeouts.HEARTBEAT_NANOS : URGENT_INTERVAL_NANOS;
-        if (leaseId != 0 && unansweredReport == null && nowNanos - reportNanos >= intervalNanos) {
+
+        if (leaseId != 0 && unansweredReport == null && nowNanos - reportNanos >= REPORT_INTERVAL_NANOS) {
             unansweredReport = createReport(nowNanos);
             reportNanos = System.nanoTime();
             sendToLeader(unansweredReport);
@@ -236,6 +235,9 @@ final class SyntheticCell extends SyntheticNode {
             int campaignIndex = toCampaignIndex(rank);
             requests.add(campaignIndex, Math.max(1, computeTargetMicros(rank) - heldMicros[campaignIndex]));
         }
+        while (stockedCount < heldMicros.length && requests.size() < MAX_REFILLS_PER_REPORT) {
+            requests.add(stockedCount++, STANDING_PRICES * PRICE_MICROS);
+        }
         statistics.refillEntries.add(requests.size());
         return requests;
     }
@@ -252,7 +254,7 @@ final class SyntheticCell extends SyntheticNode {
                 streams.add(streamsById.computeIfAbsent(streamId, Stream::new));
             }
         }
-        if (refillRanks.isEmpty()) {
+        if (stockedCount == heldMicros.length) {
             started.complete(null);
         }
     }

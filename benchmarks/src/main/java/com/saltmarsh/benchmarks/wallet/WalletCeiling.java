@@ -44,7 +44,7 @@ public final class WalletCeiling implements Callable<Integer> {
     private static final long BUDGET_MICROS = 100_000_000_000_000L;
     private static final int IMPORT_BATCH_SIZE = 20_000;
     private static final int MAX_STARTING_CELLS = 16;
-    private static final int MAX_STARTING_BIDDERS = 32;
+    private static final int MAX_STARTING_BIDDERS = 512;
     private static final int START_TIMEOUT_SECONDS = 300;
 
     @Option(names = "--wallets", required = true, split = ",", description = "Peer addresses of an unused wallet.")
@@ -122,15 +122,17 @@ public final class WalletCeiling implements Callable<Integer> {
             throw new IllegalStateException("the wallet has campaigns, which this benchmark would charge");
         }
         importCampaigns(replicas.getFirst());
-        long startNanos = System.nanoTime();
-        startNodes(replicas);
-        System.out.printf(
-                Locale.ROOT,
-                "cells=%d bidders=%d campaigns=%d start_seconds=%.1f%n",
-                cellCount,
-                bidderCount,
-                campaignCount,
-                (System.nanoTime() - startNanos) / 1e9);
+        System.out.printf("cells=%d bidders=%d campaigns=%d%n", cellCount, bidderCount, campaignCount);
+        ClusterTls tls = ClusterTls.load(secretsDirectory);
+        EventLoopGroup loops = EventLoops.createGroup("synthetic", threadCount);
+        measurePhase(replicas, () -> {
+            startCells(tls, loops);
+            return "start of the cells";
+        });
+        measurePhase(replicas, () -> {
+            startBidders(tls, loops, replicas);
+            return "start of the bidders";
+        });
 
         setRate(rates.getFirst());
         Thread.sleep(Duration.ofSeconds(warmUpSeconds));
@@ -158,9 +160,7 @@ public final class WalletCeiling implements Callable<Integer> {
         }
     }
 
-    private void startNodes(List<AdminClient> replicas) throws Exception {
-        ClusterTls tls = ClusterTls.load(secretsDirectory);
-        EventLoopGroup loops = EventLoops.createGroup("synthetic", threadCount);
+    private void startCells(ClusterTls tls, EventLoopGroup loops) throws Exception {
         List<SyntheticNode> starting = new ArrayList<>();
         for (int index = 0; index < cellCount; index++) {
             EventLoop loop = loops.next();
@@ -172,6 +172,10 @@ public final class WalletCeiling implements Callable<Integer> {
             awaitNodes(starting, MAX_STARTING_CELLS);
         }
         awaitNodes(starting, 0);
+    }
+
+    private void startBidders(ClusterTls tls, EventLoopGroup loops, List<AdminClient> replicas) throws Exception {
+        List<SyntheticNode> starting = new ArrayList<>();
         List<Address> bidderWallets =
                 hasLeaderOnlyBidders ? List.of(wallets.get(findLeaderIndex(scrapeMetrics(replicas)))) : wallets;
         for (int index = 0; index < bidderCount; index++) {
@@ -197,24 +201,32 @@ public final class WalletCeiling implements Callable<Integer> {
                 loop.execute(() -> cell.setLoad((double) bidsPerSecond / cellCount, onDemandShare, isCascade)));
     }
 
-    private void measureStep(long rate, List<AdminClient> replicas) throws IOException, InterruptedException {
+    private void measureStep(long rate, List<AdminClient> replicas) throws Exception {
         setRate(rate);
+        measurePhase(replicas, () -> {
+            long startNanos = System.nanoTime();
+            var _ = statistics.takeInterval(1);
+            Thread.sleep(Duration.ofSeconds(stepSeconds));
+            return "rate=%d %s".formatted(rate, statistics.takeInterval((System.nanoTime() - startNanos) / 1e9));
+        });
+    }
+
+    /** Runs {@code phase}, and prints the description that it returns and the leader's load. */
+    private static void measurePhase(List<AdminClient> replicas, Callable<String> phase) throws Exception {
         List<Map<String, Double>> before = scrapeMetrics(replicas);
         long startNanos = System.nanoTime();
-        var _ = statistics.takeInterval(1);
-        Thread.sleep(Duration.ofSeconds(stepSeconds));
+        String description = phase.call();
         double seconds = (System.nanoTime() - startNanos) / 1e9;
-        String load = statistics.takeInterval(seconds);
         List<Map<String, Double>> after = scrapeMetrics(replicas);
         int leaderIndex = findLeaderIndex(after);
         ToDoubleFunction<String> increase = name -> after.get(leaderIndex).getOrDefault(name, 0.0)
                 - before.get(leaderIndex).getOrDefault(name, 0.0);
         System.out.printf(
                 Locale.ROOT,
-                "rate=%d %s%n  leader=%d loop=%.0f%% messages/s=%.0f log_entries/s=%.0f log_MB/s=%.1f elections=%.0f"
+                "%s%n  seconds=%.1f leader=%d loop=%.0f%% messages/s=%.0f log_entries/s=%.0f log_MB/s=%.1f elections=%.0f"
                         + " snapshots=%.0f snapshot_seconds=%.1f%n",
-                rate,
-                load,
+                description,
+                seconds,
                 leaderIndex,
                 100 * increase.applyAsDouble("loop_cpu_seconds_total") / seconds,
                 increase.applyAsDouble("messages_total") / seconds,
