@@ -86,16 +86,13 @@ final class ClusterEndpoints {
     }
 
     private static void describeLease(CellLease lease, Ledger ledger, ObjectNode description) {
-        long heldMicros = 0;
-        for (int index = 0; index < ledger.getCampaigns().size(); index++) {
-            heldMicros += Math.min(lease.getHeldMicros(index), Long.MAX_VALUE - heldMicros);
-        }
+        
         ArrayNode bidders = description
                 .put("id", lease.getId())
                 .put("gateway", lease.getTerms().gateway().name())
                 .put("state", formatEnum(lease.getState()))
                 .put("receipt_durability", formatEnum(lease.getTerms().durability()))
-                .put("held_micros", heldMicros)
+                .put("held_micros", lease.getTotalHeldMicros())
                 .put("catalog_version", lease.getProgress().catalogVersion())
                 .put(
                         "as_of",

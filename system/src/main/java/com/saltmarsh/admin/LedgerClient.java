@@ -32,7 +32,7 @@ public final class LedgerClient {
 
     /** Returns a linearizable private copy, which the calling thread may read for any length of time. */
     public Ledger copyLedger() {
-        return new Ledger(readLedger(Ledger::captureSnapshot));
+        return new Ledger(readLedger(Ledger::captureQuerySnapshot));
     }
 
     /**

@@ -95,7 +95,7 @@ final class SpendEndpoints {
     void listReports(HttpExchange exchange) throws IOException {
         AllowStale allowStale = parseAllowStale(exchange);
         Barrier barrier = awaitBarrier(allowStale);
-        var ledger = new Ledger(ledgerClient.readLocalLedger(Ledger::captureSnapshot));
+        var ledger = new Ledger(ledgerClient.readLocalLedger(Ledger::captureQuerySnapshot));
         if (ledger.getCampaigns().size() == 0) {
             // An empty list has no line to mark as stale.
             barrier.requireQuorum();

@@ -1,4 +1,5 @@
 package com.saltmarsh.protocol;
+import com.saltmarsh.protocol.ledger.Holdings;
 
 import com.saltmarsh.protocol.ledger.Accounts;
 import com.saltmarsh.protocol.ledger.AdminCommand;
@@ -95,6 +96,7 @@ final class ValueGenerator {
                 new AuditLog(createColumn(random), createLong(random), List.of((AuditEntry)
                         createValue(AuditEntry.class, seed)));
             case "LongColumn" -> createColumn(random);
+            case "Holdings" -> new Holdings(createColumn(random));
             case "Accounts" ->
                 Accounts.read(new WireReader(Codecs.deriveCodec(AccountColumns.class)
                         .encode(new AccountColumns(createColumn(random), createColumn(random)))));

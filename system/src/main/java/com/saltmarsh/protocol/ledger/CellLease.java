@@ -17,7 +17,7 @@ public final class CellLease {
     final long id;
     final LeaseTerms terms;
     /** Slices and on-demand grants, less reported spend and returns, by campaign. */
-    final LongColumn holdings;
+    final Holdings holdings;
     /** What recovery charged beyond the holdings, for grants that an election may have lost, by campaign. */
     final LongColumn overdrafts;
 
@@ -78,8 +78,10 @@ public final class CellLease {
     }
 
     public long getHeldMicros(int campaignIndex) {
-        return holdings.get(campaignIndex);
-    }
+        return holdings.getMicros(campaignIndex); }
+
+/** Returns the sum over all campaigns, which saturates at {@link Long#MAX_VALUE}. */
+public long getTotalHeldMicros() { return holdings.getTotalMicros(); }
 
     public boolean isExpired() {
         return expired;
@@ -102,7 +104,7 @@ public final class CellLease {
     }
 
     public LongColumn copyHoldings() {
-        return holdings.copy();
+        return holdings.copyColumn();
     }
 
     public Collection<LedgerStream> getStreams() {
@@ -122,7 +124,7 @@ public final class CellLease {
     boolean couldHoldMoney(int campaignIndex, Accounts accounts) {
         // The presumed spend of one recovered stream can take the money that funded the bids of another.
         return (grantTerm != 0 && (isOpen() || getAllowanceMicros(campaignIndex, accounts) > 0))
-                || holdings.get(campaignIndex) > 0
+                || getHeldMicros(campaignIndex) > 0
                 || (!isOpen() && accounts.get(campaignIndex, Accounts.Field.PRESUMED) > 0);
     }
 
@@ -137,7 +139,8 @@ public final class CellLease {
                 latest.backupPosition());
     }
 
-    LedgerSnapshot.Lease captureSnapshot() {
+    /** No query reads the holdings of an open lease with grants from memory, because it could hold any campaign's money. */
+LedgerSnapshot.Lease captureSnapshot(boolean isForQueries) {
         return new LedgerSnapshot.Lease(
                 id,
                 terms,
@@ -145,8 +148,7 @@ public final class CellLease {
                 progress,
                 lastRefills,
                 grantTerm,
-                logConfirmed,
-                holdings.copy(),
+                logConfirmed, isForQueries && isOpen() && grantTerm != 0 ? holdings.copyTotal() : holdings.copy(),
                 overdrafts.copy(),
                 streams.values().stream().map(LedgerStream::captureSnapshot).toList(),
                 usesAllowances,

@@ -134,12 +134,12 @@ final class Escrow {
     }
 
     private void changeHolding(CellLease lease, int campaignIndex, long deltaMicros) {
-        long heldMicros = Math.addExact(lease.getHeldMicros(campaignIndex), deltaMicros);
+        long heldMicros = lease.holdings.addMicros(campaignIndex, deltaMicros);
         if (heldMicros < 0) {
             throw new InvariantViolation("leaseId=%d campaignIndex=%d: heldMicros=%d is negative"
                     .formatted(lease.id, campaignIndex, heldMicros));
         }
-        lease.holdings.set(campaignIndex, heldMicros);
+        
         accounts.add(campaignIndex, lease.state == LeaseState.IN_DOUBT ? Field.IN_DOUBT : Field.LEASED, deltaMicros);
     }
 }

@@ -97,8 +97,7 @@ public final class LeaseTable {
                 new CellMessage.CellProgress(0, timeMillis, 0, 0, 0, 0),
                 new Amounts(),
                 0,
-                false,
-                new LongColumn(),
+                false, new Holdings(new LongColumn()),
                 new LongColumn(),
                 List.of(),
                 usesAllowances,
@@ -182,10 +181,10 @@ public final class LeaseTable {
                         .formatted(lease.id, lease.terms.gateway().name()));
     }
 
-    LedgerSnapshot.Leases captureSnapshot() {
+    LedgerSnapshot.Leases captureSnapshot(boolean isForQueries) {
         return new LedgerSnapshot.Leases(
                 lastId,
-                leases.values().stream().map(CellLease::captureSnapshot).toList(),
+                leases.values().stream().map(lease -> lease.captureSnapshot(isForQueries)).toList(),
                 List.copyOf(closedStreams.values()),
                 restoreId);
     }

@@ -64,7 +64,7 @@ public record LedgerSnapshot(
             Amounts lastRefills,
             long grantTerm,
             boolean logConfirmed,
-            LongColumn holdings,
+            Holdings holdings,
             LongColumn overdrafts,
             List<Stream> streams,
             @Since(2) boolean usesAllowances,

@@ -20,8 +20,17 @@ public final class LongColumn implements Writable {
         return pageIndex < pages.length ? pages[pageIndex][index & (PAGE_SIZE - 1)] : 0;
     }
 
-    public void set(int index, long value) {
-        int pageIndex = index >> PAGE_SHIFT;
+    public void set(int index, long value) { getOwnedPage(index >> PAGE_SHIFT)[index & (PAGE_SIZE - 1)] = value; }
+
+/** Returns the new value. */
+public long add(int index, long delta) {
+ long[] page = getOwnedPage(index >> PAGE_SHIFT);
+ long value = Math.addExact(page[index & (PAGE_SIZE - 1)], delta);
+ page[index & (PAGE_SIZE - 1)] = value;
+ return value;
+}
+
+private long[] getOwnedPage(int pageIndex) {
         if (!ownedPages.get(pageIndex)) {
             int pageCount = pages.length;
             if (pageIndex >= pageCount) {
@@ -31,12 +40,7 @@ public final class LongColumn implements Writable {
             pages[pageIndex] = pages[pageIndex].clone();
             ownedPages.set(pageIndex);
         }
-        pages[pageIndex][index & (PAGE_SIZE - 1)] = value;
-    }
-
-    public void add(int index, long delta) {
-        set(index, Math.addExact(get(index), delta));
-    }
+        return pages[pageIndex]; }
 
     public void forEachNonZero(Amounts.Visitor visitor) {
         for (int index = 0; index < pages.length * PAGE_SIZE; index++) {
