@@ -86,7 +86,7 @@ final class ClusterEndpoints {
     }
 
     private static void describeLease(CellLease lease, Ledger ledger, ObjectNode description) {
-        
+
         ArrayNode bidders = description
                 .put("id", lease.getId())
                 .put("gateway", lease.getTerms().gateway().name())

@@ -35,7 +35,10 @@ final class DeliveryMonitor {
         try {
             var sample = new Sample(
                     clock.getEpochMillis(),
-                    ledgerClient.readLedger(Ledger::captureQuerySnapshot).campaigns().accounts());
+                    ledgerClient
+                            .readLedger(Ledger::captureQuerySnapshot)
+                            .campaigns()
+                            .accounts());
             addSample(sample);
         } catch (HttpProblem _) {
             clearSamples();

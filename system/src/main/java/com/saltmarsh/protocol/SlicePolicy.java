@@ -28,6 +28,14 @@ public final class SlicePolicy {
     /** Turns recent demand into about ten seconds of traffic. */
     private static final int DEMAND_MULTIPLIER = 3;
 
+    public static final long MIN_REPORT_INTERVAL_NANOS = 25_000_000;
+
+    /** Below the 100 ms of silence after which a gateway probes the replicas. */
+    private static final long MAX_REPORT_INTERVAL_NANOS = 80_000_000;
+
+    /** Between those bounds, the wallet gets 1,600 reports a second. */
+    private static final long FLEET_REPORT_INTERVAL_NANOS = 625_000;
+
     private SlicePolicy() {}
 
     /**
@@ -57,6 +65,12 @@ public final class SlicePolicy {
         long share = computeShare(cap, cellCount, price);
         long extra = cap - share * cellCount - rank * price;
         return share + (extra < price ? 0 : price) + (rank == 0 ? cap % price : 0);
+    }
+
+    /** Returns the time between a cell's reports. Refills, recalls and exhaustions wait for the reply to one. */
+    public static long computeReportIntervalNanos(int cellCount) {
+        return Math.clamp(
+                cellCount * FLEET_REPORT_INTERVAL_NANOS, MIN_REPORT_INTERVAL_NANOS, MAX_REPORT_INTERVAL_NANOS);
     }
 
     public static int computeCellStandingPrices(long limit, long price) {

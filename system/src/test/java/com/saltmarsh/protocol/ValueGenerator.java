@@ -1,10 +1,10 @@
 package com.saltmarsh.protocol;
-import com.saltmarsh.protocol.ledger.Holdings;
 
 import com.saltmarsh.protocol.ledger.Accounts;
 import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.AuditEntry;
 import com.saltmarsh.protocol.ledger.AuditLog;
+import com.saltmarsh.protocol.ledger.Holdings;
 import com.saltmarsh.protocol.message.AuctionReply;
 import com.saltmarsh.protocol.message.Message.CatalogDelta;
 import com.saltmarsh.protocol.model.Amounts;

@@ -1,5 +1,6 @@
 package com.saltmarsh.benchmarks.wallet;
 
+import com.saltmarsh.protocol.SlicePolicy;
 import com.saltmarsh.protocol.message.CellMessage.CellHello;
 import com.saltmarsh.protocol.message.CellMessage.CellPhase;
 import com.saltmarsh.protocol.message.CellMessage.CellProgress;
@@ -35,11 +36,12 @@ import org.jspecify.annotations.Nullable;
  * per stream and report, refills at half of a slice, and on-demand grants. Confined to one event loop.
  */
 final class SyntheticCell extends SyntheticNode {
-    private static final long PRICE_MICROS = 2_500;
+    static final long PRICE_MICROS = 2_500;
+
     private static final int STANDING_PRICES = 128;
     private static final int SLICE_SECONDS = 10;
     private static final int MAX_REFILLS_PER_REPORT = 2048;
-    private static final long REPORT_INTERVAL_NANOS = 25_000_000;
+
     private static final long MAX_TICK_NANOS = 20_000_000;
     private static final long GRANT_DEADLINE_NANOS = 8_000_000;
     /** Later replies are not measured. */
@@ -74,6 +76,7 @@ final class SyntheticCell extends SyntheticNode {
     private final Map<Long, Stream> streamsById = new HashMap<>();
     private final Map<OfferId, Long> requestNanos = new LinkedHashMap<>();
     private @Nullable CellReport unansweredReport;
+    private int cellCount;
     private long leaseId;
     private long reportSequence;
 
@@ -123,7 +126,8 @@ final class SyntheticCell extends SyntheticNode {
             dueBidCount %= 1;
         }
 
-        if (leaseId != 0 && unansweredReport == null && nowNanos - reportNanos >= REPORT_INTERVAL_NANOS) {
+        long intervalNanos = SlicePolicy.computeReportIntervalNanos(stockedCount < heldMicros.length ? 0 : cellCount);
+        if (leaseId != 0 && unansweredReport == null && nowNanos - reportNanos >= intervalNanos) {
             unansweredReport = createReport(nowNanos);
             reportNanos = System.nanoTime();
             sendToLeader(unansweredReport);
@@ -248,6 +252,7 @@ final class SyntheticCell extends SyntheticNode {
         }
         statistics.reportNanos.recordValue(System.nanoTime() - reportNanos);
         leaderMillis = reply.leaderMillis();
+        cellCount = reply.cellCount();
         reply.refills().forEach((campaignIndex, micros) -> heldMicros[campaignIndex] += micros);
         for (long streamId : reply.openStreamIds()) {
             if (!streamsById.containsKey(streamId)) {

@@ -150,7 +150,17 @@ public final class WalletCeiling implements Callable<Integer> {
         List<Campaign> campaigns = new Workload(WorkloadSpec.createZipf(1, campaignCount, 1, 1)).getCampaigns();
         for (int start = 0; start < campaignCount; start += IMPORT_BATCH_SIZE) {
             String body = campaigns.subList(start, Math.min(campaignCount, start + IMPORT_BATCH_SIZE)).stream()
-                    .map(campaign -> CampaignJson.format(campaign.withBudgetMicros(BUDGET_MICROS)))
+                    .map(campaign -> CampaignJson.format(new Campaign(
+                            campaign.id(),
+                            campaign.advertiserId(),
+                            Campaign.Status.ACTIVE,
+                            BUDGET_MICROS,
+                            SyntheticCell.PRICE_MICROS,
+                            SyntheticCell.PRICE_MICROS,
+                            null,
+                            null,
+                            campaign.targeting(),
+                            campaign.creatives())))
                     .collect(Collectors.joining("\n"));
             var _ = AdminClient.readJson(client.sendRequest(
                     "POST",

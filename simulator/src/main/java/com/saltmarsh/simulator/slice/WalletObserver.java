@@ -57,7 +57,7 @@ final class WalletObserver implements ClusterObserver {
     public void onCommit(Command command, CommandResult result) {
         if (command instanceof LeaderCommand.ApplyReport applied) {
             var report = applied.report();
-            sliceEntryCount += report.refillRequests().size() + report.returns().size();
+            sliceEntryCount += applied.refills().size() + report.returns().size();
             report.ranges()
                     .forEach(range -> spendEntryCount +=
                             range.sliceSpend().size() + range.grantSpend().size());

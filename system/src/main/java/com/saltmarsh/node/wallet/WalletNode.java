@@ -121,7 +121,8 @@ public final class WalletNode {
 
         receipts.startRepair(() -> wallet.findLeaderName()
                 .filter(options.getName()::equals)
-                .map(_ -> new Ledger(wallet.readLedger(Ledger::captureQuerySnapshot).join())));
+                .map(_ -> new Ledger(
+                        wallet.readLedger(Ledger::captureQuerySnapshot).join())));
         WalletWarmUp.warmWallet();
         RaftWarmUp.warmRaft(process.getTls(), options.getDataDirectory());
         node.heapTouch = HeapSizer.startTouching(HEAP_TOUCH_TIMEOUT);

@@ -78,10 +78,13 @@ public final class CellLease {
     }
 
     public long getHeldMicros(int campaignIndex) {
-        return holdings.getMicros(campaignIndex); }
+        return holdings.getMicros(campaignIndex);
+    }
 
-/** Returns the sum over all campaigns, which saturates at {@link Long#MAX_VALUE}. */
-public long getTotalHeldMicros() { return holdings.getTotalMicros(); }
+    /** Returns the sum over all campaigns, which saturates at {@link Long#MAX_VALUE}. */
+    public long getTotalHeldMicros() {
+        return holdings.getTotalMicros();
+    }
 
     public boolean isExpired() {
         return expired;
@@ -140,7 +143,7 @@ public long getTotalHeldMicros() { return holdings.getTotalMicros(); }
     }
 
     /** No query reads the holdings of an open lease with grants from memory, because it could hold any campaign's money. */
-LedgerSnapshot.Lease captureSnapshot(boolean isForQueries) {
+    LedgerSnapshot.Lease captureSnapshot(boolean isForQueries) {
         return new LedgerSnapshot.Lease(
                 id,
                 terms,
@@ -148,7 +151,8 @@ LedgerSnapshot.Lease captureSnapshot(boolean isForQueries) {
                 progress,
                 lastRefills,
                 grantTerm,
-                logConfirmed, isForQueries && isOpen() && grantTerm != 0 ? holdings.copyTotal() : holdings.copy(),
+                logConfirmed,
+                isForQueries && isOpen() && grantTerm != 0 ? holdings.copyTotal() : holdings.copy(),
                 overdrafts.copy(),
                 streams.values().stream().map(LedgerStream::captureSnapshot).toList(),
                 usesAllowances,

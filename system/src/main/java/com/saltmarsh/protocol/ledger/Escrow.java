@@ -139,7 +139,7 @@ final class Escrow {
             throw new InvariantViolation("leaseId=%d campaignIndex=%d: heldMicros=%d is negative"
                     .formatted(lease.id, campaignIndex, heldMicros));
         }
-        
+
         accounts.add(campaignIndex, lease.state == LeaseState.IN_DOUBT ? Field.IN_DOUBT : Field.LEASED, deltaMicros);
     }
 }

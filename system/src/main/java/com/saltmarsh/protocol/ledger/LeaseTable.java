@@ -97,7 +97,8 @@ public final class LeaseTable {
                 new CellMessage.CellProgress(0, timeMillis, 0, 0, 0, 0),
                 new Amounts(),
                 0,
-                false, new Holdings(new LongColumn()),
+                false,
+                new Holdings(new LongColumn()),
                 new LongColumn(),
                 List.of(),
                 usesAllowances,
@@ -184,7 +185,9 @@ public final class LeaseTable {
     LedgerSnapshot.Leases captureSnapshot(boolean isForQueries) {
         return new LedgerSnapshot.Leases(
                 lastId,
-                leases.values().stream().map(lease -> lease.captureSnapshot(isForQueries)).toList(),
+                leases.values().stream()
+                        .map(lease -> lease.captureSnapshot(isForQueries))
+                        .toList(),
                 List.copyOf(closedStreams.values()),
                 restoreId);
     }

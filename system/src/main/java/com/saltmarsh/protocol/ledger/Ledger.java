@@ -288,15 +288,19 @@ public final class Ledger {
     }
 
     /** Captures the state without copying balances or campaigns, so it does not stall grants. */
-    public LedgerSnapshot captureSnapshot() { return captureSnapshot(false); }
+    public LedgerSnapshot captureSnapshot() {
+        return captureSnapshot(false);
+    }
 
-/**
- * Captures a state that answers queries and cannot be stored. It omits most holdings: a busy ledger would copy all their
- * pages after each query.
- */
-public LedgerSnapshot captureQuerySnapshot() { return captureSnapshot(true); }
+    /**
+     * Captures a state that answers queries and cannot be stored. It omits most holdings: a busy ledger would copy all their
+     * pages after each query.
+     */
+    public LedgerSnapshot captureQuerySnapshot() {
+        return captureSnapshot(true);
+    }
 
-private LedgerSnapshot captureSnapshot(boolean isForQueries) {
+    private LedgerSnapshot captureSnapshot(boolean isForQueries) {
         return new LedgerSnapshot(
                 appliedIndex,
                 campaigns.captureSnapshot(),

@@ -20,17 +20,19 @@ public final class LongColumn implements Writable {
         return pageIndex < pages.length ? pages[pageIndex][index & (PAGE_SIZE - 1)] : 0;
     }
 
-    public void set(int index, long value) { getOwnedPage(index >> PAGE_SHIFT)[index & (PAGE_SIZE - 1)] = value; }
+    public void set(int index, long value) {
+        getOwnedPage(index >> PAGE_SHIFT)[index & (PAGE_SIZE - 1)] = value;
+    }
 
-/** Returns the new value. */
-public long add(int index, long delta) {
- long[] page = getOwnedPage(index >> PAGE_SHIFT);
- long value = Math.addExact(page[index & (PAGE_SIZE - 1)], delta);
- page[index & (PAGE_SIZE - 1)] = value;
- return value;
-}
+    /** Returns the new value. */
+    public long add(int index, long delta) {
+        long[] page = getOwnedPage(index >> PAGE_SHIFT);
+        long value = Math.addExact(page[index & (PAGE_SIZE - 1)], delta);
+        page[index & (PAGE_SIZE - 1)] = value;
+        return value;
+    }
 
-private long[] getOwnedPage(int pageIndex) {
+    private long[] getOwnedPage(int pageIndex) {
         if (!ownedPages.get(pageIndex)) {
             int pageCount = pages.length;
             if (pageIndex >= pageCount) {
@@ -40,7 +42,8 @@ private long[] getOwnedPage(int pageIndex) {
             pages[pageIndex] = pages[pageIndex].clone();
             ownedPages.set(pageIndex);
         }
-        return pages[pageIndex]; }
+        return pages[pageIndex];
+    }
 
     public void forEachNonZero(Amounts.Visitor visitor) {
         for (int index = 0; index < pages.length * PAGE_SIZE; index++) {

@@ -10,15 +10,23 @@ import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.message.CellMessage.CellReport;
 import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.CampaignDefinition;
+import com.saltmarsh.protocol.model.LongColumn;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 
 /** Keeps each campaign within its cap: sizes refills, recalls slices, announces exhaustion and binds lower budgets. */
 final class BudgetReviewer {
     /** A sweep finds ended campaigns, and repeats recalls that were lost with a connection. */
     private static final int SWEEP_CAMPAIGNS_PER_TICK = 512;
+
+    /** A closed lease or an import schedules every campaign, and grants wait while they are reviewed. */
+    private static final int MAX_REVIEWS_PER_TICK = 4096;
+
+    /** A cell that may get money, and its balances. */
+    private record RankedCell(CellSession session, LongColumn balances) {}
 
     private final CampaignTable campaigns;
     private final Accounts accounts;
@@ -35,6 +43,8 @@ final class BudgetReviewer {
 
     private final BitSet exhausted = new BitSet();
     private final BitSet uncommittedDecreases = new BitSet();
+    private List<RankedCell> rankedCells = List.of();
+    private int reviewIndex;
     private int sweepIndex;
     private double meanLateShare;
 
@@ -82,12 +92,16 @@ final class BudgetReviewer {
         int cellCount = countOpenLeases();
         var refills = new Amounts();
         report.refillRequests().forEach((campaignIndex, requestedMicros) -> {
-            long priceMicros = campaigns.getDefinition(campaignIndex).bidPriceMicros();
+            CampaignDefinition definition = campaigns.getDefinition(campaignIndex);
+            long priceMicros = definition.bidPriceMicros();
             long capMicros = getCapMicros(campaignIndex);
             long limitMicros = SlicePolicy.computeCellLimit(capMicros, session.rank, cellCount, priceMicros);
             long heldMicros = slices.getBalanceMicros(lease, campaignIndex);
             long headroomMicros = capMicros - slices.getTotalMicros(campaignIndex);
-            long allowedMicros = Math.min(requestedMicros, limitMicros - heldMicros);
+            // A cell that does not know its limit yet would otherwise need a second request for its standing slice.
+            long standingMicros = computeStandingMicros(limitMicros, definition);
+            long allowedMicros =
+                    Math.min(Math.max(requestedMicros, standingMicros - heldMicros), limitMicros - heldMicros);
             long grantableMicros = allocator.getGrantableMicros(campaignIndex);
             long refillMicros = Math.min(allowedMicros, Math.min(headroomMicros, grantableMicros));
             if (refillMicros > 0 && heldMicros + refillMicros >= priceMicros) {
@@ -114,6 +128,10 @@ final class BudgetReviewer {
             ranked.get(rank).rank = rank;
             meanLateShare += ranked.get(rank).lateGrantPercent / 100.0 / ranked.size();
         }
+        rankedCells = ranked.stream()
+                .map(session -> new RankedCell(
+                        session, slices.getBalances(Objects.requireNonNull(sessions.findGrantableLease(session)))))
+                .toList();
     }
 
     void reviewCampaigns() {
@@ -126,19 +144,32 @@ final class BudgetReviewer {
 
         int cellCount = countOpenLeases();
         var decreases = new Amounts();
-        for (int index = scheduled.nextSetBit(0); index >= 0; index = scheduled.nextSetBit(index + 1)) {
+        BitSet batch = takeScheduledBatch();
+        for (int index = batch.nextSetBit(0); index >= 0; index = batch.nextSetBit(index + 1)) {
             updateExhaustion(index);
             recallExcess(index, cellCount);
             reserveDecrease(index, decreases);
         }
-        allocator.allowances.reviewCampaigns(scheduled, cellCount);
-        scheduled.clear();
-        contended.clear();
+
+        contended.andNot(batch);
+        allocator.allowances.reviewCampaigns(batch, cellCount);
         if (!decreases.isEmpty()) {
             allocator.appendDecreases(
                     decreases,
                     () -> decreases.forEach((campaignIndex, _) -> uncommittedDecreases.clear(campaignIndex)));
         }
+    }
+
+    /** Continues after the previous batch, so that no campaign starves. */
+    private BitSet takeScheduledBatch() {
+        var batch = new BitSet();
+        for (int count = 0; count < MAX_REVIEWS_PER_TICK && !scheduled.isEmpty(); count++) {
+            int nextIndex = scheduled.nextSetBit(reviewIndex);
+            reviewIndex = nextIndex >= 0 ? nextIndex : scheduled.nextSetBit(0);
+            scheduled.clear(reviewIndex);
+            batch.set(reviewIndex);
+        }
+        return batch;
     }
 
     void updateExhaustion(int campaignIndex) {
@@ -166,20 +197,29 @@ final class BudgetReviewer {
     }
 
     private void recallExcess(int campaignIndex, int cellCount) {
+        long leasedMicros = slices.getTotalMicros(campaignIndex);
         long capMicros = getCapMicros(campaignIndex);
-        if (slices.getTotalMicros(campaignIndex) <= capMicros
-                && !contended.get(campaignIndex)
-                && !exhausted.get(campaignIndex)) {
+        if (leasedMicros == 0
+                || (leasedMicros <= capMicros && !contended.get(campaignIndex) && !exhausted.get(campaignIndex))) {
+
             return;
         }
         long priceMicros = campaigns.getDefinition(campaignIndex).bidPriceMicros();
-        for (CellSession session : sessions.getAll()) {
-            CellLease lease = sessions.findGrantableLease(session);
-            long limitMicros = SlicePolicy.computeCellLimit(capMicros, session.rank, cellCount, priceMicros);
-            if (lease != null && slices.getBalanceMicros(lease, campaignIndex) > limitMicros) {
-                session.recalls.put(campaignIndex, limitMicros);
+        long minLimitMicros = SlicePolicy.computeShare(capMicros, cellCount, priceMicros);
+        for (RankedCell cell : rankedCells) {
+            long balanceMicros = cell.balances().get(campaignIndex);
+            if (balanceMicros > minLimitMicros) {
+                long limitMicros = SlicePolicy.computeCellLimit(capMicros, cell.session().rank, cellCount, priceMicros);
+                if (balanceMicros > limitMicros) {
+                    cell.session().recalls.put(campaignIndex, limitMicros);
+                }
             }
         }
+    }
+
+    private static long computeStandingMicros(long limitMicros, CampaignDefinition definition) {
+        return SlicePolicy.computeCellStandingPrices(limitMicros, definition.maxPriceMicros())
+                * definition.maxPriceMicros();
     }
 
     private void reserveDecrease(int campaignIndex, Amounts decreases) {

@@ -34,11 +34,11 @@ final class SliceBalances {
     }
 
     long getBalanceMicros(CellLease lease, int campaignIndex) {
-        return getOrCreateColumn(lease).get(campaignIndex);
+        return getBalances(lease).get(campaignIndex);
     }
 
     void setBalance(CellLease lease, int campaignIndex, long micros) {
-        LongColumn balances = getOrCreateColumn(lease);
+        LongColumn balances = getBalances(lease);
         totals.add(campaignIndex, micros - balances.get(campaignIndex));
         balances.set(campaignIndex, micros);
     }
@@ -53,7 +53,8 @@ final class SliceBalances {
         byLease.keySet().removeIf(lease -> !lease.isOpen());
     }
 
-    private LongColumn getOrCreateColumn(CellLease lease) {
+    /** Only {@link #setBalance} may change the result. */
+    LongColumn getBalances(CellLease lease) {
         return byLease.computeIfAbsent(lease, _ -> new LongColumn());
     }
 }
