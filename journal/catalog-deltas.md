@@ -24,9 +24,18 @@ The ledger's log entry still has the whole campaign, as the `PUT` has. A resumpt
 ## Latency during the load
 
 Deltas to a bidder were limited by a count and by 256 KB, and paced only while a request was in flight. They are now
-limited to 128 KB without markup, and paced for 100 ms after any request.
+limited to 96 KB without markup, and paced for 100 ms after any request.
 
 That was not the main cause. On three shared CPUs, the scheduler's counters showed the gateway's loop running for 30% of the
 time and waiting for a CPU for up to 70%, behind compilers and the wallet's import. The import took 27 s of CPU time
 for 20 million domains, over a third of it in two regular expressions per domain. A plain domain now passes one. Moving the disk
 to a tmpfs changed little. The gateway copies the wallet's deltas unpaced, which barely raised its CPU time.
+
+### The collector's medium pages
+
+CPU contention was a wrong guess too. Three quiet 8-core machines had a p99 of 113, 161 and 196 ms, from one or two stalls of
+190 to 300 ms in each run. The stalls remained on a tmpfs, and with a pre-touched heap.
+
+ZGC puts an array over 256 KiB into a page of 32 MiB, which it commits at once, and it starts a new page in each cycle. The wallet's
+deltas ended just past 256 KiB. Flight Recorder showed such pages being committed for 19 to 46 ms, on a machine that had used its memory
+before. With deltas of 96 KiB, the gateway's loop allocated none.

@@ -15,18 +15,22 @@ public final class CatalogDeltaCache {
     /** Followers share their deltas while they are at most this many entries apart. */
     private static final int MAX_ENTRY_COUNT = 1 << 16;
 
+    /**
+     * Leaves room for a last entry with a long list below 256 KiB. For a larger array, a gateway's collector commits 32
+     * MiB at once, which can stall requests for over 100 ms. See journal/catalog-deltas.md.
+     */
+    private static final int DELTA_BYTES = 96 << 10;
+
     /** Past {@code maxCatalogVersion}, a new delta could carry more entries. */
     private record CachedDelta(CatalogDelta delta, int maxCatalogVersion) {}
 
     private final int deltaSize;
-    private final int deltaBytes;
     private final UnaryOperator<CatalogEntry> entryMapper;
     private final LinkedHashMap<CatalogRequest, CachedDelta> deltasByRequest = new LinkedHashMap<>();
 
-    /** A delta has up to {@code deltaSize} results of {@code entryMapper}, and ends once it has {@code deltaBytes}. */
-    public CatalogDeltaCache(int deltaSize, int deltaBytes, UnaryOperator<CatalogEntry> entryMapper) {
+    /** A delta has up to {@code deltaSize} results of {@code entryMapper}, and ends once it has {@link #DELTA_BYTES}. */
+    public CatalogDeltaCache(int deltaSize, UnaryOperator<CatalogEntry> entryMapper) {
         this.deltaSize = deltaSize;
-        this.deltaBytes = deltaBytes;
         this.entryMapper = entryMapper;
     }
 
@@ -52,7 +56,7 @@ public final class CatalogDeltaCache {
                 .map(entryMapper)
                 .iterator();
         List<CatalogEntry> changes = new ArrayList<>();
-        for (int byteCount = 0; changes.size() < deltaSize && byteCount < deltaBytes && iterator.hasNext(); ) {
+        for (int byteCount = 0; changes.size() < deltaSize && byteCount < DELTA_BYTES && iterator.hasNext(); ) {
             changes.add(iterator.next());
             byteCount += changes.getLast().definition().getByteCount();
         }

@@ -10,9 +10,6 @@ public final class CatalogFeed {
     /** The gateway encodes a delta between two requests, which takes about 0.3 ms. */
     private static final int DELTA_SIZE = 128;
 
-    /** A bidder indexes this much of a targeting list in about the time that it takes for {@link #DELTA_SIZE} campaigns. */
-    private static final int DELTA_BYTES = 128 << 10;
-
     /** Spreads an import of 40,000 campaigns over 2 s, in which indexing takes a third of a bidder's time. */
     private static final long PACED_INTERVAL_NANOS = 6_000_000;
 
@@ -30,9 +27,7 @@ public final class CatalogFeed {
     /** Creates the cache that the feeds of one gateway share. Bidders need no markup. */
     public static CatalogDeltaCache createDeltaCache() {
         return new CatalogDeltaCache(
-                DELTA_SIZE,
-                DELTA_BYTES,
-                entry -> entry.withDefinition(entry.definition().withoutMarkup()));
+                DELTA_SIZE, entry -> entry.withDefinition(entry.definition().withoutMarkup()));
     }
 
     public void onRequest(CatalogRequest request) {

@@ -19,7 +19,7 @@ class CatalogDeltaCacheTest {
     private static final CampaignDefinition DEFINITION = new CampaignDefinition("c", 1, 1, 1, new byte[0], new byte[0]);
 
     private final Catalog catalog = new Catalog();
-    private final CatalogDeltaCache cache = new CatalogDeltaCache(4, 1000, UnaryOperator.identity());
+    private final CatalogDeltaCache cache = new CatalogDeltaCache(4, UnaryOperator.identity());
 
     @Test
     void followersAtDifferentVersionsConvergeOnOneDelta() {

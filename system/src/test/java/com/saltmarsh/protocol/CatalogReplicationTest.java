@@ -34,7 +34,7 @@ class CatalogReplicationTest {
     private static final class Replica {
         final Catalog catalog = new Catalog();
         final IndexMatcher matcher = new IndexMatcher(1);
-        final CatalogDeltaCache cache = new CatalogDeltaCache(2, Integer.MAX_VALUE, UnaryOperator.identity());
+        final CatalogDeltaCache cache = new CatalogDeltaCache(2, UnaryOperator.identity());
         final CatalogFollower follower = new CatalogFollower(this::applyChange);
         int headOnlyCount;
 

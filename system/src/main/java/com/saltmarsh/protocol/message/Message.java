@@ -88,7 +88,10 @@ public sealed interface Message
         @Override
         public void write(WireWriter output) {
             if (compressedEntries == null) {
-                var uncompressed = new WireWriter();
+                int byteCount = entries.stream()
+                        .mapToInt(entry -> entry.definition().getByteCount())
+                        .sum();
+                var uncompressed = new WireWriter(byteCount + 64 * entries.size() + 1);
                 uncompressed.writeList(entries, ENTRY_CODEC.writer());
                 uncompressedSize = uncompressed.size();
                 compressedEntries = Zstd.compress(uncompressed.toByteArray(), 1);

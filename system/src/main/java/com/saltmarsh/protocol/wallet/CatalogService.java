@@ -18,13 +18,11 @@ import java.util.function.UnaryOperator;
  */
 final class CatalogService {
     private static final int DELTA_SIZE = 256;
-    private static final int DELTA_BYTES = 256 << 10;
     private static final int MAX_BULK_DELTAS_IN_FLIGHT = 12;
     /** After this time a gateway that has not asked for its next delta no longer delays the others. */
     private static final Duration DELTA_TIMEOUT = Duration.ofMillis(50);
 
-    private final CatalogDeltaCache deltaCache =
-            new CatalogDeltaCache(DELTA_SIZE, DELTA_BYTES, UnaryOperator.identity());
+    private final CatalogDeltaCache deltaCache = new CatalogDeltaCache(DELTA_SIZE, UnaryOperator.identity());
     private final Map<Connection, CatalogRequest> requests = new LinkedHashMap<>();
     private final Map<Connection, Long> bulkSendNanos = new HashMap<>();
 
