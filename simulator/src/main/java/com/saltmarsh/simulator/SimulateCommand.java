@@ -1,6 +1,7 @@
 package com.saltmarsh.simulator;
 
 import com.saltmarsh.simulator.fault.FaultsCommand;
+import com.saltmarsh.simulator.fleet.FleetCommand;
 import com.saltmarsh.simulator.slice.SlicesCommand;
 import picocli.CommandLine;
 
@@ -10,7 +11,7 @@ import picocli.CommandLine;
         description = "Runs the production protocol code in a deterministic simulation.",
         mixinStandardHelpOptions = true,
         scope = CommandLine.ScopeType.INHERIT,
-        subcommands = {FaultsCommand.class, SlicesCommand.class})
+        subcommands = {FaultsCommand.class, FleetCommand.class, SlicesCommand.class})
 public final class SimulateCommand {
     private SimulateCommand() {}
 

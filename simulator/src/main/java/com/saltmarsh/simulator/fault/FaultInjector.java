@@ -160,6 +160,18 @@ final class FaultInjector {
                         || (destination.equals(node) && source.getRole() == role)));
     }
 
+    void separateNodes(List<SimulatedNode> side, List<SimulatedNode> otherSide, Duration duration) {
+        trace.accept("fault partition of " + side + " from " + otherSide + " for " + duration.toMillis() + " ms");
+        scheduleRepair(
+                duration,
+                network.addPartition((source, destination) -> (side.contains(source) && otherSide.contains(destination))
+                        || (side.contains(destination) && otherSide.contains(source))));
+    }
+
+    void scheduleFault(Fault fault, SimulatedNode node, Duration delay, Duration duration) {
+        scheduleRepair(delay, () -> injectAtRandomStep(fault, node, duration));
+    }
+
     /** Keeps half of the new processes in their warm-up for a random time. */
     void startWarmUp(SimulatedNode node) {
         if (node.getRole() != Role.WALLET && random.nextBoolean()) {

@@ -144,7 +144,7 @@ public final class FaultSimulation {
     }
 
     private void runFaults() {
-        switch (random.nextInt(16)) {
+        switch (random.nextInt(22)) {
             case 0 -> runSingleFault(cluster.getConsensus().getLeaderNode());
             case 1 -> runSingleFault(scheduler.pickElement(cluster.listNodes(Role.GATEWAY)));
             case 2 -> runSingleFault(scheduler.pickElement(cluster.listNodes()));
@@ -154,6 +154,14 @@ public final class FaultSimulation {
                 injector.dropSyncedWrites(scheduler.pickElement(cluster.listNodes(Role.GATEWAY)));
             }
             case 5 -> runWalletFaults();
+            case 6, 7 -> {
+                runHealthyCluster();
+                new DoubleFault(cluster).runFault(injector);
+            }
+            case 8, 9, 10, 11 -> {
+                runHealthyCluster();
+                new MixedFaults(cluster, injector, workload).runOnWitnesses();
+            }
             default -> new MixedFaults(cluster, injector, workload).runOnAllNodes();
         }
         scheduler.runUntil("all faults have ended", PROGRESS_TIMEOUT, injector::haveFaultsEnded);

@@ -5,7 +5,9 @@ import com.saltmarsh.protocol.ledger.CellLease;
 import com.saltmarsh.protocol.ledger.Command;
 import com.saltmarsh.protocol.ledger.LeaderCommand.FenceLease;
 import com.saltmarsh.protocol.ledger.LeaderCommand.LowerBudgets;
+import com.saltmarsh.protocol.ledger.LeaderCommand.RecoverFromWitness;
 import com.saltmarsh.protocol.ledger.LeaderCommand.RecoverStream;
+import com.saltmarsh.protocol.ledger.LedgerStream;
 import com.saltmarsh.protocol.message.BidderMessage.LeaveRequest;
 import com.saltmarsh.protocol.message.BidderMessage.RecoveryReport;
 import com.saltmarsh.protocol.message.BidderMessage.RecoveryRequest;
@@ -16,6 +18,11 @@ import com.saltmarsh.protocol.message.CellMessage.LeaseOpened;
 import com.saltmarsh.protocol.message.CellMessage.LogReport;
 import com.saltmarsh.protocol.message.Message;
 import com.saltmarsh.protocol.message.StreamMessage.StreamHello;
+import com.saltmarsh.protocol.message.StreamMessage.StreamSwitch;
+import com.saltmarsh.protocol.message.StreamMessage.StreamSwitched;
+import com.saltmarsh.protocol.message.WitnessMessage.StartCopy;
+import com.saltmarsh.protocol.message.WitnessMessage.WitnessReport;
+import com.saltmarsh.protocol.message.WitnessMessage.WitnessRequest;
 import com.saltmarsh.protocol.model.NodeInfo.Role;
 import com.saltmarsh.simulator.cluster.ClusterObserver;
 import com.saltmarsh.simulator.cluster.Scheduler;
@@ -44,6 +51,12 @@ final class MixedFaults implements ClusterObserver {
             RecoveryRequest.class,
             RecoveryReport.class,
             StreamRelease.class,
+            StartCopy.class,
+            StreamSwitch.class,
+            StreamSwitched.class,
+            WitnessRequest.class,
+            WitnessReport.class,
+            RecoverFromWitness.class,
             LogReport.class,
             GrantReply.class,
             FenceLease.class,
@@ -72,9 +85,17 @@ final class MixedFaults implements ClusterObserver {
     }
 
     void runOnAllNodes() {
+        runWithTriggers(this::injectAnyFault);
+    }
+
+    void runOnWitnesses() {
+        runWithTriggers(this::injectWitnessFault);
+    }
+
+    private void runWithTriggers(Runnable injection) {
         cluster.addObserver(this);
         TRIGGERS.stream().filter(_ -> random.nextInt(8) == 0).forEach(armedTriggers::add);
-        runRounds(this::injectAnyFault);
+        runRounds(injection);
         armedTriggers.clear();
     }
 
@@ -181,6 +202,44 @@ final class MixedFaults implements ClusterObserver {
         } else {
             injectNodeFault(gateway);
             bidders.stream().filter(_ -> random.nextBoolean()).forEach(this::injectNodeFault);
+        }
+    }
+
+    /** Delays or replaces a witness, or makes a recovery depend on witnesses that fail before or during it. */
+    private void injectWitnessFault() {
+        List<LedgerStream> streams = cluster.getLedger().getLeaseTable().getLeases().stream()
+                .flatMap(lease -> lease.getStreams().stream())
+                .filter(stream -> !stream.getWitnesses().listAwaited().isEmpty())
+                .toList();
+        if (streams.isEmpty()) {
+            injectAnyFault();
+            return;
+        }
+        LedgerStream stream = scheduler.pickElement(streams);
+        SimulatedNode gateway =
+                cluster.getNode(stream.getLease().getTerms().gateway().name());
+        SimulatedNode bidder = cluster.getNode(stream.getBidder().name());
+        SimulatedNode witness = cluster.getNode(
+                scheduler.pickElement(stream.getWitnesses().listAwaited()).name());
+        switch (random.nextInt(8)) {
+            case 0, 1, 2 -> injector.separateNodes(List.of(bidder), List.of(witness), pickDuration());
+            case 3 -> injectNodeFault(witness);
+            case 4 -> injector.scheduleFault(scheduler.pickElement(OUTAGES), witness, pickDuration(), pickDuration());
+            case 5 -> {
+                // The gateway and the bidder keep bidding, while the wallet recovers from the witnesses.
+                Duration duration = pickDuration().plusSeconds(1);
+                injector.separateNodes(List.of(gateway, bidder), cluster.listNodes(Role.WALLET), duration);
+                injector.separateNodes(List.of(witness), cluster.listNodes(Role.WALLET), pickDuration());
+            }
+            case 6 ->
+                injector.separateNodes(
+                        List.of(bidder), List.of(cluster.getConsensus().getLeaderNode()), pickDuration());
+            default -> {}
+        }
+        if (random.nextInt(3) == 0) {
+            Duration delay = Duration.ofMillis(random.nextLong(random.nextBoolean() ? 10 : 700));
+            injector.scheduleFault(scheduler.pickElement(enabledFaults), gateway, delay, pickDuration());
+            injector.scheduleFault(scheduler.pickElement(OUTAGES), bidder, delay, pickDuration());
         }
     }
 

@@ -1,10 +1,8 @@
 package com.saltmarsh.simulator.fault;
 
 import com.saltmarsh.campaign.Campaign;
-import com.saltmarsh.protocol.cell.Caller;
 import com.saltmarsh.protocol.ledger.Accounts.Field;
 import com.saltmarsh.protocol.ledger.CampaignTable;
-import com.saltmarsh.protocol.model.NoBidReason;
 import com.saltmarsh.protocol.model.NodeInfo.Role;
 import com.saltmarsh.simulator.cluster.Scheduler;
 import com.saltmarsh.simulator.cluster.SimulatedCluster;
@@ -18,18 +16,6 @@ import java.util.stream.IntStream;
 final class RandomWorkload {
     private static final int MAX_CAMPAIGN_COUNT = 6;
     private static final List<Integer> BUDGETS_IN_PRICES = List.of(8, 38, 38, 100, 300, 1000, 5000, 1_000_000);
-
-    /** The checkers see every answer as observers. */
-    private static final class IgnoringCaller implements Caller {
-        @Override
-        public void sendBids(String requestId, List<Bid> bids) {}
-
-        @Override
-        public void sendNoBid(NoBidReason reason) {}
-
-        @Override
-        public void sendRejection(String error) {}
-    }
 
     private final SimulatedCluster cluster;
     private final Scheduler scheduler;

@@ -1,5 +1,6 @@
 package com.saltmarsh.protocol.cell;
 
+import com.saltmarsh.protocol.Ticker;
 import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.model.LeaseTerms;
 import com.saltmarsh.protocol.model.NodeInfo;
@@ -10,20 +11,23 @@ import java.util.Optional;
 
 /** Chooses the witnesses of a stream among the other bidders of its cell, each on a host of its own. */
 final class WitnessSelector {
-    /** Two heartbeats. A stream whose witnesses are paused then bids again within 300 ms. */
-    private static final long SILENCE_TIMEOUT_NANOS = 2 * Timeouts.HEARTBEAT_NANOS;
+    /** Counts from an unanswered heartbeat, so a paused witness is known within 200 ms, and replaced within 300 ms. */
+    private static final long SILENCE_TIMEOUT_NANOS = Timeouts.HEARTBEAT_NANOS;
 
     private final List<BidderStream> streams;
     private final int witnessCount;
     private final NodeInfo gateway;
+    private final Ticker ticker;
     private final Comparator<BidderStream> preference;
 
-    WitnessSelector(List<BidderStream> streams, LeaseTerms terms) {
+    WitnessSelector(List<BidderStream> streams, LeaseTerms terms, Ticker ticker) {
+        this.ticker = ticker;
         this.streams = streams;
         this.witnessCount = terms.witnesses().witnessCount();
         this.gateway = terms.gateway();
         this.preference = Comparator.<BidderStream>comparingInt(
                         candidate -> gateway.rankSharedFailure(candidate.getBidder()))
+                .thenComparing(candidate -> candidate.getSilenceNanos() > Timeouts.TICK_NANOS)
                 .thenComparing(candidate -> candidate.state != BidderStream.State.READY)
                 .thenComparingInt(candidate -> candidate.chain.witnessedStreamCount);
     }
@@ -45,14 +49,19 @@ final class WitnessSelector {
         return selected;
     }
 
-    /** Silence is measured against the stream's own bidder, so a stream keeps its witnesses while it is silent itself. */
     boolean isEligible(BidderStream candidate, BidderStream stream) {
         return candidate.isActive()
-                && stream.lastContactNanos - candidate.lastContactNanos < SILENCE_TIMEOUT_NANOS
+                && !isSilent(candidate, stream)
                 && !isOnHost(candidate, gateway)
                 && !isOnHost(candidate, stream.getBidder())
                 && !stream.chain.unreachableHosts.containsKey(
                         candidate.getBidder().hostId());
+    }
+
+    /** A bidder that fell silent together with its witnesses keeps them, because its gateway may be lost next. */
+    private boolean isSilent(BidderStream witness, BidderStream stream) {
+        return witness.getSilenceNanos() >= SILENCE_TIMEOUT_NANOS
+                && ticker.getRunningNanos() - stream.lastContactNanos < witness.getSilenceNanos() - Timeouts.TICK_NANOS;
     }
 
     private static boolean isOnHost(BidderStream stream, NodeInfo node) {

@@ -45,7 +45,7 @@ final class WitnessTable {
             Consumer<PendingRequest> continuation) {
         this.streams = streams;
         this.policy = terms.witnesses();
-        this.selector = new WitnessSelector(streams, terms);
+        this.selector = new WitnessSelector(streams, terms, ticker);
         this.log = log;
         this.clock = clock;
         this.ticker = ticker;

@@ -12,13 +12,13 @@ import java.util.stream.Collectors;
 
 /**
  * One round of assigning bidders to cells. In order of priority: a bidder can reach its gateway, no cell is empty, a
- * bidder does not fail together with its gateway, cells have equal sizes, and a cell's bidders are on three hosts.
- * With fewer, a restart of one host leaves the cell with no alternative to a slow one. Each further host makes it more
+ * bidder does not fail together with its gateway, cells have equal sizes, and a cell's bidders are on three hosts,
+ * or on one more than a stream has witnesses. With fewer, a restart of one host leaves the cell with no alternative to a slow one. Each further host makes it more
  * likely that a partition takes a gateway together with one of its bidders. See journal/routing.md.
  */
 final class Placement {
     private static final int UNREACHABLE_RANK = 3;
-    private static final int HOSTS_PER_CELL = 3;
+    private static final int MIN_HOSTS_PER_CELL = 3;
 
     /** A swap takes one bidder out of each cell for a moment. */
     private static final int MIN_SWAP_CELL_SIZE = 2;
@@ -70,7 +70,18 @@ final class Placement {
 
     Placement(List<CellSession> cells, List<BidderSession> bidders) {
         this.bidders = bidders;
-        hostLimit = Math.ceilDiv(bidders.size(), HOSTS_PER_CELL * cells.size());
+        int hostCount = Math.max(
+                MIN_HOSTS_PER_CELL,
+                1
+                        + cells.stream()
+                                .mapToInt(cell -> cell.terms.witnesses().witnessCount())
+                                .max()
+                                .orElse(0));
+        // Under the second bound, even the smallest cell does not fit on fewer hosts.
+        hostLimit = Math.clamp(
+                (bidders.size() / cells.size() - 1) / (hostCount - 1),
+                1,
+                Math.max(1, Math.ceilDiv(bidders.size(), hostCount * cells.size())));
         cells.forEach(cell -> groups.put(cell.leaseId, new Group(cell)));
         for (BidderSession bidder : bidders) {
             Group group = groups.get(bidder.leaseId);
