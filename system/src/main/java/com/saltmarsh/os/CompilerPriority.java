@@ -6,10 +6,6 @@ package com.saltmarsh.os;
  * covers only for a bidder. See journal/stalls.md.
  */
 public final class CompilerPriority {
-    private static final int PRIO_PROCESS = 0;
-
-    /** A tenth of the normal weight. With less, a safepoint on a busy host could wait long for the compiler. */
-    static final int NICE_VALUE = 10;
 
     private CompilerPriority() {}
 
@@ -17,7 +13,7 @@ public final class CompilerPriority {
     public static void lowerPriority() {
         for (NativeThread thread : NativeThread.listThreads()) {
             if (thread.name().startsWith("C2 Compiler")) {
-                SystemCall.SETPRIORITY.invoke(PRIO_PROCESS, thread.id(), NICE_VALUE);
+                BackgroundPriority.lowerThread(thread.id());
             }
         }
     }

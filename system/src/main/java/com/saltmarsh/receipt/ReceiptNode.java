@@ -7,6 +7,7 @@ import com.saltmarsh.receipt.replication.StoreClients;
 import com.saltmarsh.receipt.replication.StoreMessage;
 import com.saltmarsh.receipt.replication.StoreServer;
 import com.saltmarsh.receipt.storage.ReceiptStore;
+import com.saltmarsh.receipt.storage.SegmentCompressor;
 import com.saltmarsh.receipt.storage.SegmentScrubber;
 import com.saltmarsh.security.ClusterTls;
 import com.saltmarsh.transport.ConnectionListener;
@@ -16,6 +17,7 @@ import com.saltmarsh.transport.Transport;
 import io.netty.channel.EventLoop;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -27,6 +29,8 @@ import java.util.function.Supplier;
 public final class ReceiptNode implements AutoCloseable {
     /** The service to offer on the node's peer port, with {@link #createListener}. */
     public static final Service SERVICE = StoreMessage.SERVICE;
+
+    private static final long WALLET_RESERVED_BYTES = 4L << 30;
 
     private final ReceiptStore store;
     private final ReceiptMetrics metrics;
@@ -43,6 +47,7 @@ public final class ReceiptNode implements AutoCloseable {
                 "disk_free_bytes", "Usable space on the file system of the data directory", store::getFreeBytes);
         var scrubber = SegmentScrubber.start(store);
         closeActions.add(scrubber::close);
+        closeActions.add(SegmentCompressor.start(store)::close);
         metrics.addGauge(
                 "last_scrub_timestamp_seconds",
                 "When this process last finished verifying all segments, or 0",
@@ -55,6 +60,14 @@ public final class ReceiptNode implements AutoCloseable {
 
     public static ReceiptNode open(Path dataDirectory, ClusterTls tls, PrometheusRegistry registry) throws IOException {
         return new ReceiptNode(ReceiptStore.open(dataDirectory.resolve("receipts")), tls, registry);
+    }
+
+    /** Opens a wallet replica's store, whose copies leave room for the Raft log and its snapshots. */
+    public static ReceiptNode openOnWallet(Path dataDirectory, ClusterTls tls, PrometheusRegistry registry)
+            throws IOException {
+        long reservedBytes = Math.min(
+                WALLET_RESERVED_BYTES, Files.getFileStore(dataDirectory).getTotalSpace() / 2);
+        return new ReceiptNode(ReceiptStore.open(dataDirectory.resolve("receipts"), reservedBytes), tls, registry);
     }
 
     public ConnectionListener createListener() {

@@ -34,7 +34,7 @@ class CompilerPriorityTest {
             try (var threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
                 for (Path thread : threads) {
                     String[] parts = Files.readString(thread.resolve("stat")).split("[()]", -1);
-                    if (Integer.parseInt(parts[2].strip().split(" ", -1)[16]) == CompilerPriority.NICE_VALUE) {
+                    if (Integer.parseInt(parts[2].strip().split(" ", -1)[16]) == BackgroundPriority.NICE_VALUE) {
                         System.out.println(parts[1]);
                     }
                 }

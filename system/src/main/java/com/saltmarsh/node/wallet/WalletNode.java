@@ -84,7 +84,7 @@ public final class WalletNode {
         var raftTransport = new RaftTransport(process.getTls());
         var wallet = new ReplicatedWallet(
                 raftConfig, raftTransport, timeouts, clock, process.getRegistry(), tokens::setLedgerTokens);
-        var receipts = ReceiptNode.open(options.getDataDirectory(), process.getTls(), process.getRegistry());
+        var receipts = ReceiptNode.openOnWallet(options.getDataDirectory(), process.getTls(), process.getRegistry());
         var node = new WalletNode(wallet, receipts);
 
         Address peerAddress = options.getPeerListenAddress();

@@ -26,9 +26,12 @@ import org.slf4j.LoggerFactory;
  * The receipt segments on one node's disk, in one directory per lease: the logs that the node wrote, and its copies of
  * parts of other logs. Any thread may call any method.
  */
-public final class ReceiptStore {
-    /** Copies are refused below this much free space, which is left to the node's own log. */
-    private static final long RESERVED_BYTES = 256 << 20;
+public final class ReceiptStore implements BlockSource {
+    /** The free space that a gateway keeps for its own log. */
+    public static final long GATEWAY_RESERVED_BYTES = 256 << 20;
+
+    private static final String TEMPORARY_SUFFIX = ".tmp";
+    private static final String TEMPORARY_PREFIX = "segment-";
 
     private static final Pattern LEASE_DIRECTORY_NAME = Pattern.compile("lease-(\\d{1,18})");
     private static final Logger LOG = LoggerFactory.getLogger(ReceiptStore.class);
@@ -41,17 +44,33 @@ public final class ReceiptStore {
     }
 
     private final Path directory;
+    private final long reservedBytes;
     private final Map<Long, LogSegments> logs = new ConcurrentSkipListMap<>();
     private volatile boolean hasOpenedLog;
 
-    private ReceiptStore(Path directory) {
+    private ReceiptStore(Path directory, long reservedBytes) {
+        this.reservedBytes = reservedBytes;
         this.directory = directory;
     }
 
-    /** Indexes {@code directory}, and seals the segments that an earlier process left open. */
+    /** Opens a gateway's store. */
     public static ReceiptStore open(Path directory) throws IOException {
+        return open(directory, GATEWAY_RESERVED_BYTES);
+    }
+
+    /**
+     * Indexes {@code directory}, and seals the segments that an earlier process left open.
+     *
+     * @param reservedBytes copies are refused below this much free space
+     */
+    public static ReceiptStore open(Path directory, long reservedBytes) throws IOException {
         FileAccess.createDirectory(directory);
-        var store = new ReceiptStore(directory);
+        for (Path file : FileAccess.listFiles(directory)) {
+            if (file.getFileName().toString().startsWith(TEMPORARY_PREFIX)) {
+                Files.delete(file);
+            }
+        }
+        var store = new ReceiptStore(directory, reservedBytes);
         for (long leaseId : store.listLeaseIds()) {
             store.loadLog(leaseId);
         }
@@ -112,7 +131,7 @@ public final class ReceiptStore {
                 : segment.getLastPosition() + 1;
     }
 
-    /** Reads the block that contains {@code position}, and enough following blocks for one network transfer. */
+    @Override
     public List<Block> readBlocks(long leaseId, long position) throws IOException {
         Segment segment = findSegment(leaseId, position);
         if (segment == null) {
@@ -144,9 +163,9 @@ public final class ReceiptStore {
     /** Stores {@code blocks} of another node's log durably. Throws if one differs from what is stored at its position. */
     public void storeBlocks(long leaseId, List<Block> blocks) throws IOException {
         long freeBytes = getFreeBytes();
-        if (freeBytes < RESERVED_BYTES) {
+        if (freeBytes < reservedBytes) {
             throw new IOException("directory=%s has freeBytes=%d, below the reservedBytes=%d that copies may not use"
-                    .formatted(directory, freeBytes, RESERVED_BYTES));
+                    .formatted(directory, freeBytes, reservedBytes));
         }
         mergeBlocks(leaseId, blocks);
     }
@@ -336,6 +355,16 @@ public final class ReceiptStore {
         Path file = Files.createTempFile(leaseDirectory, "", Segment.OPEN_SUFFIX);
         FileAccess.syncDirectory(leaseDirectory);
         return file;
+    }
+
+    /** Creates a file for up to one segment, which the caller deletes or moves. It may use half of the reserve. */
+    Path createTemporaryFile() throws IOException {
+        long freeBytes = getFreeBytes();
+        if (freeBytes < reservedBytes / 2) {
+            throw new IOException("directory=%s has freeBytes=%d, and a temporary file needs %d"
+                    .formatted(directory, freeBytes, reservedBytes / 2));
+        }
+        return Files.createTempFile(directory, TEMPORARY_PREFIX, TEMPORARY_SUFFIX);
     }
 
     Path getLeaseDirectory(long leaseId) {

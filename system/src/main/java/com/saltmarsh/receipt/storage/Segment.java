@@ -46,6 +46,7 @@ final class Segment {
     private volatile Path file;
     private volatile TimeRange timeRange = TimeRange.ALL;
     private volatile boolean isRemoved;
+    private volatile boolean isKnownCompressed;
 
     Segment(Path file, long leaseId, long firstPosition) {
         this.file = file;
@@ -84,6 +85,15 @@ final class Segment {
         return end.position();
     }
 
+    Extent getExtent() {
+        return new Extent(leaseId, firstPosition, getLastPosition());
+    }
+
+    /** Returns whether {@link #readHeader} has found the file compressed. */
+    boolean isKnownCompressed() {
+        return isKnownCompressed;
+    }
+
     long getByteCount() {
         return end.offset();
     }
@@ -95,6 +105,10 @@ final class Segment {
     /** Returns a range that contains the time of every receipt. */
     TimeRange getTimeRange() {
         return timeRange;
+    }
+
+    synchronized boolean isSealed() {
+        return !isRemoved && !isOpen();
     }
 
     boolean isOpen() {
@@ -158,6 +172,22 @@ final class Segment {
         }
     }
 
+    /** Returns this sealed segment as {@code otherFile} stores it. */
+    Segment createView(Path otherFile) throws IOException {
+        var view = new Segment(otherFile, leaseId, firstPosition);
+        view.end = new Boundary(getLastPosition(), Files.size(otherFile));
+        return view;
+    }
+
+    /** Moves the synced file of {@code view} over this one, unless this segment was removed. */
+    synchronized void replaceFile(Segment view) throws IOException {
+        if (!isRemoved) {
+            Files.move(view.file, file, StandardCopyOption.ATOMIC_MOVE);
+            end = view.end;
+            readBoundaries.clear();
+        }
+    }
+
     /** Returns the file, which the caller deletes or renames. */
     synchronized Path markRemoved() {
         isRemoved = true;
@@ -166,7 +196,9 @@ final class Segment {
 
     synchronized SegmentHeader readHeader() throws IOException {
         try (FileChannel channel = FileChannel.open(file)) {
-            return SegmentHeader.read(channel, file, leaseId);
+            SegmentHeader header = SegmentHeader.read(channel, file, leaseId);
+            isKnownCompressed = header.isCompressed();
+            return header;
         }
     }
 
@@ -180,16 +212,20 @@ final class Segment {
         Boundary boundary = nearest == null ? getStart() : nearest.getValue();
         List<Block> blocks = new ArrayList<>();
         try (FileChannel channel = FileChannel.open(file)) {
-            SegmentHeader.read(channel, file, leaseId);
+            boolean isCompressed = SegmentHeader.read(channel, file, leaseId).isCompressed();
             while (blocks.isEmpty()) {
-                for (Block block : readChunk(channel, boundary)) {
+                for (Block block : readChunk(channel, boundary, isCompressed)) {
                     boundary = new Boundary(block.lastPosition(), boundary.offset() + block.getByteCount());
                     if (block.lastPosition() >= position) {
-                        blocks.add(block);
+                        blocks.addAll(isCompressed ? CompressedFrame.extractBlocks(leaseId, block) : List.of(block));
+                        if (isCompressed) {
+                            break; // One frame holds a whole chunk.
+                        }
                     }
                 }
             }
         }
+        blocks.removeIf(block -> block.lastPosition() < position);
         if (readBoundaries.size() == MAX_BOUNDARY_COUNT) {
             readBoundaries.pollFirstEntry();
         }
@@ -197,8 +233,8 @@ final class Segment {
         return blocks;
     }
 
-    /** Reads at least one block after {@code start}. */
-    private List<Block> readChunk(FileChannel channel, Boundary start) throws IOException {
+    /** Reads at least one block or frame after {@code start}. */
+    private List<Block> readChunk(FileChannel channel, Boundary start, boolean isCompressed) throws IOException {
         long availableBytes = Math.max(0, getByteCount() - start.offset());
         ByteBuffer bytes = readBytes(channel, start.offset(), Math.min(CHUNK_BYTES, availableBytes));
         if (bytes.limit() >= Block.HEADER_BYTES && Block.peekByteCount(bytes, 0) > bytes.limit()) {
@@ -209,7 +245,10 @@ final class Segment {
         int offset = 0;
         Block block;
         while (nextPosition <= getLastPosition()
-                && (block = Block.tryDecode(leaseId, bytes, offset)) != null
+                && (block = isCompressed
+                                ? CompressedFrame.tryDecode(leaseId, bytes, offset)
+                                : Block.tryDecode(leaseId, bytes, offset))
+                        != null
                 && block.firstPosition() == nextPosition) {
             blocks.add(block);
             nextPosition = block.lastPosition() + 1;

@@ -28,7 +28,8 @@ record SegmentContents(List<Block> blocks, boolean isIntact, boolean isEndKnown)
         }
     }
 
-    private static SegmentContents scanBlocks(ByteBuffer bytes, long leaseId, @Nullable SegmentHeader header) {
+    private static SegmentContents scanBlocks(ByteBuffer bytes, long leaseId, @Nullable SegmentHeader header)
+            throws IOException {
         int paddingOffset = LogEnd.findPaddingOffset(bytes);
         if (paddingOffset == 0) {
             return new SegmentContents(List.of(), true, true);
@@ -41,14 +42,15 @@ record SegmentContents(List<Block> blocks, boolean isIntact, boolean isEndKnown)
         while (offset < Math.min(paddingOffset, bytes.limit() - Block.HEADER_BYTES)) {
             long position = Block.peekFirstPosition(bytes, offset);
             // Positions are far below 2^48. Testing that first avoids most checksum computations.
-            Block block =
-                    position >= nextPosition && position >>> 48 == 0 ? Block.tryDecode(leaseId, bytes, offset) : null;
+            boolean isPlausible = position >= nextPosition && position >>> 48 == 0;
+            Block plain = isPlausible ? Block.tryDecode(leaseId, bytes, offset) : null;
+            Block block = isPlausible && plain == null ? CompressedFrame.tryDecode(leaseId, bytes, offset) : plain;
             if (block == null) {
                 offset++;
                 continue;
             }
             hasGap |= offset != endOffset || (!blocks.isEmpty() && position != nextPosition);
-            blocks.add(block);
+            blocks.addAll(plain != null ? List.of(plain) : CompressedFrame.extractBlocks(leaseId, block));
             nextPosition = block.lastPosition() + 1;
             offset += block.getByteCount();
             endOffset = offset;

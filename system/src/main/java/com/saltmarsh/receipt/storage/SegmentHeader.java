@@ -20,7 +20,8 @@ record SegmentHeader(int version, long leaseId, FileIdentity identity, boolean h
     static final int BYTE_COUNT = 40;
 
     private static final int MAGIC = 0x534D524C; // "SMRL"
-    private static final int FORMAT_VERSION = 2;
+    private static final int PLAIN_VERSION = 2;
+    private static final int COMPRESSED_VERSION = 3;
     private static final int CHECKSUM_OFFSET = BYTE_COUNT - Integer.BYTES;
 
     /** What a rename preserves and a copy does not. Inode numbers alone are reused. */
@@ -35,7 +36,16 @@ record SegmentHeader(int version, long leaseId, FileIdentity identity, boolean h
     }
 
     SegmentHeader(long leaseId, FileIdentity identity, boolean hasSuccessor) {
-        this(FORMAT_VERSION, leaseId, identity, hasSuccessor);
+        this(PLAIN_VERSION, leaseId, identity, hasSuccessor);
+    }
+
+    /** Returns whether the file holds {@link CompressedFrame}s instead of blocks. */
+    boolean isCompressed() {
+        return version == COMPRESSED_VERSION;
+    }
+
+    SegmentHeader toCompressed(FileIdentity newIdentity) {
+        return new SegmentHeader(COMPRESSED_VERSION, leaseId, newIdentity, hasSuccessor);
     }
 
     /** Returns whether the gateway wrote a {@link LogEnd} marker with each block. */
@@ -56,9 +66,9 @@ record SegmentHeader(int version, long leaseId, FileIdentity identity, boolean h
             throw new CorruptSegmentException(file, 0, "the header is invalid");
         }
         int version = bytes.getInt();
-        if (version < 1 || version > FORMAT_VERSION) {
+        if (version < 1 || version > COMPRESSED_VERSION) {
             throw new IOException("receipt segment file=%s has version=%d, but this build reads versions 1 to %d"
-                    .formatted(file, version, FORMAT_VERSION));
+                    .formatted(file, version, COMPRESSED_VERSION));
         }
         var header = new SegmentHeader(
                 version, bytes.getLong(), new FileIdentity(bytes.getLong(), bytes.getLong()), bytes.getInt() != 0);

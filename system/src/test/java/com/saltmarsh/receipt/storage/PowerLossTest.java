@@ -93,6 +93,16 @@ class PowerLossTest {
     }
 
     @Test
+    void keepsLogThroughCompression() throws IOException {
+        try (var appender = new LogAppender(store, LEASE_ID, background)) {
+            appender.appendRecords(createNextRecord(), position);
+        }
+        assertThat(new SegmentCompressor(store).compressSegments()).isTrue();
+        assertThat(store.getStoredBytes()).isLessThan(1000);
+        assertDurable();
+    }
+
+    @Test
     void keepsAcknowledgedCopies() throws IOException {
         while (position < 2) {
             WireWriter payload = createNextRecord();

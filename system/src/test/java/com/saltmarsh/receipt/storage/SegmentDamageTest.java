@@ -110,9 +110,9 @@ class SegmentDamageTest {
     @Test
     void refusesAndKeepsSegmentOfNewerVersion() throws IOException {
         Path file = storeCopy();
-        writeOriginalHeader(file, 3);
+        writeOriginalHeader(file, 4);
         byte[] bytes = damageSecondBlock(file);
-        assertThatThrownBy(() -> ReceiptStore.open(directory)).hasMessageContaining("version=3");
+        assertThatThrownBy(() -> ReceiptStore.open(directory)).hasMessageContaining("version=4");
         assertThat(file).hasBinaryContent(bytes);
     }
 
