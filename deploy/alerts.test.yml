@@ -328,6 +328,33 @@ tests:
 
   - interval: 1m
     input_series:
+      - series: saltmarsh_receipt_archive_failed{instance="a"}
+        values: 0x10 1 0x9 1x20
+    alert_rule_test:
+      - {alertname: SaltmarshArchiveFailing, eval_time: 15m, exp_alerts: []}
+      - alertname: SaltmarshArchiveFailing
+        eval_time: 34m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: A node cannot archive its receipts}
+
+  - interval: 1m
+    input_series:
+      - series: saltmarsh_receipt_disk_free_bytes{instance="a"}
+        values: 7320000000-1000000x130
+      - series: saltmarsh_receipt_disk_free_bytes{instance="slow"}
+        values: 73200000000-1000000x130
+      - series: saltmarsh_receipt_disk_free_bytes{instance="pruned"}
+        values: 7320000000+1000000x130
+    alert_rule_test:
+      - alertname: SaltmarshDiskFullWithinWeek
+        eval_time: 120m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: A disk will be full in 5.0 days}
+
+  - interval: 1m
+    input_series:
       - series: saltmarsh_receipt_disk_free_bytes{instance="a"}
         values: 100000000000-1000000x20 95000000000-5000000000x15
     alert_rule_test:

@@ -150,6 +150,17 @@ groups:
         labels: {severity: warning}
         annotations: {summary: A file of the audit log or daily spend is damaged}
 
+      - alert: SaltmarshArchiveFailing
+        expr: avg_over_time(saltmarsh_receipt_archive_failed[10m]) > 0.25
+        labels: {severity: warning}
+        annotations: {summary: A node cannot archive its receipts}
+
+      - alert: SaltmarshDiskFullWithinWeek
+        expr: saltmarsh_receipt_disk_free_bytes / (-deriv(saltmarsh_receipt_disk_free_bytes[1d]) > 0) / 86400 < 7
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: 'A disk will be full in {{ printf "%.1f" $value }} days'}
+
       - alert: SaltmarshDiskFullWithinDay
         expr: predict_linear(saltmarsh_receipt_disk_free_bytes[1h], 24 * 3600) < 0
         for: 10m

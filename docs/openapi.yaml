@@ -425,7 +425,33 @@ paths:
               schema:
                 type: object
                 required: [under_replicated_records, unreachable_records]
-                properties: {under_replicated_records: {type: integer}, unreachable_records: {type: integer}}
+                properties:
+                  under_replicated_records: {type: integer}
+                  unreachable_records: {type: integer}
+                  archived_records: {type: integer}
+                  archive_failures: {type: object, additionalProperties: {type: string}, description: The last error by node name}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/receipts:rescan-archive:
+    post:
+      operationId: rescanArchive
+      tags: [receipts]
+      summary: Make the wallet's index of the archive agree with its objects
+      security: [{adminToken: []}]
+      parameters:
+        - $ref: "#/components/parameters/Progress"
+      responses:
+        "200":
+          description: The records that the index lacked, and those that the archive lacks
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [added_extents, removed_extents]
+                properties:
+                  added_extents: {$ref: "#/components/schemas/Extents"}
+                  removed_extents: {$ref: "#/components/schemas/Extents"}
+            application/x-ndjson:
+              schema: {$ref: "#/components/schemas/ProgressLine"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/receipts:reconcile:
     get:
@@ -874,16 +900,16 @@ components:
               receipt_confirmed_micros: {type: integer}
               ledger_presumed_micros: {type: integer}
               receipt_presumed_micros: {type: integer}
-        missing_extents: {$ref: "#/components/schemas/MissingExtents"}
+        missing_extents: {$ref: "#/components/schemas/Extents", description: On no reachable node}
         write_offs:
           type: array
           description: The part of each write-off that no receipt accounts for
           items:
             type: object
             properties: {lease_id: {type: integer}, unattributed_micros: {type: integer}}
-    MissingExtents:
+    Extents:
       type: array
-      description: The parts of receipt logs that no reachable node has
+      description: Parts of receipt logs
       items:
         type: object
         properties: {lease_id: {type: integer}, first_position: {type: integer}, last_position: {type: integer}}
@@ -916,7 +942,7 @@ components:
         title: {type: string}
         status: {type: integer}
         detail: {type: string}
-        missing_extents: {$ref: "#/components/schemas/MissingExtents"}
+        missing_extents: {$ref: "#/components/schemas/Extents", description: On no reachable node}
         campaign_ids: {type: array, items: {type: string}, description: The changes that are pending or refused}
         errors:
           type: array

@@ -22,10 +22,12 @@ final class BackupEndpoints {
     private static final Logger LOG = LoggerFactory.getLogger(BackupEndpoints.class);
 
     private final LedgerClient ledgerClient;
+    private final ArchiveEndpoint archive;
     private final ReceiptScans scans;
     private final Clock clock;
 
-    BackupEndpoints(LedgerClient ledgerClient, ReceiptScans scans, Clock clock) {
+    BackupEndpoints(LedgerClient ledgerClient, ArchiveEndpoint archive, ReceiptScans scans, Clock clock) {
+        this.archive = archive;
         this.ledgerClient = ledgerClient;
         this.scans = scans;
         this.clock = clock;
@@ -41,12 +43,17 @@ final class BackupEndpoints {
     void finishRestore(HttpExchange exchange) throws IOException {
         boolean isDryRun = Exchanges.getBoolean(exchange, "dry_run");
         boolean allowIncomplete = Exchanges.getBoolean(exchange, "allow_incomplete");
-        Ledger ledger = ledgerClient.copyLedger();
-        if (!ledger.getPendingRestore().isPending()) {
-            throw new HttpProblem(409, "no restore is pending");
-        }
+        copyRestoredLedger();
         scans.sendResult(exchange, context -> {
-            var planner = new RestorePlanner(ledger, context);
+            try {
+                // The backup does not know what was archived after it.
+                var _ = archive.rescanArchive(context.clients());
+            } catch (HttpProblem problem) {
+                if (!allowIncomplete) {
+                    throw problem;
+                }
+            }
+            var planner = new RestorePlanner(copyRestoredLedger(), context);
             List<String> gateways = planner.listUnrestartedGateways();
             if (!gateways.isEmpty()) {
                 throw new HttpProblem(
@@ -70,6 +77,14 @@ final class BackupEndpoints {
             problems.forEach(result.putArray("problems")::add);
             return result;
         });
+    }
+
+    private Ledger copyRestoredLedger() {
+        Ledger ledger = ledgerClient.copyLedger();
+        if (!ledger.getPendingRestore().isPending()) {
+            throw new HttpProblem(409, "no restore is pending");
+        }
+        return ledger;
     }
 
     private static ObjectNode describeCommand(AdminCommand.FinishRestore command) {

@@ -16,6 +16,7 @@ public final class ReceiptApi {
     private final ReceiptEndpoints receipts;
     private final DailySpendEndpoint dailySpend;
     private final BackupEndpoints backups;
+    private final ArchiveEndpoint archive;
     private final SpendRollup rollup;
     private final Supplier<StoreClients> clientFactory;
 
@@ -27,17 +28,28 @@ public final class ReceiptApi {
         rollup = new SpendRollup(ledgerClient, ledgerReader, clock);
         receipts = new ReceiptEndpoints(ledgerClient, ledgerReader, rollup, scans, clock);
         dailySpend = new DailySpendEndpoint(ledgerClient, ledgerReader, scans);
-        backups = new BackupEndpoints(ledgerClient, scans, clock);
+        archive = new ArchiveEndpoint(ledgerClient, scans);
+        backups = new BackupEndpoints(ledgerClient, archive, scans, clock);
     }
 
-    /** Keeps the daily spend current while {@code isLeader} holds. */
-    public void startRollups(BooleanSupplier isLeader, PrometheusRegistry registry) {
+    /** Keeps the daily spend current and archives receipts, while {@code isLeader} holds. */
+    public void startLeaderTasks(BooleanSupplier isLeader, PrometheusRegistry registry) {
         GaugeWithCallback.builder()
                 .name("saltmarsh_wallet_rollup_failure_seconds")
                 .help("For how long the rollup of daily spend has failed; 0 except on the leader")
                 .callback(callback -> callback.call((double) rollup.getFailureSeconds()))
                 .register(registry);
         Thread.ofPlatform().daemon().name("spend-rollup").start(() -> rollup.runPeriodically(isLeader, clientFactory));
+        Thread.ofPlatform()
+                .daemon()
+                .name("receipt-archive")
+                .start(() -> archive.runPeriodically(isLeader, clientFactory.get()));
+    }
+
+    void runArchiveRound() {
+        try (StoreClients clients = clientFactory.get()) {
+            archive.runRound(clients);
+        }
     }
 
     public void addRoutes(Router router) {
@@ -58,6 +70,7 @@ public final class ReceiptApi {
                         "/v1/receipts:prune{?before,dry_run,allow_incomplete,progress}",
                         ADMIN,
                         receipts::pruneReceipts)
+                .addRoute("POST", "/v1/receipts:rescan-archive{?progress}", ADMIN, archive::handleRescan)
                 .addRoute("GET", "/v1/wallet:backup", ADMIN, backups::getBackup)
                 .addRoute(
                         "POST",

@@ -107,7 +107,10 @@ final class SpendRollup {
             delay = INTERVAL;
             long startNanos = System.nanoTime();
             try (StoreClients clients = clientFactory.get()) {
-                if (isLeader.getAsBoolean()) {
+                if (isLeader.getAsBoolean()
+                        && !ledgerClient
+                                .readLocalLedger(Ledger::getPendingRestore)
+                                .isPending()) {
                     runRollup(new ScanContext(clients, _ -> {}), false);
                 }
                 failingSinceMillis = 0;

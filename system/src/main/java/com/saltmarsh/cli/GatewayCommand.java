@@ -16,6 +16,7 @@ import com.saltmarsh.protocol.model.LeaseTerms.Durability;
 import com.saltmarsh.protocol.model.LeaseTerms.GrantMode;
 import com.saltmarsh.protocol.model.NodeInfo.Role;
 import com.saltmarsh.receipt.ReceiptNode;
+import com.saltmarsh.receipt.archive.ArchiveConfig;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -46,6 +47,9 @@ final class GatewayCommand implements Callable<Integer> {
 
     @Mixin
     private WitnessOptions witnessOptions;
+
+    @Mixin
+    private ArchiveOptions archiveOptions;
 
     @Option(
             names = "--deadline-ms",
@@ -89,11 +93,12 @@ final class GatewayCommand implements Callable<Integer> {
         Duration warmUpLimit = memberOptions.getWarmUpLimit(Duration.ofSeconds(3));
         Duration drainTimeout = memberOptions.getDrainTimeout();
         FileDescriptors.growTable();
+        ArchiveConfig archive = archiveOptions.createConfig();
         NodeProcess process = NodeProcess.start(nodeOptions);
         NodeContext context = NodeContext.create(process, "gateway", memberOptions.getWalletAddresses());
 
         ReceiptNode receipts =
-                ReceiptNode.open(nodeOptions.getDataDirectory(), process.getTls(), process.getRegistry());
+                ReceiptNode.open(nodeOptions.getDataDirectory(), archive, process.getTls(), process.getRegistry());
         var cell = new CellNode(context, config, receipts::startLog);
         var tokenService = new TokenService(process.getNodeTokens());
         context.transport()

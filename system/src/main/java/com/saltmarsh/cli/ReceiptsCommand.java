@@ -19,7 +19,8 @@ import picocli.CommandLine.Parameters;
             ReceiptsCommand.Export.class,
             ReceiptsCommand.Reconcile.class,
             ReceiptsCommand.Prune.class,
-            ReceiptsCommand.Status.class
+            ReceiptsCommand.Status.class,
+            ReceiptsCommand.RescanArchive.class
         },
         footer = {
             "",
@@ -103,9 +104,7 @@ final class ReceiptsCommand {
                     result.path("receipt_count").asLong());
             output.printf("Pruned:   %s%n", formatDollars(result.path("pruned_micros")));
             for (JsonNode extent : result.path("missing_extents")) {
-                output.printf(
-                        "No reachable node has positions %s to %s of lease %s.%n",
-                        extent.path("first_position"), extent.path("last_position"), extent.path("lease_id"));
+                output.printf("No reachable node has %s.%n", formatExtent(extent));
             }
             for (JsonNode writeOff : result.path("write_offs")) {
                 output.printf(
@@ -188,11 +187,42 @@ final class ReceiptsCommand {
             output.println(
                     isJson
                             ? status
-                            : "Log records with one reachable copy: %,d. With none: %,d."
-                                    .formatted(underReplicatedCount, unreachableCount));
+                            : "Log records with one reachable copy: %,d. With none: %,d. In the archive: %,d."
+                                    .formatted(
+                                            underReplicatedCount,
+                                            unreachableCount,
+                                            status.path("archived_records").asLong()));
+            status.path("archive_failures")
+                    .forEachEntry((name, failure) ->
+                            System.err.printf("Archiving fails on %s: %s%n", name, failure.asText()));
             if (underReplicatedCount + unreachableCount > 0) {
                 throw new IOException("not every receipt has two copies");
             }
         }
+    }
+
+    @Command(
+            name = "rescan-archive",
+            description =
+                    "Update the wallet's index of the archive, after objects were lost or put back. It changes no object.",
+            footer = {"", "Example:", "  saltmarsh receipts rescan-archive"})
+    static final class RescanArchive extends ReceiptScanCommand {
+        @Override
+        void runCommand(AdminClient client) throws IOException {
+            runScan(client, "POST", "/v1/receipts:rescan-archive", "");
+        }
+
+        @Override
+        void printText(JsonNode result) {
+            result.path("added_extents").forEach(extent -> output.printf("Found %s.%n", formatExtent(extent)));
+            result.path("removed_extents")
+                    .forEach(extent -> output.printf("The archive lacks %s.%n", formatExtent(extent)));
+            output.println("The index agrees with the archive.");
+        }
+    }
+
+    private static String formatExtent(JsonNode extent) {
+        return "positions %s to %s of lease %s"
+                .formatted(extent.path("first_position"), extent.path("last_position"), extent.path("lease_id"));
     }
 }

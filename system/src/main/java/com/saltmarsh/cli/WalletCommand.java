@@ -8,6 +8,7 @@ import com.saltmarsh.os.FileDescriptors;
 import com.saltmarsh.os.TemporaryDirectory;
 import com.saltmarsh.raft.RaftConfig;
 import com.saltmarsh.raft.RaftLibraries;
+import com.saltmarsh.receipt.archive.ArchiveConfig;
 import com.saltmarsh.transport.Address;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -47,6 +48,9 @@ final class WalletCommand implements Callable<Integer> {
     @Mixin
     private TimeoutOptions timeoutOptions;
 
+    @Mixin
+    private ArchiveOptions archiveOptions;
+
     @Option(
             names = "--raft-port",
             required = true,
@@ -81,6 +85,7 @@ final class WalletCommand implements Callable<Integer> {
         TemporaryDirectory.requireExecutable();
         RaftLibraries.startLoading();
         FileDescriptors.growTable();
+        ArchiveConfig archive = archiveOptions.createConfig();
         NodeProcess process = NodeProcess.start(nodeOptions);
         var raftConfig = new RaftConfig(
                 nodeOptions.getName(),
@@ -91,7 +96,7 @@ final class WalletCommand implements Callable<Integer> {
                 electionTimeoutMillis,
                 snapshotIntervalSeconds,
                 runtimeDirectory);
-        WalletNode node = WalletNode.start(process, raftConfig, timeoutOptions.toTimeouts());
+        WalletNode node = WalletNode.start(process, raftConfig, timeoutOptions.toTimeouts(), archive);
         process.drainOnSigterm(node::drain);
         process.awaitExit();
         return 0;

@@ -2,11 +2,13 @@ package com.saltmarsh.receipt;
 
 import com.saltmarsh.protocol.cell.ReceiptLog;
 import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.receipt.archive.ArchiveConfig;
 import com.saltmarsh.receipt.replication.ReplicationRepair;
 import com.saltmarsh.receipt.replication.StoreClients;
 import com.saltmarsh.receipt.replication.StoreMessage;
 import com.saltmarsh.receipt.replication.StoreServer;
 import com.saltmarsh.receipt.storage.ReceiptStore;
+import com.saltmarsh.receipt.storage.SegmentArchiver;
 import com.saltmarsh.receipt.storage.SegmentCompressor;
 import com.saltmarsh.receipt.storage.SegmentScrubber;
 import com.saltmarsh.security.ClusterTls;
@@ -24,6 +26,7 @@ import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The receipt subsystem of a gateway or wallet replica: its store, and an event loop for all receipt traffic. */
 public final class ReceiptNode implements AutoCloseable {
@@ -33,18 +36,25 @@ public final class ReceiptNode implements AutoCloseable {
     private static final long WALLET_RESERVED_BYTES = 4L << 30;
 
     private final ReceiptStore store;
+    private final @Nullable SegmentArchiver archiver;
     private final ReceiptMetrics metrics;
     private final EventLoop loop = EventLoops.createLoop("receipt-network");
     private final Transport transport;
     private final List<Runnable> closeActions = new CopyOnWriteArrayList<>();
 
-    private ReceiptNode(ReceiptStore store, ClusterTls tls, PrometheusRegistry registry) {
+    private ReceiptNode(
+            ReceiptStore store, @Nullable ArchiveConfig archive, ClusterTls tls, PrometheusRegistry registry) {
         this.store = store;
+        archiver = archive == null ? null : new SegmentArchiver(store, archive);
         transport = new Transport(loop, tls);
         metrics = new ReceiptMetrics(registry);
         metrics.addGauge("stored_bytes", "Size of this node's receipt logs and copies", store::getStoredBytes);
         metrics.addGauge(
                 "disk_free_bytes", "Usable space on the file system of the data directory", store::getFreeBytes);
+        metrics.addGauge(
+                "archive_failed",
+                "1 if this node's last archiving round had an error",
+                () -> archiver == null || archiver.getLastFailure().isEmpty() ? 0 : 1);
         var scrubber = SegmentScrubber.start(store);
         closeActions.add(scrubber::close);
         closeActions.add(SegmentCompressor.start(store)::close);
@@ -59,19 +69,27 @@ public final class ReceiptNode implements AutoCloseable {
     }
 
     public static ReceiptNode open(Path dataDirectory, ClusterTls tls, PrometheusRegistry registry) throws IOException {
-        return new ReceiptNode(ReceiptStore.open(dataDirectory.resolve("receipts")), tls, registry);
+        return open(dataDirectory, null, tls, registry);
+    }
+
+    public static ReceiptNode open(
+            Path dataDirectory, @Nullable ArchiveConfig archive, ClusterTls tls, PrometheusRegistry registry)
+            throws IOException {
+        return new ReceiptNode(ReceiptStore.open(dataDirectory.resolve("receipts")), archive, tls, registry);
     }
 
     /** Opens a wallet replica's store, whose copies leave room for the Raft log and its snapshots. */
-    public static ReceiptNode openOnWallet(Path dataDirectory, ClusterTls tls, PrometheusRegistry registry)
+    public static ReceiptNode openOnWallet(
+            Path dataDirectory, @Nullable ArchiveConfig archive, ClusterTls tls, PrometheusRegistry registry)
             throws IOException {
         long reservedBytes = Math.min(
                 WALLET_RESERVED_BYTES, Files.getFileStore(dataDirectory).getTotalSpace() / 2);
-        return new ReceiptNode(ReceiptStore.open(dataDirectory.resolve("receipts"), reservedBytes), tls, registry);
+        return new ReceiptNode(
+                ReceiptStore.open(dataDirectory.resolve("receipts"), reservedBytes), archive, tls, registry);
     }
 
     public ConnectionListener createListener() {
-        return new StoreServer(store, transport, loop);
+        return new StoreServer(store, archiver, transport, loop);
     }
 
     /** Starts a gateway's log. Only {@code eventLoop} may call the log, and {@code listener} is called through it. */

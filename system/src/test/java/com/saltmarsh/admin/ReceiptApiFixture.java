@@ -24,6 +24,7 @@ import com.saltmarsh.protocol.model.LeaseTerms;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
 import com.saltmarsh.receipt.TestNode;
+import com.saltmarsh.receipt.archive.ArchiveConfig;
 import com.saltmarsh.security.Scope;
 import com.saltmarsh.security.TokenFile;
 import com.saltmarsh.security.TokenStore;
@@ -38,6 +39,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.assertj.core.api.Assertions;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
@@ -58,20 +60,22 @@ abstract class ReceiptApiFixture {
     TestNode backup;
     TokenStore tokens;
     ApiCaller admin;
+    ReceiptApi receiptApi;
     long reportedSequence;
 
     @BeforeEach
     void startCell() throws Exception {
         wallet.history = new LedgerHistory(root.resolve("wallet"), Runnable::run, Assertions::fail);
-        gateway = new TestNode(root, "gateway", NodeInfo.Role.GATEWAY);
-        backup = new TestNode(root, "backup", NodeInfo.Role.GATEWAY);
+        gateway = new TestNode(root, "gateway", NodeInfo.Role.GATEWAY, createArchiveConfig());
+        backup = new TestNode(root, "backup", NodeInfo.Role.GATEWAY, createArchiveConfig());
         String token = new TokenFile(root.resolve("secrets"))
                 .addToken("finance", Scope.ADMIN)
                 .secret();
         tokens = new TokenStore(new TokenFile(root.resolve("secrets")).readTokens());
         var router = new Router();
         new AdminApi(wallet, wallet, Timeouts.DEFAULT).addRoutes(router);
-        new ReceiptApi(wallet, wallet, backup.node::createClients).addRoutes(router);
+        receiptApi = new ReceiptApi(wallet, wallet, backup.node::createClients);
+        receiptApi.addRoutes(router);
         int port = HttpServer.start(group, new HttpBinding(new Address("127.0.0.1", 0), null), router, tokens)
                 .getPort();
         admin = new ApiCaller("http://127.0.0.1:" + port, token);
@@ -88,6 +92,11 @@ abstract class ReceiptApiFixture {
         long position = gateway.appendBids(STREAM_ID, 0, 10);
         waitUntil(() -> gateway.backedUpPosition == position);
         reportRange(10, 10_000);
+    }
+
+    @Nullable
+    ArchiveConfig createArchiveConfig() {
+        return null;
     }
 
     @AfterEach
@@ -194,7 +203,7 @@ abstract class ReceiptApiFixture {
 
     void restartGateway() throws Exception {
         gateway.close();
-        gateway = new TestNode(root, "gateway", NodeInfo.Role.GATEWAY);
+        gateway = new TestNode(root, "gateway", NodeInfo.Role.GATEWAY, createArchiveConfig());
         assertThat(openLease()).isInstanceOf(CommandResult.Refused.class);
     }
 

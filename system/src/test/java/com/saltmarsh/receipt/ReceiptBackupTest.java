@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.saltmarsh.protocol.message.CellMessage.LogOrigin;
 import com.saltmarsh.protocol.message.CellMessage.LogReport;
+import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
 import com.saltmarsh.receipt.replication.StoreClient;
 import com.saltmarsh.receipt.replication.StoreMessage;
-import com.saltmarsh.receipt.storage.Extent;
 import com.saltmarsh.transport.Address;
 import com.saltmarsh.transport.ConnectionListener;
 import com.saltmarsh.transport.ServerSocket;

@@ -6,6 +6,7 @@ import com.saltmarsh.protocol.cell.ReceiptLog;
 import com.saltmarsh.protocol.message.CellMessage.LogReport;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.Receipt;
+import com.saltmarsh.receipt.archive.ArchiveConfig;
 import com.saltmarsh.security.ClusterTls;
 import com.saltmarsh.security.SecretsDirectory;
 import com.saltmarsh.transport.Address;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** A receipt node with a real port and directory. The test's thread plays the gateway's event loop. */
 public final class TestNode implements LogListener, AutoCloseable {
@@ -35,9 +37,13 @@ public final class TestNode implements LogListener, AutoCloseable {
     private final ServerSocket socket;
 
     public TestNode(Path root, String name, NodeInfo.Role role) throws Exception {
+        this(root, name, role, null);
+    }
+
+    public TestNode(Path root, String name, NodeInfo.Role role, @Nullable ArchiveConfig archive) throws Exception {
         SecretsDirectory.initialize(root.resolve("secrets"));
         ClusterTls tls = ClusterTls.load(root.resolve("secrets"));
-        node = ReceiptNode.open(root.resolve(name), tls, new PrometheusRegistry());
+        node = ReceiptNode.open(root.resolve(name), archive, tls, new PrometheusRegistry());
         transport = new Transport(loop, tls);
         socket = transport.listen(new Address("127.0.0.1", 0), Map.of(ReceiptNode.SERVICE, node::createListener));
         info = new NodeInfo(role, name, 1, name, "", "127.0.0.1:" + socket.getPort(), "");

@@ -29,6 +29,7 @@ import com.saltmarsh.raft.RaftConfig;
 import com.saltmarsh.raft.RaftTransport;
 import com.saltmarsh.raft.RaftWarmUp;
 import com.saltmarsh.receipt.ReceiptNode;
+import com.saltmarsh.receipt.archive.ArchiveConfig;
 import com.saltmarsh.security.PrivateFiles;
 import com.saltmarsh.security.TokenFile;
 import com.saltmarsh.transport.Address;
@@ -46,6 +47,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.apache.commons.io.file.PathUtils;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -76,7 +78,8 @@ public final class WalletNode {
     }
 
     /** Returns once the ports are open. The node is ready later, when it has caught up and filled its heap. */
-    public static WalletNode start(NodeProcess process, RaftConfig raftConfig, Timeouts timeouts)
+    public static WalletNode start(
+            NodeProcess process, RaftConfig raftConfig, Timeouts timeouts, @Nullable ArchiveConfig archive)
             throws IOException, InterruptedException {
         NodeOptions options = process.getOptions();
         var clock = new SystemClock();
@@ -84,7 +87,8 @@ public final class WalletNode {
         var raftTransport = new RaftTransport(process.getTls());
         var wallet = new ReplicatedWallet(
                 raftConfig, raftTransport, timeouts, clock, process.getRegistry(), tokens::setLedgerTokens);
-        var receipts = ReceiptNode.openOnWallet(options.getDataDirectory(), process.getTls(), process.getRegistry());
+        var receipts =
+                ReceiptNode.openOnWallet(options.getDataDirectory(), archive, process.getTls(), process.getRegistry());
         var node = new WalletNode(wallet, receipts);
 
         Address peerAddress = options.getPeerListenAddress();
@@ -113,7 +117,7 @@ public final class WalletNode {
         adminApi.startSamplingSpend();
         var receiptApi = new ReceiptApi(wallet, clock, receipts::createClients);
         receiptApi.addRoutes(router);
-        receiptApi.startRollups(
+        receiptApi.startLeaderTasks(
                 () -> wallet.findLeaderName().equals(Optional.of(options.getName())), process.getRegistry());
         new TokenApi(wallet, transport, tokens).addRoutes(router);
         new ReplicaApi(new ReplicaAdministrator(raftTransport, raftConfig.replicas())).addRoutes(router);

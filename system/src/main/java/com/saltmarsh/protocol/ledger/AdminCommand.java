@@ -4,6 +4,7 @@ import com.saltmarsh.campaign.Campaign;
 import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.CampaignDefinition;
 import com.saltmarsh.protocol.model.DailyRow;
+import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
@@ -112,6 +113,9 @@ public sealed interface AdminCommand extends Command {
             List<DailyRow> recentRows,
             List<DailySpend.DaySegment> segments)
             implements AdminCommand {}
+
+    /** Changes the ledger's index of the records that the receipt archive holds. */
+    record UpdateArchive(List<Extent> addedExtents, List<Extent> removedExtents) implements AdminCommand {}
 
     /** Stores receipts from the logs of written-off leases. It is idempotent, and changes no campaign's spend. */
     record RecordLateReceipts(List<RecoveredReceipt> receipts) implements AdminCommand {}

@@ -34,7 +34,8 @@ public final class CommandCodec {
             AdminCommand.RecordLateReceipts.class,
             AdminCommand.StoreDaySegment.class,
             AdminCommand.CommitRollup.class,
-            LeaderCommand.RecoverFromWitness.class));
+            LeaderCommand.RecoverFromWitness.class,
+            AdminCommand.UpdateArchive.class));
 
     private CommandCodec() {}
 }

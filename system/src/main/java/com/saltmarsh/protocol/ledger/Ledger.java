@@ -7,6 +7,7 @@ import com.saltmarsh.protocol.ledger.CommandResult.Opened;
 import com.saltmarsh.protocol.ledger.CommandResult.Reason;
 import com.saltmarsh.protocol.ledger.CommandResult.Refused;
 import com.saltmarsh.protocol.model.DailyTotals;
+import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.protocol.model.LeaseState;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.PagedList;
@@ -40,6 +41,7 @@ public final class Ledger {
     private final LateReceiptRules lateReceiptRules;
     private final DailySpendRules dailySpendRules;
     private final RestoreRules restoreRules;
+    private List<Extent> archivedExtents;
     private long appliedIndex;
 
     /** Creates a ledger that reports to nobody. */
@@ -62,6 +64,7 @@ public final class Ledger {
         pruneRules = new PruneRules(snapshot.prunedReceipts(), recoveredReceipts);
         lateReceiptRules = new LateReceiptRules(campaigns, leases, pruneRules, recoveredReceipts);
         dailySpendRules = new DailySpendRules(snapshot.dailySpend());
+        archivedExtents = snapshot.archivedExtents();
         restoreRules = new RestoreRules(snapshot.pendingRestore(), campaigns, leases, escrow);
         snapshot.nodes().forEach(node -> nodes.put(node.name(), node));
     }
@@ -120,6 +123,10 @@ public final class Ledger {
             case AdminCommand.StoreDaySegment _ -> dailySpendRules.allocateSegmentId();
             case AdminCommand.CommitRollup rollup -> dailySpendRules.commitRollup(rollup, getPrunedReceipts());
             case AdminCommand.RecordLateReceipts(var receipts) -> lateReceiptRules.recordReceipts(receipts);
+            case AdminCommand.UpdateArchive(var added, var removed) -> {
+                archivedExtents = Extent.subtractExtents(Extent.mergeExtents(archivedExtents, added), removed);
+                yield new Applied();
+            }
             case AdminCommand.FinishRestore finish -> restoreRules.finishRestore(finish);
             case AdminCommand.WriteOffLease(long leaseId, long expectedMicros) ->
                 applyToLease(
@@ -241,6 +248,19 @@ public final class Ledger {
         return dailySpendRules.getDailySpend(getPrunedReceipts());
     }
 
+    public List<Extent> getArchivedExtents() {
+        return archivedExtents;
+    }
+
+    /** Removes from {@code extents} the opening record of each lease that is not closed, which its recovery needs. */
+    public List<Extent> excludeOpeningRecords(List<Extent> extents) {
+        return Extent.subtractExtents(
+                extents,
+                leases.getLeases().stream()
+                        .map(lease -> new Extent(lease.id, 1, 1))
+                        .toList());
+    }
+
     public TokenTable getTokens() {
         return tokenRules.getTokens();
     }
@@ -310,6 +330,7 @@ public final class Ledger {
                 List.copyOf(nodes.values()),
                 getPrunedReceipts(),
                 dailySpendRules.captureSnapshot(),
+                archivedExtents,
                 getPendingRestore(),
                 getTokens());
     }

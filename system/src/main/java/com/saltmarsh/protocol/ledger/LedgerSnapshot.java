@@ -3,6 +3,7 @@ package com.saltmarsh.protocol.ledger;
 import com.saltmarsh.protocol.message.CellMessage;
 import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.Catalog;
+import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.protocol.model.Grant;
 import com.saltmarsh.protocol.model.LeaseState;
 import com.saltmarsh.protocol.model.LeaseTerms;
@@ -26,6 +27,7 @@ public record LedgerSnapshot(
         List<NodeInfo> nodes,
         PrunedReceipts prunedReceipts,
         @Since(2) DailySpend dailySpend,
+        @Since(2) List<Extent> archivedExtents,
         PendingRestore pendingRestore,
         @Since(2) TokenTable tokens) {
     /** The version of the stored forms of the ledger: its snapshots, commands and backups. */
@@ -96,6 +98,7 @@ public record LedgerSnapshot(
                 List.of(),
                 PrunedReceipts.createEmpty(),
                 DailySpend.EMPTY,
+                List.of(),
                 PendingRestore.NONE,
                 TokenTable.EMPTY);
     }

@@ -42,6 +42,7 @@ public record PendingRestore(long asOfMillis, long lastId, List<LedgerSnapshot.L
                         .toList(),
                 backup.prunedReceipts(),
                 backup.dailySpend(),
+                backup.archivedExtents(),
                 backup.pendingRestore().isPending()
                         ? backup.pendingRestore()
                         : new PendingRestore(asOfMillis, leases.lastId(), leases.leases()),

@@ -1,5 +1,6 @@
 package com.saltmarsh.protocol.ledger;
 
+import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.protocol.model.LongColumn;
 import java.util.List;
 import java.util.NavigableMap;
@@ -54,6 +55,12 @@ public record PrunedReceipts(
 
     public NavigableMap<Long, Long> mapSequencesByStream() {
         return StreamBound.mapSequences(streams);
+    }
+
+    public List<Extent> listExtents() {
+        return logs.stream()
+                .map(log -> new Extent(log.leaseId(), 1, log.position()))
+                .toList();
     }
 
     public NavigableMap<Long, Long> mapPositionsByLease() {

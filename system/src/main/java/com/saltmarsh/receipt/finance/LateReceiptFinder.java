@@ -2,10 +2,10 @@ package com.saltmarsh.receipt.finance;
 
 import com.saltmarsh.protocol.ledger.ClosedStream;
 import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;
 import com.saltmarsh.receipt.replication.Inventory.Part;
-import com.saltmarsh.receipt.storage.Extent;
 import com.saltmarsh.receipt.storage.ReceiptFilter;
 import com.saltmarsh.receipt.storage.SequenceRange;
 import java.io.IOException;

@@ -1,8 +1,8 @@
 package com.saltmarsh.receipt.finance;
 
+import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.receipt.replication.Inventory.Part;
-import com.saltmarsh.receipt.storage.Extent;
 import com.saltmarsh.receipt.storage.LogScanner;
 import com.saltmarsh.receipt.storage.LoggedReceipt;
 import com.saltmarsh.receipt.storage.ReceiptFilter;

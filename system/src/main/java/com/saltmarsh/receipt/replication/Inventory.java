@@ -3,11 +3,12 @@ package com.saltmarsh.receipt.replication;
 import com.saltmarsh.protocol.ledger.CellLease;
 import com.saltmarsh.protocol.ledger.ClosedStream;
 import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.protocol.model.NodeInfo;
-import com.saltmarsh.receipt.storage.Extent;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -16,10 +17,18 @@ import java.util.TreeMap;
 
 /** What each reachable receipt store held when it was asked. */
 public record Inventory(Map<NodeInfo, StoreMessage.Extents> extentsByStore) {
-    /** An extent, and the stores that hold all of it. No other store holds any of it. */
-    public record Part(Extent extent, List<NodeInfo> holders) {}
+    /** An extent, and the stores that can read all of it from their disk or the archive. No other can read any of it. */
+    public record Part(Extent extent, List<NodeInfo> holders, boolean isArchived) {}
 
-    private record StoredExtent(Extent extent, NodeInfo store) {}
+    private record StoredExtent(Extent extent, List<NodeInfo> stores, boolean isArchived) {}
+
+    /** Returns the stores that were started with an archive. */
+    public List<NodeInfo> listArchiveStores() {
+        return extentsByStore.entrySet().stream()
+                .filter(entry -> entry.getValue().hasArchive())
+                .map(Map.Entry::getKey)
+                .toList();
+    }
 
     /** Returns the highest position of each log, by lease id. */
     public NavigableMap<Long, Long> findLastPositions() {
@@ -40,10 +49,17 @@ public record Inventory(Map<NodeInfo, StoreMessage.Extents> extentsByStore) {
             for (Extent extent : extents.stored()) {
                 storedByLease
                         .computeIfAbsent(extent.leaseId(), _ -> new ArrayList<>())
-                        .add(new StoredExtent(extent, store));
+                        .add(new StoredExtent(extent, List.of(store), false));
             }
         });
         Map<Long, Long> lastPositions = findLastPositions();
+        List<NodeInfo> archiveStores = listArchiveStores();
+        for (Extent extent : ledger.getArchivedExtents()) {
+            storedByLease
+                    .computeIfAbsent(extent.leaseId(), _ -> new ArrayList<>())
+                    .add(new StoredExtent(extent, archiveStores, true));
+            lastPositions.merge(extent.leaseId(), extent.lastPosition(), Math::max);
+        }
         Set<Long> neededLeaseIds = new HashSet<>();
         for (CellLease lease : ledger.getLeaseTable().getLeases()) {
             lastPositions.merge(lease.getId(), lease.getProgress().logPosition(), Math::max);
@@ -75,10 +91,12 @@ public record Inventory(Map<NodeInfo, StoreMessage.Extents> extentsByStore) {
         long position = log.firstPosition();
         while (position <= log.lastPosition()) {
             long lastPosition = log.lastPosition();
-            List<NodeInfo> holders = new ArrayList<>();
+            Set<NodeInfo> holders = new LinkedHashSet<>();
+            boolean isArchived = false;
             for (StoredExtent stored : storedExtents) {
                 if (stored.extent().containsPosition(log.leaseId(), position)) {
-                    holders.add(stored.store());
+                    holders.addAll(stored.stores());
+                    isArchived |= stored.isArchived();
                     lastPosition = Math.min(lastPosition, stored.extent().lastPosition());
                 } else if (stored.extent().firstPosition() > position) {
                     lastPosition = Math.min(lastPosition, stored.extent().firstPosition() - 1);
@@ -86,7 +104,8 @@ public record Inventory(Map<NodeInfo, StoreMessage.Extents> extentsByStore) {
             }
             // An opening record alone holds no bid, so its loss is no gap.
             if (!holders.isEmpty() || lastPosition > 1) {
-                parts.add(new Part(new Extent(log.leaseId(), position, lastPosition), holders));
+                parts.add(
+                        new Part(new Extent(log.leaseId(), position, lastPosition), List.copyOf(holders), isArchived));
             }
             position = lastPosition + 1;
         }

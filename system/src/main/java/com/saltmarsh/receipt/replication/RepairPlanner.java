@@ -1,8 +1,8 @@
 package com.saltmarsh.receipt.replication;
 
+import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.receipt.replication.Inventory.Part;
-import com.saltmarsh.receipt.storage.Extent;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -25,6 +25,9 @@ final class RepairPlanner {
     /** Returns whether one disk holds all copies of {@code part}, or one host or zone does although there are others. */
     static boolean isUnderReplicated(Part part, Collection<NodeInfo> stores) {
         List<NodeInfo> holders = part.holders();
+        if (part.isArchived()) {
+            return false;
+        }
         return holders.size() == 1
                 || (holders.size() > 1
                         && findLowestRank(holders.getFirst(), holders) > findLowestRank(holders.getFirst(), stores));

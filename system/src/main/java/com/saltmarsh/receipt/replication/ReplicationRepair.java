@@ -1,10 +1,10 @@
 package com.saltmarsh.receipt.replication;
 
 import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.receipt.replication.Inventory.Part;
 import com.saltmarsh.receipt.replication.RepairPlanner.Transfer;
-import com.saltmarsh.receipt.storage.Extent;
 import com.saltmarsh.receipt.storage.Membership;
 import com.saltmarsh.transport.Transport;
 import java.time.Duration;
@@ -48,11 +48,8 @@ public final class ReplicationRepair implements AutoCloseable {
 
     /** Tells the reachable {@code stores} to delete what {@code ledger} records as pruned. */
     private void deletePrunedRecords(Ledger ledger, Collection<NodeInfo> stores) {
-        // Recovery needs the opening record of a lease that is not closed.
-        List<Extent> extents = ledger.getPrunedReceipts().logs().stream()
-                .map(log -> new Extent(
-                        log.leaseId(), ledger.getLeaseTable().findLease(log.leaseId()) == null ? 1 : 2, log.position()))
-                .toList();
+        List<Extent> extents =
+                ledger.excludeOpeningRecords(ledger.getPrunedReceipts().listExtents());
         if (!extents.isEmpty()) {
             clients.sendRequests(
                     stores, _ -> new StoreMessage.DeleteExtents(extents), StoreMessage.Done.class, REQUEST_TIMEOUT);

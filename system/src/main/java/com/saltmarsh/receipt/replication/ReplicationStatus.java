@@ -2,11 +2,17 @@ package com.saltmarsh.receipt.replication;
 
 import com.saltmarsh.protocol.ledger.CellLease;
 import com.saltmarsh.protocol.ledger.Ledger;
-import com.saltmarsh.receipt.storage.Extent;
+import com.saltmarsh.protocol.model.Extent;
 import java.time.Duration;
+import java.util.Map;
+import java.util.TreeMap;
 
-/** The number of receipt records that have too few copies on the reachable stores. */
-public record ReplicationStatus(long underReplicatedRecords, long unreachableRecords) {
+/** The number of receipt records that have too few copies on the reachable stores, and the archiving errors by node name. */
+public record ReplicationStatus(
+        long underReplicatedRecords,
+        long unreachableRecords,
+        long archivedRecords,
+        Map<String, String> archiveFailures) {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
 
     /** Asks the stores. Records that no backup has acknowledged yet are not counted: their bidders retain them. */
@@ -27,6 +33,17 @@ public record ReplicationStatus(long underReplicatedRecords, long unreachableRec
                 underReplicatedCount += extent.countRecords();
             }
         }
-        return new ReplicationStatus(underReplicatedCount, unreachableCount);
+        Map<String, String> archiveFailures = new TreeMap<>();
+        inventory
+                .extentsByStore()
+                .forEach((store, extents) -> archiveFailures.put(store.name(), extents.archiveFailure()));
+        archiveFailures.values().removeIf(String::isEmpty);
+        return new ReplicationStatus(
+                underReplicatedCount,
+                unreachableCount,
+                ledger.getArchivedExtents().stream()
+                        .mapToLong(Extent::countRecords)
+                        .sum(),
+                archiveFailures);
     }
 }

@@ -1,8 +1,9 @@
 package com.saltmarsh.receipt.replication;
 
-import com.saltmarsh.receipt.storage.Extent;
+import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.receipt.storage.LogScanner;
 import com.saltmarsh.receipt.storage.Membership;
+import com.saltmarsh.receipt.storage.SegmentArchiver;
 import com.saltmarsh.transport.Service;
 import com.saltmarsh.wire.Codec;
 import com.saltmarsh.wire.Codecs;
@@ -10,7 +11,7 @@ import java.util.List;
 
 /** The protocol of a receipt store. A connection carries one request at a time, and each request gets one reply. */
 public sealed interface StoreMessage {
-    Service SERVICE = new Service("receipt-store", 2);
+    Service SERVICE = new Service("receipt-store", 3);
 
     Codec<StoreMessage> CODEC = Codecs.deriveUnionCodec(List.of(
             Done.class,
@@ -25,7 +26,11 @@ public sealed interface StoreMessage {
             Logs.class,
             ScanLog.class,
             ScannedPage.class,
-            StoreMembership.class));
+            StoreMembership.class,
+            RunArchiveTask.class,
+            ArchiveResult.class,
+            ListArchive.class,
+            ArchiveListing.class));
 
     /** The request succeeded, and its effect is durable. */
     record Done() implements StoreMessage {}
@@ -36,8 +41,14 @@ public sealed interface StoreMessage {
     /** Asks for {@link Extents}. */
     record ListExtents() implements StoreMessage {}
 
-    /** Everything that a store holds, and how far the logs of its damaged files are known to have reached. */
-    record Extents(List<Extent> stored, List<Extent> damagedLogs) implements StoreMessage {}
+    /**
+     * Everything that a store holds.
+     *
+     * @param damagedLogs how far the logs of its damaged files are known to have reached
+     * @param archiveFailure empty unless its last archiving round failed
+     */
+    record Extents(List<Extent> stored, List<Extent> damagedLogs, boolean hasArchive, String archiveFailure)
+            implements StoreMessage {}
 
     /** Asks for {@link Blocks}, starting with the block that contains {@code position}. */
     record ReadBlocks(long leaseId, long position) implements StoreMessage {}
@@ -73,4 +84,16 @@ public sealed interface StoreMessage {
 
     /** Asks the store to keep {@code membership} for a restore. */
     record StoreMembership(Membership membership) implements StoreMessage {}
+
+    /** Asks a store that has an archive for an {@link ArchiveResult}. */
+    record RunArchiveTask(SegmentArchiver.Task task) implements StoreMessage {}
+
+    /** What a store did in one archiving round. */
+    record ArchiveResult(SegmentArchiver.Result result) implements StoreMessage {}
+
+    /** Asks a store that has an archive for the {@link ArchiveListing} after an earlier one's last name. */
+    record ListArchive(long leaseId, String afterName) implements StoreMessage {}
+
+    /** A page of the archive's objects. */
+    record ArchiveListing(SegmentArchiver.Listing listing) implements StoreMessage {}
 }

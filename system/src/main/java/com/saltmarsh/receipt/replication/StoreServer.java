@@ -1,10 +1,14 @@
 package com.saltmarsh.receipt.replication;
 
+import com.saltmarsh.os.BackgroundPriority;
+import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.receipt.storage.Block;
-import com.saltmarsh.receipt.storage.Extent;
+import com.saltmarsh.receipt.storage.Failures;
 import com.saltmarsh.receipt.storage.LogRecovery;
 import com.saltmarsh.receipt.storage.LogScanner;
 import com.saltmarsh.receipt.storage.ReceiptStore;
+import com.saltmarsh.receipt.storage.ScanSource;
+import com.saltmarsh.receipt.storage.SegmentArchiver;
 import com.saltmarsh.transport.Connection;
 import com.saltmarsh.transport.ConnectionListener;
 import com.saltmarsh.transport.Transport;
@@ -19,6 +23,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,13 +37,19 @@ public final class StoreServer implements ConnectionListener {
     private static final long COPY_BYTES_PER_SECOND = 32 << 20;
 
     private final ReceiptStore store;
+    private final @Nullable SegmentArchiver archiver;
+    private final ScanSource scanSource;
     private final Transport transport;
     private final EventLoop loop;
     private final AtomicBoolean isBusy = new AtomicBoolean();
     private final ExecutorService worker = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().daemon().name("receipt-store").factory());
 
-    public StoreServer(ReceiptStore store, Transport transport, EventLoop loop) {
+    private boolean isLowPriority;
+
+    public StoreServer(ReceiptStore store, @Nullable SegmentArchiver archiver, Transport transport, EventLoop loop) {
+        this.archiver = archiver;
+        scanSource = new ScanSource(store, archiver);
         this.store = store;
         this.transport = transport;
         this.loop = loop;
@@ -61,7 +72,7 @@ public final class StoreServer implements ConnectionListener {
                 reply = handleRequest(request);
             } catch (IOException exception) {
                 LOG.warn("A receipt store request of peer={} failed: {}", connection, exception.toString());
-                reply = new StoreMessage.Failure(exception.toString());
+                reply = new StoreMessage.Failure(Failures.describeFailure(exception));
             }
             isBusy.set(false);
             connection.send(StoreMessage.CODEC.encode(reply));
@@ -70,9 +81,22 @@ public final class StoreServer implements ConnectionListener {
 
     private StoreMessage handleRequest(StoreMessage request) throws IOException {
         return switch (request) {
-            case StoreMessage.ListExtents _ -> new StoreMessage.Extents(store.listExtents(), store.listDamagedLogs());
-            case StoreMessage.ScanLog(LogScanner.Query query) ->
-                new StoreMessage.ScannedPage(LogScanner.scanPage(store, query, PAGE_TIME_LIMIT));
+            case StoreMessage.ListExtents _ ->
+                new StoreMessage.Extents(
+                        store.listExtents(),
+                        store.listDamagedLogs(),
+                        archiver != null,
+                        archiver == null ? "" : archiver.getLastFailure());
+            case StoreMessage.RunArchiveTask(var task) -> {
+                lowerWorkerPriority();
+                yield new StoreMessage.ArchiveResult(requireArchiver().runTask(task));
+            }
+            case StoreMessage.ListArchive(long leaseId, String afterName) ->
+                new StoreMessage.ArchiveListing(requireArchiver().listExtents(leaseId, afterName));
+            case StoreMessage.ScanLog(LogScanner.Query query) -> {
+                lowerWorkerPriority();
+                yield new StoreMessage.ScannedPage(LogScanner.scanPage(scanSource, query, PAGE_TIME_LIMIT));
+            }
             case StoreMessage.ReadBlocks(long leaseId, long position) ->
                 new StoreMessage.Blocks(leaseId, Block.concatenateBlocks(store.readBlocks(leaseId, position)));
             case StoreMessage.Blocks(long leaseId, byte[] bytes) -> {
@@ -108,6 +132,21 @@ public final class StoreServer implements ConnectionListener {
         };
     }
 
+    /** A connection that scans or archives never carries a log's backup, which must not wait. */
+    private void lowerWorkerPriority() {
+        if (!isLowPriority) {
+            isLowPriority = true;
+            BackgroundPriority.lowerCurrentThread();
+        }
+    }
+
+    private SegmentArchiver requireArchiver() throws IOException {
+        if (archiver == null) {
+            throw new IOException("this node was started without --archive");
+        }
+        return archiver;
+    }
+
     private void copyExtents(StoreMessage.CopyExtents request) throws IOException {
         long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(request.durationMillis());
         try (var source = new StoreClient(transport, request.sourceAddress())) {
@@ -131,6 +170,13 @@ public final class StoreServer implements ConnectionListener {
 
     @Override
     public void onClose(Connection connection) {
+        worker.execute(() -> {
+            try {
+                scanSource.close();
+            } catch (IOException exception) {
+                LOG.warn("Cannot delete a downloaded segment, which the next start deletes: {}", exception.toString());
+            }
+        });
         worker.shutdown();
     }
 }

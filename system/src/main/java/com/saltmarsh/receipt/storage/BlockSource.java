@@ -1,5 +1,6 @@
 package com.saltmarsh.receipt.storage;
 
+import com.saltmarsh.protocol.model.Extent;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;

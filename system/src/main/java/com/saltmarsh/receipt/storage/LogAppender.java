@@ -119,7 +119,7 @@ public final class LogAppender implements AutoCloseable {
         }
     }
 
-    private static void sealSegment(Segment segment) {
+    static void sealSegment(Segment segment) {
         try {
             segment.sealFile();
         } catch (IOException exception) {

@@ -1,6 +1,7 @@
 package com.saltmarsh.receipt.storage;
 
 import com.saltmarsh.protocol.model.DailyTotals;
+import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
 import com.saltmarsh.receipt.storage.LoggedReceipt.Delivery;
@@ -74,7 +75,7 @@ public final class LogScanner implements LogRecord.Visitor {
     }
 
     /** Advances by at least one block, and stops once the page is full or {@code timeLimit} has elapsed. */
-    public static Page scanPage(ReceiptStore store, Query query, Duration timeLimit) throws IOException {
+    public static Page scanPage(LogSource store, Query query, Duration timeLimit) throws IOException {
         var scanner = new LogScanner(query);
         long deadlineNanos = System.nanoTime() + timeLimit.toNanos();
         Extent extent = query.extent();
@@ -88,7 +89,7 @@ public final class LogScanner implements LogRecord.Visitor {
     }
 
     /** Returns the position after the chunk. */
-    private long scanChunk(ReceiptStore store, Extent extent, long position) throws IOException {
+    private long scanChunk(LogSource store, Extent extent, long position) throws IOException {
         long skippedPosition = store.skipSegmentOutside(filter.timeRange(), extent.leaseId(), position);
         if (skippedPosition > position
                 && streams.values().stream().allMatch(stream -> stream.undecidedBySequence.isEmpty())) {

@@ -1,5 +1,6 @@
 package com.saltmarsh.receipt.storage;
 
+import com.saltmarsh.protocol.model.Extent;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -26,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * The receipt segments on one node's disk, in one directory per lease: the logs that the node wrote, and its copies of
  * parts of other logs. Any thread may call any method.
  */
-public final class ReceiptStore implements BlockSource {
+public final class ReceiptStore implements LogSource {
     /** The free space that a gateway keeps for its own log. */
     public static final long GATEWAY_RESERVED_BYTES = 256 << 20;
 
@@ -123,8 +124,8 @@ public final class ReceiptStore implements BlockSource {
         return extents;
     }
 
-    /** Returns {@code position}, advanced past its segment if that has no receipt in {@code timeRange}. */
-    long skipSegmentOutside(TimeRange timeRange, long leaseId, long position) {
+    @Override
+    public long skipSegmentOutside(TimeRange timeRange, long leaseId, long position) {
         Segment segment = findSegment(leaseId, position);
         return segment == null || segment.getTimeRange().overlapsRange(timeRange)
                 ? position
@@ -259,6 +260,20 @@ public final class ReceiptStore implements BlockSource {
         }
     }
 
+    /** Seals the copies that have not grown since {@code beforeMillis}, so that they can be compressed and archived. */
+    void sealIdleCopies(long beforeMillis) {
+        for (LogSegments log : logs.values()) {
+            synchronized (log) {
+                for (Segment segment : List.copyOf(log.openCopies)) {
+                    if (segment.getFile().toFile().lastModified() < beforeMillis) {
+                        log.openCopies.remove(segment);
+                        LogAppender.sealSegment(segment);
+                    }
+                }
+            }
+        }
+    }
+
     /** Returns every lease of which this store has ever held records: pruning leaves a lease's directory. */
     public List<Long> listLeaseIds() throws IOException {
         return FileAccess.listFiles(directory).stream()
@@ -388,7 +403,8 @@ public final class ReceiptStore implements BlockSource {
         return logs.computeIfAbsent(leaseId, _ -> new LogSegments());
     }
 
-    private @Nullable Segment findSegment(long leaseId, long position) {
+    @Nullable
+    Segment findSegment(long leaseId, long position) {
         Map.Entry<Long, Segment> entry = getSegments(leaseId).floorEntry(position);
         return entry != null && entry.getValue().getLastPosition() >= position ? entry.getValue() : null;
     }

@@ -1,5 +1,6 @@
 package com.saltmarsh.receipt.storage;
 
+import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.protocol.model.Receipt;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -10,13 +11,11 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,9 +27,7 @@ final class Segment {
     static final String OPEN_SUFFIX = ".open";
     static final int MAX_BYTES = 32 << 20;
 
-    private static final Pattern SEALED_NAME =
-            Pattern.compile("(\\d{16})-(\\d{16})_(-?\\d{1,18})_(-?\\d{1,18})\\.segment");
-    private static final int CHUNK_BYTES = 256 << 10;
+    static final int CHUNK_BYTES = 256 << 10;
     private static final int MAX_BOUNDARY_COUNT = 32;
 
     /** The end of a block: its last position, and the file offset after it. */
@@ -57,12 +54,10 @@ final class Segment {
 
     /** Returns the sealed segment that {@code file} holds, or null if it holds none. An open file is recovered. */
     static @Nullable Segment load(Path file, long leaseId) throws IOException {
-        Matcher name = SEALED_NAME.matcher(file.getFileName().toString());
-        if (name.matches()) {
-            var segment = new Segment(file, leaseId, Long.parseLong(name.group(1)));
-            segment.end = new Boundary(Long.parseLong(name.group(2)), Files.size(file));
-            segment.timeRange = new TimeRange(Long.parseLong(name.group(3)), Long.parseLong(name.group(4)));
-            return segment;
+        Optional<SegmentName> name =
+                SegmentName.parseFileName(file.getFileName().toString());
+        if (name.isPresent()) {
+            return openSealed(file, leaseId, name.get());
         }
         if (!file.toString().endsWith(OPEN_SUFFIX)) {
             return null;
@@ -79,6 +74,18 @@ final class Segment {
         contents.blocks().forEach(segment::publishBlock);
         segment.sealFile();
         return segment;
+    }
+
+    /** Returns the segment with {@code name} that {@code file} holds, whatever the file is called. */
+    static Segment openSealed(Path file, long leaseId, SegmentName name) throws IOException {
+        var segment = new Segment(file, leaseId, name.firstPosition());
+        segment.end = new Boundary(name.lastPosition(), Files.size(file));
+        segment.timeRange = name.timeRange();
+        return segment;
+    }
+
+    SegmentName getName() {
+        return new SegmentName(firstPosition, getLastPosition(), timeRange);
     }
 
     long getLastPosition() {
@@ -154,14 +161,7 @@ final class Segment {
         if (!isOpen()) {
             return;
         }
-        String name = String.format(
-                Locale.ROOT,
-                "%016d-%016d_%d_%d.segment",
-                firstPosition,
-                getLastPosition(),
-                timeRange.fromMillis(),
-                timeRange.toMillis());
-        Path sealedFile = file.resolveSibling(name);
+        Path sealedFile = file.resolveSibling(getName().formatFileName());
         try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
             channel.force(false);
             Files.move(file, sealedFile, StandardCopyOption.ATOMIC_MOVE);
@@ -170,13 +170,6 @@ final class Segment {
             FileAccess.syncDirectory(sealedFile.resolveSibling("."));
             channel.truncate(getByteCount());
         }
-    }
-
-    /** Returns this sealed segment as {@code otherFile} stores it. */
-    Segment createView(Path otherFile) throws IOException {
-        var view = new Segment(otherFile, leaseId, firstPosition);
-        view.end = new Boundary(getLastPosition(), Files.size(otherFile));
-        return view;
     }
 
     /** Moves the synced file of {@code view} over this one, unless this segment was removed. */

@@ -18,6 +18,7 @@ public final class SegmentCompressor implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SegmentCompressor.class);
     private static final Duration PASS_INTERVAL = Duration.ofSeconds(5);
     private static final Duration FAILURE_DELAY = Duration.ofMinutes(1);
+    private static final Duration IDLE_COPY_AGE = Duration.ofHours(1);
     /** After each chunk of 256 KiB, so that compression reads at most 32 MiB/s from the bid path's disk. */
     private static final Duration CHUNK_PAUSE = Duration.ofMillis(8);
 
@@ -48,6 +49,7 @@ public final class SegmentCompressor implements AutoCloseable {
 
     /** Returns whether every sealed segment is compressed. */
     boolean compressSegments() {
+        store.sealIdleCopies(System.currentTimeMillis() - IDLE_COPY_AGE.toMillis());
         boolean isComplete = true;
         for (Segment segment : store.listSegments()) {
             try {
@@ -91,7 +93,7 @@ public final class SegmentCompressor implements AutoCloseable {
                 }
                 channel.force(true);
             }
-            Segment compressed = segment.createView(file);
+            Segment compressed = Segment.openSealed(file, segment.leaseId, segment.getName());
             store.requireSameBlocks((_, position) -> compressed.readBlocks(position), segment.getExtent());
             segment.replaceFile(compressed);
         } finally {

@@ -4,10 +4,10 @@ import static com.saltmarsh.receipt.TestNode.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.receipt.TestNode;
 import com.saltmarsh.receipt.replication.Inventory.Part;
-import com.saltmarsh.receipt.storage.Extent;
 import com.saltmarsh.receipt.storage.ReceiptFilter;
 import java.nio.file.Path;
 import java.util.List;
@@ -31,7 +31,7 @@ class LogReaderTest {
                 gateway.appendBids(2, sequence, sequence + 10_000);
             }
             waitUntil(() -> gateway.backedUpPosition == gateway.syncedPosition);
-            var part = new Part(new Extent(1, 1, gateway.syncedPosition), List.of(gateway.info, backup.info));
+            var part = new Part(new Extent(1, 1, gateway.syncedPosition), List.of(gateway.info, backup.info), false);
             Supplier<List<LogCursor>> cursors =
                     () -> List.of(new LogCursor(List.of(part), 1, ReceiptFilter.ALL, List.of()));
             LongStream.Builder sequences = LongStream.builder();

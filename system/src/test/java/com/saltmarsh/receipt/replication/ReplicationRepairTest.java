@@ -7,10 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.LedgerSnapshot;
+import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.receipt.TestNode;
 import com.saltmarsh.receipt.replication.Inventory.Part;
-import com.saltmarsh.receipt.storage.Extent;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -66,7 +66,7 @@ class ReplicationRepairTest {
     @Test
     void countsTwoCopiesOnOneHostAsOneUnlessThereIsNoOtherHost() {
         List<NodeInfo> holders = List.of(createNode(GATEWAY, "a", "host-0"), createNode(GATEWAY, "b", "host-0"));
-        var part = new Part(LOG, holders);
+        var part = new Part(LOG, holders, false);
         assertThat(RepairPlanner.isUnderReplicated(part, holders)).isFalse();
         assertThat(RepairPlanner.isUnderReplicated(
                         part, List.of(holders.getFirst(), createNode(WALLET, "c", "host-1"))))
@@ -79,7 +79,7 @@ class ReplicationRepairTest {
         NodeInfo wallet = createNode(WALLET, "wallet", "host-1");
         NodeInfo gateway = createNode(GATEWAY, "gateway", "host-2");
         List<NodeInfo> stores = List.of(source, createNode(GATEWAY, "local", "host-0"), wallet, gateway);
-        List<Part> parts = List.of(new Part(LOG, List.of(source)));
+        List<Part> parts = List.of(new Part(LOG, List.of(source), false));
         assertThat(RepairPlanner.planTransfers(parts, stores, Set.of())).containsOnlyKeys(gateway);
         assertThat(RepairPlanner.planTransfers(parts, stores, Set.of(gateway.peerAddress())))
                 .containsOnlyKeys(wallet);
@@ -90,7 +90,7 @@ class ReplicationRepairTest {
         List<NodeInfo> stores = Stream.of("a1", "a2", "a3", "b1")
                 .map(name -> new NodeInfo(GATEWAY, name, 1, name, name.substring(0, 1), name + ":1", ""))
                 .toList();
-        var part = new Part(LOG, stores.subList(0, 2));
+        var part = new Part(LOG, stores.subList(0, 2), false);
         assertThat(RepairPlanner.isUnderReplicated(part, stores)).isTrue();
         assertThat(RepairPlanner.planTransfers(List.of(part), stores, Set.of())).containsOnlyKeys(stores.getLast());
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.saltmarsh.protocol.message.CellMessage.LogOrigin;
 import com.saltmarsh.protocol.message.CellMessage.LogReport;
+import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;

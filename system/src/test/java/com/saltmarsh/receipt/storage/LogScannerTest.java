@@ -2,6 +2,7 @@ package com.saltmarsh.receipt.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.receipt.storage.LoggedReceipt.Delivery;
 import com.saltmarsh.wire.WireWriter;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.saltmarsh.protocol.message.CellMessage.LogOrigin;
+import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.wire.WireWriter;
 import java.io.IOException;
 import java.nio.channels.FileChannel;

@@ -1,0 +1,155 @@
+package com.saltmarsh.receipt.archive;
+
+import com.github.davidmoten.aws.lw.client.Client;
+import com.github.davidmoten.aws.lw.client.Credentials;
+import com.github.davidmoten.aws.lw.client.HttpMethod;
+import com.github.davidmoten.aws.lw.client.Request;
+import com.github.davidmoten.aws.lw.client.ResponseInputStream;
+import com.github.davidmoten.aws.lw.client.xml.XmlElement;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.Reader;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Properties;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** Keeps objects in an S3 bucket. It contacts only the given endpoint, and takes credentials only from the given file. */
+public final class S3ObjectStore implements ObjectStore {
+    private static final Pattern URL = Pattern.compile("(https?://[^/?#@\\s]+/[\\w.-]+)((?:/[\\w.=-]+)*)/?");
+    private static final Pattern ERROR_FIELD = Pattern.compile("<(?:Code|Message)>([^<]*)<");
+    private static final int MAX_ERROR_BYTES = 4096;
+    private static final int TIMEOUT_SECONDS = 5;
+
+    private final String bucketUrl;
+    /** Empty, or ends with a slash. */
+    private final String keyPrefix;
+
+    private final String region;
+    private final Path credentialsFile;
+
+    /** Checks the arguments without contacting the server. {@code url} has the form {@code https://HOST/BUCKET/PREFIX}. */
+    public S3ObjectStore(String url, String region, Path credentialsFile) throws IOException {
+        Matcher parts = URL.matcher(url);
+        if (!parts.matches()) {
+            throw new IllegalArgumentException(
+                    "the archive URL must have the form https://HOST[:PORT]/BUCKET[/PREFIX], such as https://s3.us-east-1.amazonaws.com/receipts/production, with only letters, digits and ._=- in the prefix");
+        }
+        bucketUrl = parts.group(1);
+        keyPrefix = (parts.group(2) + "/").substring(1);
+        this.region = region;
+        this.credentialsFile = credentialsFile;
+        readCredentials();
+    }
+
+    @Override
+    public void putObject(String directory, String name, byte[] content) throws IOException {
+        sendRequest(createClient()
+                        .path(formatKey(directory, name))
+                        .method(HttpMethod.PUT)
+                        .header("Content-Type", "application/octet-stream")
+                        .requestBody(content))
+                .close();
+    }
+
+    @Override
+    public InputStream openObject(String directory, String name) throws IOException {
+        return sendRequest(createClient().path(formatKey(directory, name)));
+    }
+
+    @Override
+    public List<String> listNames(String directory, String afterName) throws IOException {
+        String prefix = formatKey(directory, "");
+        Request request = createClient()
+                .url(bucketUrl)
+                .query("list-type", "2")
+                .query("max-keys", Integer.toString(PAGE_SIZE))
+                .query("prefix", prefix)
+                .query("start-after", prefix + afterName);
+        try (InputStream body = sendRequest(request)) {
+            XmlElement result = XmlElement.parse(new String(body.readAllBytes(), StandardCharsets.UTF_8));
+            List<String> names = result.childrenWithName("Contents").stream()
+                    .map(entry -> entry.content("Key").substring(prefix.length()))
+                    .toList();
+            if (names.isEmpty() && !result.content("IsTruncated").equals("false")) {
+                throw new IOException(
+                        "bucket=%s returned an empty page before the end of prefix=%s".formatted(bucketUrl, prefix));
+            }
+            return names;
+        } catch (RuntimeException exception) {
+            throw new IOException(
+                    "bucket=%s did not return an S3 object list: %s".formatted(bucketUrl, exception), exception);
+        }
+    }
+
+    @Override
+    public void deleteObject(String directory, String name) throws IOException {
+        sendRequest(createClient().path(formatKey(directory, name)).method(HttpMethod.DELETE))
+                .close();
+    }
+
+    private String formatKey(String directory, String name) {
+        return keyPrefix + directory + "/" + name;
+    }
+
+    /** Reads the credentials each time, so that they can be rotated. The callers repeat failed work later or elsewhere. */
+    private Client createClient() throws IOException {
+        return Client.s3()
+                .region(region)
+                .credentials(readCredentials())
+                .baseUrlFactory((_, _) -> bucketUrl)
+                .connectTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .readTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .retryCondition(_ -> false)
+                .retryException(_ -> false)
+                .build();
+    }
+
+    private Credentials readCredentials() throws IOException {
+        var properties = new Properties();
+        try (Reader reader = Files.newBufferedReader(credentialsFile)) {
+            properties.load(reader);
+        } catch (IOException | IllegalArgumentException exception) {
+            throw new IOException(
+                    "cannot read credentials file=%s: %s".formatted(credentialsFile, exception), exception);
+        }
+        String accessKey = properties.getProperty("aws_access_key_id", "").strip();
+        String secretKey = properties.getProperty("aws_secret_access_key", "").strip();
+        String sessionToken = properties.getProperty("aws_session_token", "").strip();
+        if (accessKey.isEmpty() || secretKey.isEmpty()) {
+            throw new IOException(
+                    "credentials file=%s must have the lines aws_access_key_id=... and aws_secret_access_key=..."
+                            .formatted(credentialsFile));
+        }
+        return sessionToken.isEmpty()
+                ? Credentials.of(accessKey, secretKey)
+                : Credentials.of(accessKey, secretKey, sessionToken);
+    }
+
+    /** Returns the body of a successful response. */
+    private InputStream sendRequest(Request request) throws IOException {
+        ResponseInputStream response;
+        try {
+            response = request.responseInputStream();
+        } catch (RuntimeException exception) {
+            throw new IOException("cannot reach bucket=%s: %s".formatted(bucketUrl, exception.getMessage()), exception);
+        }
+        if (response.statusCode() / 100 == 2) {
+            return response;
+        }
+        try (response) {
+            String detail = ERROR_FIELD
+                    .matcher(new String(response.readNBytes(MAX_ERROR_BYTES), StandardCharsets.UTF_8))
+                    .results()
+                    .map(field -> field.group(1))
+                    .collect(Collectors.joining(": "));
+            throw new IOException(
+                    "bucket=%s answered status=%d %s".formatted(bucketUrl, response.statusCode(), detail));
+        }
+    }
+}

@@ -1,0 +1,146 @@
+package com.saltmarsh.receipt.replication;
+
+import com.saltmarsh.protocol.ledger.AdminCommand;
+import com.saltmarsh.protocol.ledger.CellLease;
+import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.model.Extent;
+import com.saltmarsh.protocol.model.NodeInfo;
+import com.saltmarsh.receipt.replication.Inventory.Part;
+import com.saltmarsh.receipt.storage.SegmentArchiver;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * On the wallet leader, has one node upload each old record, and keeps the ledger's index of the archive. The segment
+ * with a log's last record stays on the nodes, because recovery and restores need it as proof of the log's end.
+ */
+public final class ArchiveCoordinator {
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration TASK_DURATION = Duration.ofSeconds(20);
+    private static final Duration TASK_TIMEOUT = Duration.ofMinutes(1);
+
+    /** Nodes delete one round late, so that a scan of a slightly older ledger still finds their segments. */
+    private List<Extent> previousArchivedExtents = List.of();
+
+    /** Returns the change to commit, if any. {@code ledger} must be a private copy. */
+    public Optional<AdminCommand.UpdateArchive> runRound(Ledger ledger, StoreClients clients) {
+        Inventory inventory = clients.fetchInventory(ledger.getNodes(), REQUEST_TIMEOUT);
+        List<NodeInfo> stores = sortByHealth(inventory);
+        if (stores.isEmpty() || ledger.getPendingRestore().isPending()) {
+            return Optional.empty();
+        }
+        Map<NodeInfo, List<SegmentArchiver.Upload>> uploads = planUploads(ledger, inventory, stores);
+        List<Extent> evictions = ledger.excludeOpeningRecords(previousArchivedExtents);
+        previousArchivedExtents = ledger.getArchivedExtents();
+        List<Extent> deletions = listPrunedExtents(ledger);
+        Map<NodeInfo, StoreMessage.ArchiveResult> replies = clients.sendRequests(
+                stores,
+                store -> new StoreMessage.RunArchiveTask(new SegmentArchiver.Task(
+                        uploads.getOrDefault(store, List.of()),
+                        evictions,
+                        store.equals(stores.getFirst()) ? deletions : List.of(),
+                        TASK_DURATION.toMillis())),
+                StoreMessage.ArchiveResult.class,
+                TASK_TIMEOUT);
+        List<Extent> added = replies.values().stream()
+                .flatMap(reply -> reply.result().archivedExtents().stream())
+                .toList();
+        List<Extent> removed = replies.values().stream()
+                .flatMap(reply -> reply.result().deletedExtents().stream())
+                .toList();
+        return added.isEmpty() && removed.isEmpty()
+                ? Optional.empty()
+                : Optional.of(new AdminCommand.UpdateArchive(added, removed));
+    }
+
+    /** The order is stable, because two nodes' segments have different boundaries and would be archived with overlaps. */
+    private static List<NodeInfo> sortByHealth(Inventory inventory) {
+        return inventory.listArchiveStores().stream()
+                .sorted(Comparator.comparing((NodeInfo store) -> !Objects.requireNonNull(
+                                        inventory.extentsByStore().get(store))
+                                .archiveFailure()
+                                .isEmpty())
+                        .thenComparing(store -> store.role() == NodeInfo.Role.WALLET))
+                .toList();
+    }
+
+    private static Map<NodeInfo, List<SegmentArchiver.Upload>> planUploads(
+            Ledger ledger, Inventory inventory, List<NodeInfo> stores) {
+        Map<Long, Long> lastPositions = inventory.findLastPositions();
+        Map<NodeInfo, List<SegmentArchiver.Upload>> uploads = new HashMap<>();
+        for (Part part : inventory.listParts(ledger)) {
+            long leaseId = part.extent().leaseId();
+            long maxPosition = lastPositions.getOrDefault(leaseId, 0L) - 1;
+            CellLease lease = ledger.getLeaseTable().findLease(leaseId);
+            if (lease != null) {
+                // Recovery and the backup read the later records from the gateway's disk.
+                maxPosition = Math.min(
+                        maxPosition,
+                        Math.min(
+                                lease.getProgress().replayPosition(),
+                                lease.getProgress().backupPosition()));
+            }
+            Optional<NodeInfo> uploader =
+                    stores.stream().filter(part.holders()::contains).findFirst();
+            if (!part.isArchived()
+                    && uploader.isPresent()
+                    && leaseId <= ledger.getLeaseTable().getLastId()) {
+                uploads.computeIfAbsent(uploader.get(), _ -> new ArrayList<>())
+                        .add(new SegmentArchiver.Upload(part.extent(), maxPosition));
+            }
+        }
+        return uploads;
+    }
+
+    /** Returns the pruned start of each log that the archive's index still overlaps. */
+    private static List<Extent> listPrunedExtents(Ledger ledger) {
+        Map<Long, Long> prunedPositions = ledger.getPrunedReceipts().mapPositionsByLease();
+        return ledger.getArchivedExtents().stream()
+                .filter(extent -> extent.firstPosition() <= prunedPositions.getOrDefault(extent.leaseId(), 0L))
+                .map(extent -> new Extent(extent.leaseId(), 1, prunedPositions.getOrDefault(extent.leaseId(), 0L)))
+                .distinct()
+                .toList();
+    }
+
+    /** Lists the archive, and returns the change that makes the index agree with it, or nothing if no node has one. */
+    public static Optional<AdminCommand.UpdateArchive> rescanArchive(Ledger ledger, StoreClients clients)
+            throws IOException {
+        Inventory inventory = clients.fetchInventory(ledger.getNodes(), REQUEST_TIMEOUT);
+        List<NodeInfo> stores = sortByHealth(inventory);
+        if (stores.isEmpty()) {
+            return Optional.empty();
+        }
+        Set<Long> leaseIds = new TreeSet<>(inventory.findLastPositions().keySet());
+        ledger.getArchivedExtents().forEach(extent -> leaseIds.add(extent.leaseId()));
+        ledger.getLeaseTable().getClosedStreams().forEach(stream -> leaseIds.add(stream.leaseId()));
+        StoreClient client = clients.getClient(stores.getFirst().peerAddress());
+        List<Extent> found = new ArrayList<>();
+        for (long leaseId : leaseIds) {
+            String afterName = "";
+            do {
+                SegmentArchiver.Listing listing = client.sendRequest(
+                                new StoreMessage.ListArchive(leaseId, afterName),
+                                StoreMessage.ArchiveListing.class,
+                                TASK_TIMEOUT)
+                        .listing();
+                found.addAll(listing.extents());
+                afterName = listing.lastName();
+            } while (!afterName.isEmpty());
+        }
+        List<Extent> indexed = ledger.getArchivedExtents();
+        return Optional.of(new AdminCommand.UpdateArchive(
+                Extent.subtractExtents(
+                        found,
+                        Extent.mergeExtents(indexed, ledger.getPrunedReceipts().listExtents())),
+                Extent.subtractExtents(indexed, found)));
+    }
+}

@@ -1,0 +1,77 @@
+package com.saltmarsh.receipt.storage;
+
+import com.saltmarsh.receipt.archive.ObjectStore;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+
+/** Keeps objects as files under {@code root}. It never creates {@code root}, which may be a missing mount. */
+public record DirectoryObjectStore(Path root) implements ObjectStore {
+    private static final String TEMPORARY_PREFIX = ".";
+
+    @Override
+    public void putObject(String directory, String name, byte[] content) throws IOException {
+        Path parent = resolveDirectory(directory);
+        FileAccess.createDirectory(parent);
+        Path file = parent.resolve(TEMPORARY_PREFIX + UUID.randomUUID());
+        try {
+            try (FileChannel channel =
+                    FileChannel.open(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+                // The directory can share its disk with a log, whose syncs must not queue behind much data.
+                for (int offset = 0; offset < content.length; offset += Segment.CHUNK_BYTES) {
+                    FileAccess.writeBytes(
+                            channel,
+                            offset,
+                            ByteBuffer.wrap(content, offset, Math.min(Segment.CHUNK_BYTES, content.length - offset)));
+                    channel.force(false);
+                }
+            }
+            Files.move(file, parent.resolve(name), StandardCopyOption.ATOMIC_MOVE);
+            FileAccess.syncDirectory(parent);
+        } finally {
+            Files.deleteIfExists(file);
+        }
+    }
+
+    @Override
+    public InputStream openObject(String directory, String name) throws IOException {
+        return Files.newInputStream(resolveDirectory(directory).resolve(name));
+    }
+
+    @Override
+    public List<String> listNames(String directory, String afterName) throws IOException {
+        try (Stream<Path> files = Files.list(resolveDirectory(directory))) {
+            return files.map(file -> file.getFileName().toString())
+                    .filter(name -> !name.startsWith(TEMPORARY_PREFIX) && name.compareTo(afterName) > 0)
+                    .sorted()
+                    .limit(PAGE_SIZE)
+                    .toList();
+        } catch (NoSuchFileException _) {
+            return List.of();
+        } catch (UncheckedIOException exception) {
+            throw exception.getCause();
+        }
+    }
+
+    @Override
+    public void deleteObject(String directory, String name) throws IOException {
+        Files.deleteIfExists(resolveDirectory(directory).resolve(name));
+    }
+
+    private Path resolveDirectory(String directory) throws IOException {
+        if (!Files.isDirectory(root)) {
+            throw new IOException("archive directory=%s does not exist; create or mount it".formatted(root));
+        }
+        return root.resolve(directory);
+    }
+}

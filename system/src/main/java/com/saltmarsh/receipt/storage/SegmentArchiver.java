@@ -1,0 +1,222 @@
+package com.saltmarsh.receipt.storage;
+
+import com.saltmarsh.protocol.model.Extent;
+import com.saltmarsh.receipt.archive.ArchiveConfig;
+import com.saltmarsh.receipt.archive.ObjectStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import org.apache.commons.io.function.IORunnable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Moves one node's segments to the archive, as the wallet leader directs. */
+public final class SegmentArchiver {
+    private static final Logger LOG = LoggerFactory.getLogger(SegmentArchiver.class);
+    /** Bounds the share of the disk and network that archiving takes from the bid path. */
+    private static final long BYTES_PER_SECOND = 32 << 20;
+
+    /** Asks to archive the old segments that overlap {@code extent} and end by {@code maxPosition}. */
+    public record Upload(Extent extent, long maxPosition) {}
+
+    /**
+     * One round's work.
+     *
+     * @param evictions archived records, whose local segments are deleted once this node has compared them with the archive
+     * @param deletions pruned records, whose objects are deleted
+     */
+    public record Task(List<Upload> uploads, List<Extent> evictions, List<Extent> deletions, long durationMillis) {}
+
+    /** The records that were uploaded and read back, and the deletions that are complete. */
+    public record Result(List<Extent> archivedExtents, List<Extent> deletedExtents) {}
+
+    /** One page of a log's archived records. {@code lastName} is empty at the end. */
+    public record Listing(List<Extent> extents, String lastName) {}
+
+    private final ReceiptStore store;
+    private final ObjectStore objects;
+    private final Duration minimumAge;
+    private final AtomicBoolean isBusy = new AtomicBoolean();
+    private volatile String lastFailure = "";
+
+    public SegmentArchiver(ReceiptStore store, ArchiveConfig config) {
+        this.store = store;
+        objects = config.objects();
+        minimumAge = config.minimumAge();
+    }
+
+    /** Returns the first error of the last round, or an empty string. */
+    public String getLastFailure() {
+        return lastFailure;
+    }
+
+    ArchiveReader openReader() {
+        return new ArchiveReader(store, objects);
+    }
+
+    public Listing listExtents(long leaseId, String afterName) throws IOException {
+        List<String> names = objects.listNames(ArchiveReader.formatDirectory(leaseId), afterName);
+        List<Extent> extents = ArchiveReader.parseNames(names).stream()
+                .map(name -> name.toExtent(leaseId))
+                .toList();
+        return new Listing(Extent.mergeExtents(extents, List.of()), names.isEmpty() ? "" : names.getLast());
+    }
+
+    /** Does as much of {@code task} as fits in its duration. A segment that fails does not stop the others. */
+    public Result runTask(Task task) throws IOException {
+        if (isBusy.getAndSet(true)) {
+            // A hung mount must not collect one thread per round.
+            recordFailure("the archive has not answered since an earlier round");
+            return new Result(List.of(), List.of());
+        }
+        try (ArchiveReader reader = openReader()) {
+            var round = new Round(reader, System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(task.durationMillis()));
+            round.runSteps(task);
+            recordFailure(round.failure);
+            return round.result;
+        } finally {
+            isBusy.set(false);
+        }
+    }
+
+    private void recordFailure(String failure) {
+        if (!failure.isEmpty() && !failure.equals(lastFailure)) {
+            LOG.warn("Archiving failed, so the local segments are kept: {}", failure);
+        } else if (failure.isEmpty() && !lastFailure.isEmpty()) {
+            LOG.info("Archiving works again");
+        }
+        lastFailure = failure;
+    }
+
+    private final class Round {
+        final Result result = new Result(new ArrayList<>(), new ArrayList<>());
+        String failure = "";
+        private final ArchiveReader reader;
+        private final long deadlineNanos;
+
+        Round(ArchiveReader reader, long deadlineNanos) {
+            this.reader = reader;
+            this.deadlineNanos = deadlineNanos;
+        }
+
+        void runSteps(Task task) {
+            // This finds a wrong address or credential long before the first segment is due.
+            runStep(() -> reader.listNames(0, 0));
+            if (!failure.isEmpty()) {
+                return;
+            }
+            for (Extent extent : task.evictions()) {
+                store
+                        .getSegments(extent.leaseId())
+                        .subMap(extent.firstPosition(), true, extent.lastPosition(), true)
+                        .values()
+                        .stream()
+                        .filter(segment -> segment.getLastPosition() <= extent.lastPosition())
+                        .forEach(segment -> runStep(() -> evictSegment(segment)));
+            }
+            long maxTimeMillis = System.currentTimeMillis() - minimumAge.toMillis();
+            task.uploads().stream()
+                    .flatMap(upload -> store
+                            .getSegments(upload.extent().leaseId())
+                            .headMap(upload.extent().lastPosition(), true)
+                            .values()
+                            .stream()
+                            .filter(segment ->
+                                    segment.getLastPosition() >= upload.extent().firstPosition()
+                                            && segment.getLastPosition() <= upload.maxPosition()))
+                    .filter(segment -> segment.isKnownCompressed()
+                            && segment.getTimeRange().toMillis() <= maxTimeMillis)
+                    .distinct()
+                    .forEach(segment -> runStep(() -> uploadSegment(segment)));
+            task.deletions().forEach(extent -> runStep(() -> deleteObjects(extent)));
+        }
+
+        private boolean hasTimeLeft() {
+            return System.nanoTime() - deadlineNanos < 0;
+        }
+
+        private void runStep(IORunnable step) {
+            try {
+                if (hasTimeLeft()) {
+                    step.run();
+                }
+            } catch (IOException exception) {
+                if (failure.isEmpty()) {
+                    failure = Failures.describeFailure(exception);
+                }
+            }
+        }
+
+        private void uploadSegment(Segment segment) throws IOException {
+            SegmentName name = segment.getName();
+            String directory = ArchiveReader.formatDirectory(segment.leaseId);
+            List<SegmentName> storedNames = reader.listNames(segment.leaseId, segment.firstPosition);
+            boolean isNew = !storedNames.contains(name);
+            if (isNew) {
+                requireSameLog(segment, storedNames);
+                objects.putObject(directory, name.formatObjectName(), Files.readAllBytes(segment.getFile()));
+            }
+            try {
+                store.requireSameBlocks(
+                        (leaseId, position) -> reader.readBlocks(leaseId, name, position), segment.getExtent());
+            } catch (IOException exception) {
+                if (isNew) { // It could hide another node's valid copy.
+                    objects.deleteObject(directory, name.formatObjectName());
+                }
+                throw exception;
+            }
+            result.archivedExtents().add(segment.getExtent());
+            limitRate(segment);
+        }
+
+        /** Lease ids repeat between clusters, so two of them must not share an archive. */
+        private void requireSameLog(Segment segment, List<SegmentName> storedNames) throws IOException {
+            long position = segment.firstPosition;
+            for (SegmentName stored : storedNames) {
+                long lastPosition = Math.min(stored.lastPosition(), segment.getLastPosition());
+                if (stored.firstPosition() <= position
+                        && !reader.readBlocks(segment.leaseId, stored, lastPosition)
+                                .getFirst()
+                                .equals(store.readBlocks(segment, lastPosition).getFirst())) {
+                    throw new IOException(
+                            "archive object=%s/%s belongs to another cluster; give each cluster its own --archive"
+                                    .formatted(
+                                            ArchiveReader.formatDirectory(segment.leaseId), stored.formatObjectName()));
+                }
+            }
+        }
+
+        private void evictSegment(Segment segment) throws IOException {
+            Extent extent = segment.getExtent();
+            store.requireSameBlocks(reader, extent);
+            store.deleteSegments(extent);
+            limitRate(segment);
+        }
+
+        private void deleteObjects(Extent extent) throws IOException {
+            while (hasTimeLeft()) {
+                List<SegmentName> names = reader.listNames(extent.leaseId(), 0).stream()
+                        .filter(name -> name.lastPosition() <= extent.lastPosition())
+                        .toList();
+                if (names.isEmpty()) {
+                    result.deletedExtents().add(extent);
+                    return;
+                }
+                for (int index = 0; index < names.size() && hasTimeLeft(); index++) {
+                    objects.deleteObject(
+                            ArchiveReader.formatDirectory(extent.leaseId()),
+                            names.get(index).formatObjectName());
+                }
+            }
+        }
+
+        private static void limitRate(Segment segment) {
+            LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1) * segment.getByteCount() / BYTES_PER_SECOND);
+        }
+    }
+}
