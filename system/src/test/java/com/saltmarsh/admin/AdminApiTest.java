@@ -78,14 +78,14 @@ class AdminApiTest {
         assertThat(getDelivery()).hasToString("{\"state\":\"active\",\"spent_micros\":0}");
         wallet.openCell(1_000_000);
         api.sampleSpend();
-        wallet.epochMillis += 4000;
+        wallet.advanceClock(4000);
         wallet.applyReport(600_000, 0, 0);
         assertThat(getDelivery().path("spend_micros_per_second").asLong()).isEqualTo(150_000);
 
         wallet.applyReport(399_999, 0, 0);
         for (int count = 0; count < 5; count++) {
             api.sampleSpend();
-            wallet.epochMillis += 2000;
+            wallet.advanceClock(2000);
         }
         assertThat(getDelivery())
                 .hasToString("{\"state\":\"exhausted\",\"spent_micros\":999999,\"spend_micros_per_second\":0}");

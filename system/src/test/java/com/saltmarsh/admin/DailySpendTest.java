@@ -79,7 +79,7 @@ class DailySpendTest extends ReceiptApiFixture {
         List<RecoveredReceipt> retainedReceipts = new ArrayList<>();
         long unreportedMicros = 0;
         for (long sequence = 10; sequence < 60; sequence++) {
-            wallet.epochMillis += random.nextLong(DailyRow.DAY_MILLIS / 3);
+            wallet.advanceClock(random.nextLong(DailyRow.DAY_MILLIS / 3));
             boolean isSent = random.nextInt(4) > 0;
             // The gateway's clock can be behind, so rows reach days that are stored already.
             Receipt receipt =
@@ -110,7 +110,7 @@ class DailySpendTest extends ReceiptApiFixture {
             assertThat(fetchRows(admin, "")).isEqualTo(rows);
         }
         assertThat(admin.sendGet("/v1/receipts").getBody()).isEmpty();
-        wallet.epochMillis += 2 * DailyRow.DAY_MILLIS;
+        wallet.advanceClock(2 * DailyRow.DAY_MILLIS);
         runRollup();
         assertThat(getRollup().recentRows()).isEmpty();
         gateway.close();
@@ -137,7 +137,7 @@ class DailySpendTest extends ReceiptApiFixture {
 
     @Test
     void keepsStoredDaysThroughBackupAndRestore() throws Exception {
-        wallet.epochMillis += 2 * DailyRow.DAY_MILLIS;
+        wallet.advanceClock(2 * DailyRow.DAY_MILLIS);
         sendPost("/v1/receipts:prune?before=" + getBidTime(5), 200);
         assertThat(getRollup().segments()).hasSize(1);
         var backupBytes = createBackup();

@@ -53,6 +53,10 @@ final class InMemoryWallet implements WalletAccess, Clock {
         return result;
     }
 
+    synchronized void advanceClock(long millis) {
+        epochMillis += millis;
+    }
+
     synchronized void restoreSnapshot(LedgerSnapshot snapshot) {
         ledger = new Ledger(snapshot);
     }

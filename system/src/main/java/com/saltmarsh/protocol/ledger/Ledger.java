@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.stream.Stream;
 
 /** The wallet's deterministic state machine. Its state depends only on the commands applied to it. */
 public final class Ledger {
@@ -109,7 +110,10 @@ public final class Ledger {
                 }
                 yield recoveryRules.recoverStream(report);
             }
-            case LeaderCommand.RecoverFromWitness(var report) -> recoveryRules.recoverFromWitness(report);
+            case LeaderCommand.RecoverFromWitness(var report) -> {
+                lateReceiptRules.recordReceipts(report.offers().receipts());
+                yield recoveryRules.recoverFromWitness(report);
+            }
             case LeaderCommand.RecoverLog(var report) ->
                 applyToLease(report.leaseId(), RECOVERING, lease -> recoveryRules.recoverLog(lease, report));
             case LeaderCommand.LowerBudgets(var decreases) -> campaigns.lowerBudgets(decreases);
@@ -161,10 +165,11 @@ public final class Ledger {
         return action.apply(lease);
     }
 
-    /** Keeps the receipts of the recovery reports whose last part never came. */
+    /** Keeps the receipts of the recovery reports that did not suffice to close a stream. */
     private CommandResult writeOffLease(CellLease lease, long expectedMicros) {
         List<RecoveredReceipt> stagedReceipts = lease.streams.values().stream()
-                .flatMap(stream -> stream.stagedReceipts.listReceipts().stream())
+                .flatMap(stream -> Stream.concat(
+                        stream.stagedReceipts.listReceipts().stream(), stream.witnesses.listReceipts().stream()))
                 .toList();
         CommandResult result = recoveryRules.writeOffExactly(lease, campaigns.size(), expectedMicros);
         lateReceiptRules.recordReceipts(stagedReceipts);
