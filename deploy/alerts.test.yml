@@ -16,6 +16,19 @@ tests:
 
   - interval: 1m
     input_series:
+      # 21 days and 30 minutes after the first sample.
+      - series: saltmarsh_certificate_expiry_timestamp_seconds{instance="a",certificate="https"}
+        values: 1816200x40
+    alert_rule_test:
+      - {alertname: SaltmarshCertificateExpiring, eval_time: 20m, exp_alerts: []}
+      - alertname: SaltmarshCertificateExpiring
+        eval_time: 34m
+        exp_alerts:
+          - exp_labels: {certificate: https, severity: warning}
+            exp_annotations: {summary: A certificate expires within 21 days}
+
+  - interval: 1m
+    input_series:
       - series: saltmarsh_gateway_ready{instance="a"}
         values: 1x20 0x20
     alert_rule_test:

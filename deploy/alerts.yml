@@ -8,6 +8,11 @@ groups:
         labels: {severity: warning}
         annotations: {summary: A node does not answer scrapes}
 
+      - alert: SaltmarshCertificateExpiring
+        expr: min by (certificate) (saltmarsh_certificate_expiry_timestamp_seconds) - time() < 21 * 24 * 3600
+        labels: {severity: warning}
+        annotations: {summary: A certificate expires within 21 days}
+
       - alert: SaltmarshGatewayNotReady
         expr: saltmarsh_gateway_ready == 0
         for: 1m

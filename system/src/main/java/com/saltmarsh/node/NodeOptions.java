@@ -116,6 +116,11 @@ public final class NodeOptions {
         return secretsDirectory;
     }
 
+    @Nullable
+    Path getHttpsCertificate() {
+        return httpsCertificate == null ? null : httpsCertificate.toPath();
+    }
+
     public String getHostId() {
         try {
             return hostId != null ? hostId : InetAddress.getLocalHost().getHostName();

@@ -30,6 +30,11 @@ public final class Certificates {
                 .build();
     }
 
+    /** Returns the time at which the first certificate of a chain expires. */
+    public static Instant readExpiry(Path chainFile) throws IOException {
+        return PemReader.readChain(chainFile)[0].getNotAfter().toInstant();
+    }
+
     /** Only the first certificate must be valid now, because a client can replace the others with its own. */
     static X509Certificate[] readValidChain(Path file) throws IOException {
         X509Certificate[] chain = PemReader.readChain(file);

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -25,6 +26,13 @@ public final class SecretsDirectory {
     private static final Duration MAX_CLOCK_SKEW = Duration.ofDays(365);
 
     private SecretsDirectory() {}
+
+    /** Returns the time at which the node's certificate or its authority expires. */
+    public static Instant readExpiry(Path directory) throws IOException {
+        return Collections.min(List.of(
+                Certificates.readExpiry(directory.resolve(AUTHORITY_CERTIFICATE)),
+                Certificates.readExpiry(directory.resolve(NODE_CERTIFICATE))));
+    }
 
     /**
      * Creates the certificates and one token for each scope, named after it.

@@ -2,6 +2,8 @@ package com.saltmarsh.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import java.io.File;
 import java.io.IOException;
@@ -9,9 +11,10 @@ import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 
-/** Compares deploy/alerts.yml with the metrics of running nodes. */
+/** Compares deploy/alerts.yml and the Grafana dashboard with the metrics of running nodes. */
 final class AlertRules {
-    private static final Pattern SELECTOR = Pattern.compile("(saltmarsh_\\w+)(?:\\{(\\w+)=~?\"([^\"]+)\"})?");
+    private static final Pattern SELECTOR = Pattern.compile(
+            "((?:saltmarsh|jvm|process)_\\w+)(?:\\{(?:job=\"saltmarsh\",?)?(?:(\\w+)=~?\"([^\"]+)\")?})?");
 
     private AlertRules() {}
 
@@ -19,10 +22,16 @@ final class AlertRules {
         return new YAMLMapper().readTree(new File("../deploy/alerts.yml")).findValuesAsText(fieldName);
     }
 
-    /** Asserts that {@code samples} has each metric and label value that a rule selects. */
+    /** Asserts that {@code samples} has each metric and label value that a rule or a panel selects. */
     static void assertMetricsServed(String samples) throws IOException {
+        assertMetricsServed(samples, listFieldValues("expr"));
+        JsonNode dashboard = new JsonMapper().readTree(new File("../deploy/grafana-dashboard.json"));
+        assertMetricsServed(samples, dashboard.findValuesAsText("expr"));
+    }
+
+    private static void assertMetricsServed(String samples, List<String> expressions) {
         List<MatchResult> selectors =
-                SELECTOR.matcher(listFieldValues("expr").toString()).results().toList();
+                SELECTOR.matcher(expressions.toString()).results().toList();
         assertThat(selectors).isNotEmpty();
         for (MatchResult selector : selectors) {
             assertThat(samples).containsPattern("(?m)^" + selector.group(1) + "[{ ]");

@@ -158,6 +158,10 @@ class DeploymentIT {
         }
 
         AlertRules.assertMetricsServed(samples.toString());
+        assertThat(samples)
+                .containsPattern("saltmarsh_build_info\\{version=\"\\d")
+                .containsPattern(
+                        "saltmarsh_certificate_expiry_timestamp_seconds\\{certificate=\"https\"} [1-9]\\.\\d+E9");
         assertThat(Files.readAllLines(Path.of("../docs/runbook.md")))
                 .filteredOn(line -> line.startsWith("### Saltmarsh"))
                 .map(line -> line.replace("### ", ""))
