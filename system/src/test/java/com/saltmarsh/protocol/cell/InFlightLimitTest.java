@@ -32,11 +32,33 @@ class InFlightLimitTest {
         assertThat(limit.getLimit()).isEqualTo(500);
     }
 
+    @Test
+    void refusesRequestsWithLessTimeThanAnAuctionTakes() {
+        recordAnswers(5_000, 40_000, 3_000_000);
+
+        assertThat(limit.isTooLate(2_900_000)).isTrue();
+        assertThat(limit.isTooLate(3_100_000)).isFalse();
+    }
+
+    @Test
+    void admitsNewRequestsAfterAStall() {
+        recordAnswers(5_000, 40_000, 400_000_000);
+
+        assertThat(limit.isTooLate(5_000_000)).isFalse();
+    }
+
+    @Test
+    void triesLateRequestsAtALowRate() {
+        recordAnswers(5_000, 8_000, 3_000_000);
+
+        assertThat(limit.isTooLate(1_000_000)).isFalse();
+    }
+
     private void recordAnswers(int count, int requestsPerSecond, long latencyNanos) {
         for (int index = 0; index < count; index++) {
             nowNanos += 1_000_000_000 / requestsPerSecond;
             limit.recordArrival(nowNanos);
-            limit.recordAnswer(latencyNanos);
+            limit.recordAnswer(latencyNanos, latencyNanos);
         }
     }
 }

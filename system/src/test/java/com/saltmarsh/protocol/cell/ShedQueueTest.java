@@ -16,11 +16,20 @@ class ShedQueueTest {
         addCallers(5);
         assertThat(answeredIndexes).isEmpty();
 
-        queue.sendNextNoBids();
+        queue.sendNextNoBids(0);
         assertThat(answeredIndexes).containsExactly(0, 1);
 
         queue.sendAllNoBids();
         assertThat(answeredIndexes).containsExactly(0, 1, 2, 3, 4);
+    }
+
+    @Test
+    void answersOneCallerForTwoAdmittedRequests() {
+        addCallers(100);
+
+        queue.sendNextNoBids(32);
+
+        assertThat(answeredIndexes).hasSize(16);
     }
 
     @Test
@@ -33,7 +42,7 @@ class ShedQueueTest {
 
     private void addCallers(int count) {
         for (int index = 0; index < count; index++) {
-            queue.addCaller(new RecordingCaller(index, answeredIndexes));
+            queue.addOverloaded(new RecordingCaller(index, answeredIndexes));
         }
     }
 
