@@ -92,6 +92,7 @@ class ArchitectureTest {
             security,         security
             os,               os
             transport,        wire security os
+            socket,           os transport
             http,             security transport
             raft,             wire security transport
             receipt..,        wire security os transport campaign protocol..

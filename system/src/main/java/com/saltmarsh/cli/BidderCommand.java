@@ -71,7 +71,7 @@ final class BidderCommand implements Callable<Integer> {
         if (count != null) {
             return runProcesses(count);
         }
-        NodeProcess process = NodeProcess.start(nodeOptions);
+        NodeProcess process = NodeProcess.start(nodeOptions, /* offersHttp2= */ false);
         NodeContext context = NodeContext.create(process, "bidder", memberOptions.getWalletAddresses());
         var bidder = new BidderNode(
                 context,

@@ -94,7 +94,7 @@ final class GatewayCommand implements Callable<Integer> {
         Duration drainTimeout = memberOptions.getDrainTimeout();
         FileDescriptors.growTable();
         ArchiveConfig archive = archiveOptions.createConfig();
-        NodeProcess process = NodeProcess.start(nodeOptions);
+        NodeProcess process = NodeProcess.start(nodeOptions, /* offersHttp2= */ true);
         NodeContext context = NodeContext.create(process, "gateway", memberOptions.getWalletAddresses());
 
         ReceiptNode receipts =

@@ -91,6 +91,9 @@ final class LoadCommand implements Callable<Integer> {
             description = "Over all gateways. Default: 30 ms of requests, and at least 2,048.")
     private int maxConnections;
 
+    @Option(names = "--http2", description = "Send bid requests over HTTP/2, up to 100 at a time on a connection.")
+    private boolean usesHttp2;
+
     @Option(
             names = "--routing",
             paramLabel = "POLICY",
@@ -121,7 +124,7 @@ final class LoadCommand implements Callable<Integer> {
                 startTime,
                 warmupSeconds,
                 threadCount,
-                new ConnectionOptions(initialConnections, maxConnections, connectionReuse),
+                new ConnectionOptions(initialConnections, maxConnections, connectionReuse, usesHttp2),
                 gatewaySkew,
                 routing,
                 Duration.ofMillis(responseTimeoutMillis),

@@ -32,7 +32,7 @@ public final class TrainingRun {
                 "--http-port=0",
                 "--data-dir=" + directory.resolve("data"),
                 "--secrets-dir=" + secretsDirectory);
-        NodeProcess process = NodeProcess.start(options);
+        NodeProcess process = NodeProcess.start(options, /* offersHttp2= */ true);
         NodeContext context = NodeContext.create(process, "training", List.of());
         var _ = new HealthEndpoints(process.getRegistry(), () -> true).createResponse("/metrics");
         var warmUp = new WarmUp(context, WARM_UP_DURATION);

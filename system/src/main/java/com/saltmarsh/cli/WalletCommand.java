@@ -86,7 +86,7 @@ final class WalletCommand implements Callable<Integer> {
         RaftLibraries.startLoading();
         FileDescriptors.growTable();
         ArchiveConfig archive = archiveOptions.createConfig();
-        NodeProcess process = NodeProcess.start(nodeOptions);
+        NodeProcess process = NodeProcess.start(nodeOptions, /* offersHttp2= */ false);
         var raftConfig = new RaftConfig(
                 nodeOptions.getName(),
                 new Address(nodeOptions.getAdvertiseHost(), raftPort).toString(),

@@ -44,7 +44,7 @@ public final class HttpExchange {
     HttpExchange(Channel channel, HttpRequest request) {
         this.channel = channel;
         this.request = request;
-        this.uri = RequestTarget.parse(request);
+        this.uri = RequestTarget.parse(request.uri());
     }
 
     public String getMethod() {

@@ -1,6 +1,5 @@
 package com.saltmarsh.http;
 
-import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.regex.Pattern;
 
@@ -10,8 +9,7 @@ public final class RequestTarget {
 
     private RequestTarget() {}
 
-    public static QueryStringDecoder parse(HttpRequest request) {
-        return new QueryStringDecoder(
-                SCHEME_AND_AUTHORITY.matcher(request.uri()).replaceFirst(""));
+    public static QueryStringDecoder parse(String target) {
+        return new QueryStringDecoder(SCHEME_AND_AUTHORITY.matcher(target).replaceFirst(""));
     }
 }

@@ -1,5 +1,10 @@
 package com.saltmarsh.load;
 
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http2.DefaultHttp2Headers;
+import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.util.AsciiString;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
@@ -12,6 +17,8 @@ final class Gateway {
     final URI uri;
     /** A bid request up to the value of {@code Content-Length}. */
     final byte[] requestHead;
+
+    final Http2Headers http2Headers;
 
     /** Cleared by any thread that sees the gateway fail, and set by a successful readiness probe. */
     volatile boolean isHealthy = true;
@@ -34,6 +41,14 @@ final class Gateway {
                         "X-OpenRTB-Version: 2.6",
                         "Content-Length: ")
                 .getBytes(StandardCharsets.US_ASCII);
+        http2Headers = new DefaultHttp2Headers()
+                .method(AsciiString.of("POST"))
+                .scheme(AsciiString.of(uri.getScheme()))
+                .authority(AsciiString.of(uri.getAuthority()))
+                .path(AsciiString.of(BID_PATH))
+                .add(HttpHeaderNames.AUTHORIZATION, AsciiString.of("Bearer " + bidToken))
+                .add(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
+                .add(AsciiString.of("x-openrtb-version"), AsciiString.of("2.6"));
     }
 
     boolean usesTls() {

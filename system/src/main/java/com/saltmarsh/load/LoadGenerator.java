@@ -5,10 +5,12 @@ import com.saltmarsh.load.record.RunHeader;
 import com.saltmarsh.load.workload.Workload;
 import com.saltmarsh.load.workload.WorkloadSpec;
 import com.saltmarsh.os.FileDescriptors;
+import com.saltmarsh.security.Certificates;
 import com.saltmarsh.transport.EventLoops;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.BufferedOutputStream;
@@ -35,7 +37,8 @@ public final class LoadGenerator {
     private final LoadTarget target;
     private final LoadOptions options;
     private final LoadListener listener;
-    private final JdkSslContext tlsContext;
+    private final JdkSslContext adminTlsContext;
+    private final SslContext tlsContext;
     private final int requestsPerSecond;
     private final boolean usesWallet;
 
@@ -55,9 +58,11 @@ public final class LoadGenerator {
         requestsPerSecond = workload.getRequestsPerSecond(options.generatorIndex());
         usesWallet = options.generatorIndex() == 0 && !target.walletUrls().isEmpty();
         Path caCertificate = target.caCertificate();
-        tlsContext = (JdkSslContext) SslContextBuilder.forClient()
-                .sslProvider(SslProvider.JDK)
-                .trustManager(caCertificate == null ? null : caCertificate.toFile())
+        SslContextBuilder tls =
+                SslContextBuilder.forClient().trustManager(caCertificate == null ? null : caCertificate.toFile());
+        adminTlsContext = (JdkSslContext) tls.sslProvider(SslProvider.JDK).build();
+        tlsContext = tls.sslProvider(SslProvider.OPENSSL)
+                .applicationProtocolConfig(options.connections().usesHttp2() ? Certificates.HTTP2_ALPN : null)
                 .build();
     }
 
@@ -74,7 +79,7 @@ public final class LoadGenerator {
                         Runtime.getRuntime().availableProcessors());
         FileDescriptors.growTable();
         EventLoopGroup group = EventLoops.createLowLatencyGroup("load", threadCount);
-        try (BlockingHttpClient httpClient = new BlockingHttpClient(tlsContext);
+        try (BlockingHttpClient httpClient = new BlockingHttpClient(adminTlsContext);
                 GatewayMonitor monitor = new GatewayMonitor(target, httpClient)) {
             monitor.startMonitoring();
             try (OutputStream output = recordFile == null

@@ -190,11 +190,11 @@ public final class NodeOptions {
         }
     }
 
-    HttpBinding createHttpBinding() throws IOException {
+    HttpBinding createHttpBinding(boolean offersHttp2) throws IOException {
         return new HttpBinding(
                 new Address(listenHost, httpPort),
                 httpsCertificate == null || httpsKey == null
                         ? null
-                        : Certificates.createHttpsContext(httpsCertificate.toPath(), httpsKey.toPath()));
+                        : Certificates.createHttpsContext(httpsCertificate.toPath(), httpsKey.toPath(), offersHttp2));
     }
 }

@@ -5,6 +5,11 @@ import java.lang.management.ManagementFactory;
 
 /** The file descriptor table of this process. */
 public final class FileDescriptors {
+    private static final int NON_CONNECTION_COUNT = 512;
+
+    /** A port closes further connections at once. Without a free file descriptor, a log would fail for good. */
+    public static final long MAX_CONNECTIONS = Math.max(getLimit() - NON_CONNECTION_COUNT, getLimit() / 2);
+
     private static final long MAX_RESERVED_COUNT = 65_536;
     private static final long STANDARD_ERROR = 2;
     private static final long F_DUPFD_CLOEXEC = 1030;

@@ -1,5 +1,7 @@
 package com.saltmarsh.security;
 
+import io.netty.handler.ssl.ApplicationProtocolConfig;
+import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -19,14 +21,23 @@ import java.time.Instant;
 
 /** Reads certificates and keys, and refuses at the start those with which every handshake would fail. */
 public final class Certificates {
+    /** Prefers HTTP/2 in the TLS handshake. */
+    public static final ApplicationProtocolConfig HTTP2_ALPN = new ApplicationProtocolConfig(
+            ApplicationProtocolConfig.Protocol.ALPN,
+            ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
+            ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
+            ApplicationProtocolNames.HTTP_2,
+            ApplicationProtocolNames.HTTP_1_1);
+
     private Certificates() {}
 
-    public static SslContext createHttpsContext(Path chainFile, Path keyFile) throws IOException {
+    public static SslContext createHttpsContext(Path chainFile, Path keyFile, boolean offersHttp2) throws IOException {
         X509Certificate[] chain = readValidChain(chainFile);
         PrivateKey key = PemReader.readKey(keyFile);
         requireMatchingKey(chain[0], chainFile, key, keyFile);
         return SslContextBuilder.forServer(key, chain)
                 .sslProvider(SslProvider.OPENSSL)
+                .applicationProtocolConfig(offersHttp2 ? HTTP2_ALPN : null)
                 .build();
     }
 

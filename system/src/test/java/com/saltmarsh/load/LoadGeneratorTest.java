@@ -123,7 +123,7 @@ class LoadGeneratorTest {
     void reusesConnectionsInTheGivenOrder(ConnectionOptions.Reuse reuse, int minUsedCount, int maxUsedCount)
             throws Exception {
         var target = LoadTarget.forUrls(List.of(startGateway(Behavior.HEALTHY)), "token", List.of(), "");
-        LoadOptions options = LoadOptions.DEFAULTS.withConnections(new ConnectionOptions(40, 40, reuse));
+        LoadOptions options = LoadOptions.DEFAULTS.withConnections(new ConnectionOptions(40, 40, reuse, false));
 
         new LoadGenerator(new Workload(WorkloadSpec.createZipf(1, 200, 60, 2)), target, options, _ -> {}).runLoad(null);
 

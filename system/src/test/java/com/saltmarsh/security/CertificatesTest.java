@@ -28,7 +28,7 @@ class CertificatesTest {
         Path keyFile = Files.writeString(directory.resolve("key.pem"), bundle.getPrivateKeyPEM());
 
         assertThatThrownBy(() -> ClusterTls.load(directory)).hasMessageContaining(file + " " + expectedMessage);
-        assertThatThrownBy(() -> Certificates.createHttpsContext(file, keyFile))
+        assertThatThrownBy(() -> Certificates.createHttpsContext(file, keyFile, false))
                 .hasMessageContaining(file + " " + expectedMessage);
     }
 
@@ -49,10 +49,11 @@ class CertificatesTest {
         X509Bundle bundle = createBundle(algorithm, -1);
         Path file = Files.writeString(directory.resolve("https.pem"), bundle.getCertificatePEM());
         Path keyFile = Files.writeString(directory.resolve("key.pem"), bundle.getPrivateKeyPEM());
-        assertThat(Certificates.createHttpsContext(file, keyFile).isServer()).isTrue();
+        assertThat(Certificates.createHttpsContext(file, keyFile, false).isServer())
+                .isTrue();
 
         Files.writeString(keyFile, createBundle(otherAlgorithm, -1).getPrivateKeyPEM());
-        assertThatThrownBy(() -> Certificates.createHttpsContext(file, keyFile))
+        assertThatThrownBy(() -> Certificates.createHttpsContext(file, keyFile, false))
                 .hasMessage("key %s does not match certificate %s", keyFile, file);
     }
 

@@ -12,12 +12,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** HAProxy, the peer's bidders and Valkey, with or without a replica. */
 final class PeerSystem implements SystemUnderTest {
     private static final int FIELDS_PER_COMMAND = 1000;
 
     private final ComparisonOptions options;
+    private final SystemSpec spec;
+    private final int bidderCount;
     private final ProcessGroup processes;
     private final List<Campaign> campaigns;
     private final int proxyPort;
@@ -25,12 +28,11 @@ final class PeerSystem implements SystemUnderTest {
     private final int firstBidderPort;
 
     PeerSystem(
-            ComparisonOptions options,
-            ProcessGroup processes,
-            int basePort,
-            List<Campaign> campaigns,
-            boolean hasReplica)
+            ComparisonOptions options, SystemSpec spec, ProcessGroup processes, int basePort, List<Campaign> campaigns)
             throws IOException, InterruptedException {
+        boolean hasReplica = spec.kind == SystemKind.REPLICATED_PEER;
+        this.spec = spec;
+        bidderCount = options.getLoopCount(spec);
         this.options = options;
         this.processes = processes;
         this.campaigns = campaigns;
@@ -46,18 +48,25 @@ final class PeerSystem implements SystemUnderTest {
         }
         restoreBudgets();
         startBidders(hasReplica);
-        startHaproxy();
-        processes.shortenTimeSlices("haproxy|valkey-server|bidder.*|peer.*");
+        if (spec.hasProxy) {
+            startHaproxy();
+        }
+        processes.placement.shortenTimeSlices("haproxy|valkey-server|bidder.*");
+        if (spec.isPinned) {
+            processes.placement.pinThreads(options.systemCpus, "bidder.*", "haproxy", "valkey-server");
+        }
     }
 
-    static LoadTarget createTarget(int port) {
-        return LoadTarget.forUrls(
-                List.of("http://" + BareServer.HOST + ":" + port), BareServer.BID_TOKEN, List.of(), "");
+    static LoadTarget createTarget(int firstPort, int portCount) {
+        List<String> urls = IntStream.range(firstPort, firstPort + portCount)
+                .mapToObj(port -> "http://" + BareServer.HOST + ":" + port)
+                .toList();
+        return LoadTarget.forUrls(urls, BareServer.BID_TOKEN, List.of(), "");
     }
 
     @Override
     public LoadTarget getTarget() {
-        return createTarget(proxyPort);
+        return spec.hasProxy ? createTarget(proxyPort, 1) : createTarget(firstBidderPort, bidderCount);
     }
 
     @Override
@@ -103,33 +112,32 @@ final class PeerSystem implements SystemUnderTest {
                 PeerServer.class,
                 "--campaigns=" + campaignFile,
                 "--base-port=" + firstBidderPort,
-                "--bidders=" + options.getPeerBidderCount(),
+                "--bidders=" + bidderCount,
                 "--valkey-port=" + primaryPort,
                 "--valkey-connections="
                         + (hasReplica ? options.replicatedValkeyConnectionCount : options.valkeyConnectionCount),
                 "--script-sha=" + runValkeyClient(script, "-x", "SCRIPT", "LOAD"),
+                "--fast-parts=" + (spec.kind == SystemKind.FAST_PEER),
                 "--wait-for-replica=" + hasReplica);
-        processes.waitForPort(firstBidderPort + options.getPeerBidderCount() - 1);
+        processes.waitForPort(firstBidderPort + bidderCount - 1);
     }
 
     private void startHaproxy() throws IOException, InterruptedException {
-        var config = new StringBuilder(
-                """
+        // One CPU remains for Valkey.
+        int threadCount = Math.max(1, options.systemCpus.size() - bidderCount - 1);
+        var config = new StringBuilder("""
                 global
                     nbthread %d
                     fd-hard-limit 100000
                 listen bid
                     bind %s:%d
-                    mode %s
+                    mode tcp
                     balance roundrobin
                     timeout connect 5s
                     timeout client 300s
                     timeout server 300s
-                """.formatted(options.getHaproxyThreadCount(), BareServer.HOST, proxyPort, options.haproxyMode));
-        if (options.haproxyMode.equals("http")) {
-            config.append("    http-reuse always\n");
-        }
-        for (int index = 0; index < options.getPeerBidderCount(); index++) {
+                """.formatted(threadCount, BareServer.HOST, proxyPort));
+        for (int index = 0; index < bidderCount; index++) {
             config.append("    server bidder-%d %s:%d\n".formatted(index, BareServer.HOST, firstBidderPort + index));
         }
         Path configFile = Files.writeString(processes.directory.resolve("haproxy.cfg"), config);

@@ -16,28 +16,43 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** A cluster with default settings, started and administered through the public interface. */
 final class SaltmarshSystem implements SystemUnderTest {
+    private static final String PIN_OPTION = "--pin-cpus";
+
     private final ProcessGroup processes;
+    private final LoadTarget target;
     private final ClusterManifest manifest;
     private final List<Campaign> campaigns;
     private final Map<String, Long> importedBudgetsMicros = new HashMap<>();
 
-    SaltmarshSystem(ComparisonOptions options, ProcessGroup processes, int basePort, List<Campaign> campaigns)
+    SaltmarshSystem(
+            ComparisonOptions options, SystemSpec spec, ProcessGroup processes, int basePort, List<Campaign> campaigns)
             throws IOException, InterruptedException {
         this.processes = processes;
         this.campaigns = campaigns;
+        String launcher = Objects.requireNonNullElse(spec.checkout, options.root)
+                .resolve("bin/saltmarsh")
+                .toString();
+        int gatewayCount = options.getLoopCount(spec);
         List<String> command = new ArrayList<>(List.of(
-                options.root.resolve("bin/saltmarsh").toString(),
+                launcher,
                 "cluster",
                 "up",
                 "--data-dir=" + processes.directory,
                 "--base-port=" + basePort,
-                "--node-option=gateway:--warm-up-ms=10000",
-                "--gateways=" + options.getGatewayCount(),
-                "--bidders=" + options.getBidderCount()));
-        command.addAll(options.clusterOptions);
+                "--gateways=" + gatewayCount,
+                "--bidders=" + (spec.bidderCount > 0 ? spec.bidderCount : gatewayCount)));
+        command.addAll(spec.clusterOptions);
+        // Release 0.1.0 lacks the option.
+        boolean hasPinOption = processes
+                .runCommand(List.of(launcher, "cluster", "up", "--help"), "")
+                .contains(PIN_OPTION);
+        if (spec.isPinned && hasPinOption) {
+            command.add(PIN_OPTION);
+        }
         try {
             processes.runCommand(command, "");
         } finally {
@@ -48,6 +63,12 @@ final class SaltmarshSystem implements SystemUnderTest {
             }
         }
         manifest = ClusterManifest.read(processes.directory);
+        target = spec.usesHttps
+                ? HttpsGateways.restartWithTls(manifest, processes)
+                : LoadTarget.forUrls(manifest.getHttpUrls(NodeRole.GATEWAY), manifest.bidToken(), List.of(), "");
+        if (spec.isPinned && !hasPinOption) {
+            processes.placement.pinThreads(options.systemCpus, "gateway-[0-9].*");
+        }
         try (AdminClient client = createClient()) {
             importCampaigns(client, Map.of());
         }
@@ -55,7 +76,7 @@ final class SaltmarshSystem implements SystemUnderTest {
 
     @Override
     public LoadTarget getTarget() {
-        return LoadTarget.forUrls(manifest.getHttpUrls(NodeRole.GATEWAY), manifest.bidToken(), List.of(), "");
+        return target;
     }
 
     /** Spend is never reset, so this raises each budget by the campaign's spend. */

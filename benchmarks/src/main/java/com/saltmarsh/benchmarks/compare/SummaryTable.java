@@ -19,13 +19,13 @@ final class SummaryTable {
                 | traffic | system | requests/s at 99.9% | requests/s at 99% | peak goodput | CPU µs per request at peak | violations |
                 |---|---|---|---|---|---|---|
                 """);
-        for (List<Window> series : groupWindows(windows, window -> List.of(window.traffic(), window.system()))) {
+        for (List<Window> series : groupWindows(windows, window -> List.of(window.traffic(), window.series()))) {
             List<List<Window>> rounds = groupWindows(series, Window::round);
             table.append(new StringJoiner(" | ", "| ", " |\n")
                     .add(Window.formatName(series.getFirst().traffic()))
-                    .add(Window.formatName(series.getFirst().system()))
-                    .add(formatRounds(rounds, 0, round -> findHighestRate(round, RateSearch.STRICT_SHARE)))
-                    .add(formatRounds(rounds, 0, round -> findHighestRate(round, RateSearch.RELAXED_SHARE)))
+                    .add(series.getFirst().series())
+                    .add(formatRounds(rounds, 0, round -> findHighestRate(round, 0.999)))
+                    .add(formatRounds(rounds, 0, round -> findHighestRate(round, 0.99)))
                     .add(formatRounds(rounds, 0, round -> findPeak(round).getGoodput()))
                     .add(formatRounds(rounds, 1, round -> findPeak(round).getCpuMicrosPerRequest()))
                     .add(Long.toString(

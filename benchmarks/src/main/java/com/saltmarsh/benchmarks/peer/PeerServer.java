@@ -46,6 +46,9 @@ public final class PeerServer implements Callable<Integer> {
     @Option(names = "--wait-for-replica", arity = "1")
     private boolean waitsForReplica;
 
+    @Option(names = "--fast-parts", arity = "1")
+    private boolean usesFastParts;
+
     public static void main(String[] arguments) {
         System.exit(new CommandLine(new PeerServer()).execute(arguments));
     }
@@ -61,11 +64,11 @@ public final class PeerServer implements Callable<Integer> {
         for (int bidderIndex = 0; bidderIndex < bidderCount; bidderIndex++) {
             EventLoop loop = EventLoops.createLoop("bidder");
             var counter = new CounterClient(loop, valkeyPort, connectionCount, scriptSha, waitsForReplica);
-            var bidder = new PeerBidder(bidderIndex, campaigns, templates, counter);
+            var bidder = new PeerBidder(bidderIndex, campaigns, templates, counter, usesFastParts);
             var subscription = new ValkeyConnection(loop, valkeyPort, _ -> bidder.resetBalances());
             subscription.writeCommand(List.of("SUBSCRIBE", RESET_CHANNEL));
             subscription.flushCommands();
-            BareServer.listenForBids(loop, basePort + bidderIndex, bidder);
+            BareServer.listenForBids(loop, basePort + bidderIndex, usesFastParts, bidder);
         }
         Thread.currentThread().join();
         return 0;

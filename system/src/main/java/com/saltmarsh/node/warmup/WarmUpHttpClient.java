@@ -3,7 +3,7 @@ package com.saltmarsh.node.warmup;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.saltmarsh.http.HealthEndpoints;
-import com.saltmarsh.node.gateway.BidServer;
+import com.saltmarsh.node.gateway.http.BidServer;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

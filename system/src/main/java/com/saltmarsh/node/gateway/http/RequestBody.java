@@ -1,21 +1,18 @@
-package com.saltmarsh.node.gateway;
+package com.saltmarsh.node.gateway.http;
 
-import static com.saltmarsh.node.gateway.BidServer.MAX_BODY_BYTES;
+import static com.saltmarsh.node.gateway.http.BidServer.MAX_BODY_BYTES;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpUtil;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 
-/** Checks, collects and decompresses the request bodies of one connection, one at a time. */
+/** Checks, collects and decompresses the body of one request. */
 final class RequestBody {
     private static final Pattern JSON_MEDIA_TYPE =
             Pattern.compile("(?:(?:application|text)/(?:[\\w.-]+\\+)?json\\s*(?:;.*)?)?", Pattern.CASE_INSENSITIVE);
@@ -29,41 +26,38 @@ final class RequestBody {
     private final BodyMemory memory;
     private final BodyMemory.Holder holder;
     private @Nullable ByteArrayOutputStream earlierParts;
-    private boolean isGzip;
+    private final boolean isGzip;
 
-    RequestBody(BodyMemory memory, BodyMemory.Holder holder) {
+    RequestBody(RequestHead head, BodyMemory memory, BodyMemory.Holder holder) throws RequestRefusal {
         this.holder = holder;
         this.memory = memory;
-    }
-
-    void readHeaders(HttpRequest request) throws RequestRefusal {
-        String contentType = request.headers().get(HttpHeaderNames.CONTENT_TYPE);
+        String contentType = head.contentType();
         if (contentType != null
                 && !contentType.equals("application/json")
                 && !JSON_MEDIA_TYPE.matcher(contentType).matches()) {
             throw new RequestRefusal(415, "Content-Type=" + contentType + " must be application/json");
         }
-        String encoding = request.headers().get(HttpHeaderNames.CONTENT_ENCODING, "");
+        String encoding = Objects.requireNonNullElse(head.contentEncoding(), "");
         isGzip = switch (encoding.toLowerCase(Locale.ROOT)) {
             case "", "identity" -> false;
             case "gzip", "x-gzip" -> true;
             default -> throw new RequestRefusal(415, "Content-Encoding=" + encoding + " must be gzip or absent");
         };
-        checkLength(HttpUtil.getContentLength(request, 0L), "body");
+        checkLength(head.contentLength(), "body");
     }
 
-    void appendPart(ByteBuf part) throws RequestRefusal {
+    void appendPart(byte[] bytes, int offset, int length) throws RequestRefusal {
         if (earlierParts == null) {
             earlierParts = new ByteArrayOutputStream();
         }
-        checkLength((long) earlierParts.size() + part.readableBytes(), "body");
-        earlierParts.writeBytes(ByteBufUtil.getBytes(part));
-        memory.addBytes(holder, part.readableBytes());
+        checkLength((long) earlierParts.size() + length, "body");
+        earlierParts.write(bytes, offset, length);
+        memory.addBytes(holder, length);
     }
 
     /** Returns the whole body, decompressed. */
-    byte[] finishBody(ByteBuf lastPart) throws RequestRefusal {
-        byte[] body = ByteBufUtil.getBytes(lastPart);
+    byte[] finishBody(byte[] bytes, int offset, int length) throws RequestRefusal {
+        byte[] body = Arrays.copyOfRange(bytes, offset, offset + length);
         ByteArrayOutputStream parts = earlierParts;
         if (parts != null) {
             discardParts();

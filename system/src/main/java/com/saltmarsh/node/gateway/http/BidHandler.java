@@ -1,4 +1,4 @@
-package com.saltmarsh.node.gateway;
+package com.saltmarsh.node.gateway.http;
 
 import com.saltmarsh.protocol.model.NoBidReason;
 

@@ -1,11 +1,11 @@
-package com.saltmarsh.node.gateway;
+package com.saltmarsh.socket;
 
 /**
  * Remembers the latest period in which an event loop did not run. The kernel merges a socket's unread segments and keeps
  * the newest timestamp, so bytes with a timestamp inside a stall may have arrived at its start.
  */
-final class StallDetector {
-    static final long TICK_NANOS = 10_000_000;
+public final class StallDetector {
+    public static final long TICK_NANOS = 10_000_000;
     private static final long MIN_STALL_NANOS = 2 * TICK_NANOS;
 
     private long lastTickNanos;

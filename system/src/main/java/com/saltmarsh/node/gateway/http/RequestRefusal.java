@@ -1,4 +1,4 @@
-package com.saltmarsh.node.gateway;
+package com.saltmarsh.node.gateway.http;
 
 /** Ends a request before it reaches the auction. Status 204 stands for an {@code unavailable} no-bid. */
 final class RequestRefusal extends Exception {

@@ -1,4 +1,4 @@
-package com.saltmarsh.node.gateway;
+package com.saltmarsh.node.gateway.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,9 +10,10 @@ import com.saltmarsh.http.RawHttpClient;
 import com.saltmarsh.security.Scope;
 import com.saltmarsh.security.Token;
 import com.saltmarsh.security.TokenStore;
+import com.saltmarsh.socket.StallDetector;
+import com.saltmarsh.socket.TcpListener;
 import com.saltmarsh.transport.Address;
 import com.saltmarsh.transport.EventLoops;
-import com.saltmarsh.transport.ServerSocket;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -54,7 +55,7 @@ class BidConnectionTest {
     private final List<Socket> sockets = new ArrayList<>();
     private final SSLContext clientContext = SSLContext.getInstance("TLS");
     private BidServer server;
-    private ServerSocket serverSocket;
+    private TcpListener serverSocket;
 
     BidConnectionTest(boolean isTls) throws Exception {
         this.isTls = isTls;
@@ -209,6 +210,37 @@ class BidConnectionTest {
         assertThat(connect().sendRequest(request).status()).isEqualTo(200);
     }
 
+    @Test
+    void servesOthersAfterInputOfAnotherProtocol() throws Exception {
+        RawHttpClient client = startServer(LONG, LONG, LONG);
+        for (String input : List.of("\26\3\1\377\377", "\26\3\1\0\4abcd", "\26\3\1\0\0\27\3\3\0\1a", "GET\r\n\r\n")) {
+            try (var socket = new Socket(InetAddress.getLoopbackAddress(), serverSocket.getPort())) {
+                socket.setSoTimeout(5_000);
+                socket.getOutputStream().write(input.getBytes(ISO_8859_1));
+
+                assertThat(new String(socket.getInputStream().readAllBytes(), ISO_8859_1))
+                        .doesNotContain("200 OK");
+            }
+        }
+        assertThat(client.sendRequest(formatRequest("time")).status()).isEqualTo(200);
+    }
+
+    @Test
+    void releasesConnectionsThatAreResetWithResponsesDue() throws Exception {
+        startServer(LONG, LONG, LONG).write(formatRequest("large").repeat(300));
+        auctions.acquire();
+        sockets.getFirst().setSoLinger(true, 0);
+        sockets.getFirst().close();
+
+        long startNanos = System.nanoTime();
+        while (serverSocket.getConnectionCount() > 0 && System.nanoTime() - startNanos < 30_000_000_000L) {
+            waitForTick();
+        }
+
+        assertThat(serverSocket.getConnectionCount()).isZero();
+        assertThat(connect().sendRequest(formatRequest("time")).status()).isEqualTo(200);
+    }
+
     private RawHttpClient startServer(Duration deadline, Duration uploadTimeout, Duration idleTimeout)
             throws Exception {
         SslContext tlsContext = null;
@@ -224,11 +256,12 @@ class BidConnectionTest {
             clientContext.init(null, new TrustManager[] {certificate.toTrustManager()}, null);
         }
         server = new BidServer(
+                loop,
                 new TokenStore(List.of(new Token("a", Scope.BID, "secret"))),
                 new HealthEndpoints(new PrometheusRegistry(), () -> true),
                 new BidServer.Timeouts(deadline, uploadTimeout, idleTimeout),
                 this::answerRequest);
-        serverSocket = server.listen(loop, new HttpBinding(new Address("127.0.0.1", 0), tlsContext));
+        serverSocket = server.listen(new HttpBinding(new Address("127.0.0.1", 0), tlsContext));
         return connect();
     }
 

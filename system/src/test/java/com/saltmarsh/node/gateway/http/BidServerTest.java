@@ -1,4 +1,4 @@
-package com.saltmarsh.node.gateway;
+package com.saltmarsh.node.gateway.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -37,6 +37,7 @@ class BidServerTest {
     private final EventLoop loop = EventLoops.createLoop("test");
     private final AtomicInteger auctionCount = new AtomicInteger();
     private final BidServer server = new BidServer(
+            loop,
             new TokenStore(
                     List.of(new Token("a", Scope.BID, "bid-secret"), new Token("b", Scope.ADMIN, "admin-secret"))),
             new HealthEndpoints(new PrometheusRegistry(), () -> true),
@@ -46,7 +47,7 @@ class BidServerTest {
 
     @BeforeEach
     void startServer() throws IOException {
-        client = new RawHttpClient(server.listen(loop, new HttpBinding(new Address("127.0.0.1", 0), null))
+        client = new RawHttpClient(server.listen(new HttpBinding(new Address("127.0.0.1", 0), null))
                 .getPort());
     }
 

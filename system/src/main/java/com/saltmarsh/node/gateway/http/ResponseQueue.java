@@ -1,0 +1,121 @@
+package com.saltmarsh.node.gateway.http;
+
+import com.saltmarsh.socket.DuplexSocket;
+import com.saltmarsh.transport.EventLoops;
+import com.saltmarsh.wire.WireWriter;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/** Writes an HTTP/1 connection's responses in request order, and stops reading while too many are outstanding. */
+final class ResponseQueue {
+    private static final byte[] NO_BYTES = {};
+
+    private final BidServer server;
+    private final DuplexSocket socket;
+    private final ArrayDeque<Exchange> exchanges = new ArrayDeque<>(2);
+    private boolean isWriteScheduled;
+    private boolean isEnding;
+
+    ResponseQueue(BidServer server, DuplexSocket socket) {
+        this.server = server;
+        this.socket = socket;
+    }
+
+    Exchange addExchange(Persistence persistence, long arrivalNanos) {
+        var exchange = new Exchange(persistence, arrivalNanos);
+        exchanges.add(exchange);
+        updateBackpressure();
+        return exchange;
+    }
+
+    void removeExchange(Exchange exchange) {
+        exchanges.removeLastOccurrence(exchange);
+    }
+
+    /** Returns whether a response will be written without further input. */
+    boolean isResponseDue() {
+        return !exchanges.isEmpty() && !exchanges.element().reader.isAwaitingBody();
+    }
+
+    /** Ends the output once every queued request is answered. */
+    void closeAfterResponses() {
+        isEnding = true;
+        if (exchanges.isEmpty()) {
+            socket.endOutput();
+        }
+        updateBackpressure();
+    }
+
+    boolean canRead() {
+        return isEnding || (exchanges.size() < BidServer.MAX_REQUESTS_PER_CONNECTION && socket.isWritable());
+    }
+
+    void updateBackpressure() {
+        socket.setReading(canRead());
+    }
+
+    private void onResponse() {
+        if (exchanges.size() == 1) {
+            writeReadyResponses();
+        } else if (!isWriteScheduled) {
+            // More responses of this connection are likely to follow in this iteration, and can share the write.
+            isWriteScheduled = true;
+            EventLoops.runAfterIteration(server.loop, this::writeReadyResponses);
+        }
+    }
+
+    private void writeReadyResponses() {
+        isWriteScheduled = false;
+        WireWriter output = server.outputBuffer;
+        while (!exchanges.isEmpty() && exchanges.element().response != null) {
+            byte[] response = exchanges.element().response;
+            isEnding |= exchanges.remove().persistence == Persistence.CLOSE;
+            output.writeRaw(response, 0, response.length);
+            if (output.size() >= BidServer.MAX_WRITE_BYTES) {
+                server.flushOutput(socket);
+            }
+        }
+        server.flushOutput(socket);
+        if (isEnding) {
+            closeAfterResponses();
+        }
+        updateBackpressure();
+    }
+
+    /** One request and its position among the responses. */
+    final class Exchange extends BidExchange {
+        final RequestReader reader = new RequestReader(server, this);
+
+        private Persistence persistence;
+        private byte @Nullable [] response;
+
+        private Exchange(Persistence persistence, long arrivalNanos) {
+            super(arrivalNanos);
+            this.persistence = persistence;
+        }
+
+        void markLast() {
+            persistence = Persistence.CLOSE;
+        }
+
+        void sendContinue() {
+            sendResponse(ResponseHead.CONTINUE, 0, NO_BYTES, 0);
+        }
+
+        @Override
+        protected void writeResponse(ResponseHead head, int contentLength, byte[] body, int sentLength) {
+            WireWriter output = server.outputBuffer;
+            output.writeRaw(head.http1Prefix, 0, head.http1Prefix.length);
+            if (head.hasContentLength()) {
+                byte[] digits = Integer.toString(contentLength).getBytes(StandardCharsets.US_ASCII);
+                output.writeRaw(digits, 0, digits.length);
+            }
+            output.writeRaw(persistence.headEnd, 0, persistence.headEnd.length);
+            output.writeRaw(body, 0, sentLength);
+            response = output.toByteArray();
+            output.clear();
+            onResponse();
+        }
+    }
+}

@@ -1,0 +1,48 @@
+package com.saltmarsh.socket;
+
+import com.saltmarsh.transport.EventLoops;
+import io.netty.channel.EventLoop;
+import java.util.ArrayDeque;
+
+/**
+ * Reads the sockets of one event loop in the order in which they became readable. An iteration reads for a bounded time,
+ * so that a backlog delays neither the responses to earlier requests nor the loop's other connections.
+ */
+final class SocketReader {
+    private static final long MAX_ITERATION_NANOS = 300_000;
+
+    private final EventLoop loop;
+    private final ArrayDeque<TcpSocket> readableSockets = new ArrayDeque<>();
+    private final Runnable readTask = this::readSockets;
+    private final Runnable scheduleTask = this::scheduleRead;
+    private boolean isReadScheduled;
+
+    SocketReader(EventLoop loop) {
+        this.loop = loop;
+    }
+
+    void addSocket(TcpSocket socket) {
+        readableSockets.add(socket);
+        if (!isReadScheduled) {
+            isReadScheduled = true;
+            scheduleRead();
+        }
+    }
+
+    private void scheduleRead() {
+        if (!loop.isShuttingDown()) {
+            loop.execute(readTask);
+        }
+    }
+
+    private void readSockets() {
+        long startNanos = System.nanoTime();
+        do {
+            readableSockets.remove().readInput();
+        } while (!readableSockets.isEmpty() && System.nanoTime() - startNanos < MAX_ITERATION_NANOS);
+        isReadScheduled = !readableSockets.isEmpty();
+        if (isReadScheduled) {
+            EventLoops.runAfterIteration(loop, scheduleTask);
+        }
+    }
+}

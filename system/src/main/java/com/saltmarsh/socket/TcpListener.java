@@ -1,0 +1,167 @@
+package com.saltmarsh.socket;
+
+import com.saltmarsh.os.FileDescriptors;
+import com.saltmarsh.os.TimestampedReceiver;
+import com.saltmarsh.transport.Address;
+import io.netty.channel.EventLoop;
+import io.netty.channel.IoEvent;
+import io.netty.channel.IoRegistration;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandle;
+import io.netty.channel.epoll.EpollIoOps;
+import io.netty.channel.unix.FileDescriptor;
+import io.netty.channel.unix.Socket;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.NetUtil;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A listening socket whose connections are {@link DuplexSocket}s on one event loop. Other threads may call it. */
+public final class TcpListener implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(TcpListener.class);
+    private static final int MAX_ACCEPTS_PER_ITERATION = 16;
+
+    /** The size of Netty's encoding of a peer's address. */
+    private static final int PEER_ADDRESS_BYTES = 26;
+
+    private final Socket socket;
+    private final int port;
+    private final LoopResources resources;
+    private final UnaryOperator<DuplexSocket> tlsWrapper;
+    private final Consumer<DuplexSocket> initializer;
+    private final Set<TcpSocket> connections = ConcurrentHashMap.newKeySet();
+    private final Future<?> stallTicks;
+    private final Acceptor acceptor = new Acceptor();
+    private final IoRegistration registration;
+
+    /** Blocks until {@code address} is bound. Port 0 selects a free port. {@code initializer} must set a listener. */
+    public TcpListener(
+            EventLoop loop, Address address, @Nullable SslContext tlsContext, Consumer<DuplexSocket> initializer)
+            throws IOException {
+        this.initializer = initializer;
+        socket = bindSocket(address);
+        port = socket.localAddress().getPort();
+        resources = new LoopResources(loop);
+        tlsWrapper = tlsContext == null ? UnaryOperator.identity() : TlsSocket.createWrapper(loop, tlsContext);
+        stallTicks = loop.scheduleWithFixedDelay(
+                () -> resources.stalls.recordTick(System.nanoTime()),
+                0,
+                StallDetector.TICK_NANOS,
+                TimeUnit.NANOSECONDS);
+        registration = resources.loop.register(acceptor).syncUninterruptibly().getNow();
+        runOnLoop(() -> registration.submit(EpollIoOps.EPOLLIN));
+    }
+
+    /** An accepted socket inherits the options, and so has timestamps before it is accepted. */
+    private static Socket bindSocket(Address address) throws IOException {
+        Epoll.ensureAvailability();
+        InetSocketAddress socketAddress = address.resolve();
+        Socket socket = Socket.newSocketStream();
+        try {
+            if (socketAddress.isUnresolved()) {
+                throw new IOException("the host is unknown");
+            }
+            socket.setReuseAddress(true);
+            socket.setKeepAlive(true);
+            socket.setTcpNoDelay(true);
+            socket.setIntOpt(TimestampedReceiver.SOL_SOCKET, TimestampedReceiver.SO_TIMESTAMPNS, 1);
+            socket.bind(socketAddress);
+            socket.listen(NetUtil.SOMAXCONN);
+            return socket;
+        } catch (IOException exception) {
+            socket.close();
+            throw new IOException(
+                    "cannot listen on address=%s: %s".formatted(address, exception.getMessage()), exception);
+        }
+    }
+
+    public int getPort() {
+        return port;
+    }
+
+    public int getConnectionCount() {
+        return connections.size();
+    }
+
+    /** Closes only the listening socket, and waits until the port is free. */
+    public void stopAccepting() {
+        runOnLoop(acceptor::close);
+    }
+
+    /** Closes the listening socket and its connections. */
+    @Override
+    public void close() {
+        stallTicks.cancel(false);
+        stopAccepting();
+        runOnLoop(() -> connections.forEach(TcpSocket::close));
+    }
+
+    /** A loop that shuts down closes its sockets by itself. */
+    private void runOnLoop(Runnable task) {
+        if (resources.loop.inEventLoop()) {
+            task.run();
+        } else if (!resources.loop.isShuttingDown()) {
+            resources.loop.submit(task).syncUninterruptibly();
+        }
+    }
+
+    private void addConnection(Socket accepted) {
+        var connection = new TcpSocket(accepted, resources, connections::remove);
+        if (connections.size() >= FileDescriptors.MAX_CONNECTIONS) {
+            connection.close();
+            return;
+        }
+        connections.add(connection);
+        try {
+            // On the event loop, a registration completes at once.
+            connection.setRegistration(resources.loop.register(connection).resultNow());
+            initializer.accept(tlsWrapper.apply(connection));
+        } catch (RuntimeException exception) {
+            LOG.warn("Cannot serve a connection on port={}", port, exception);
+            connection.close();
+        }
+    }
+
+    private final class Acceptor implements EpollIoHandle {
+        private final byte[] peerAddress = new byte[PEER_ADDRESS_BYTES];
+
+        @Override
+        public FileDescriptor fd() {
+            return socket;
+        }
+
+        @Override
+        public void handle(IoRegistration eventRegistration, IoEvent event) {
+            try {
+                for (int count = 0; count < MAX_ACCEPTS_PER_ITERATION; count++) {
+                    int descriptor = socket.accept(peerAddress);
+                    if (descriptor < 0) {
+                        return;
+                    }
+                    addConnection(new Socket(descriptor));
+                }
+            } catch (IOException exception) {
+                LOG.debug("Cannot accept a connection on port={}", port, exception);
+            }
+        }
+
+        @Override
+        public void close() {
+            registration.cancel();
+            try {
+                socket.close();
+            } catch (IOException exception) {
+                LOG.warn("Cannot close port={}", port, exception);
+            }
+        }
+    }
+}
