@@ -57,6 +57,13 @@ public final class WalletLink {
         }
     }
 
+    /** Sends the queued messages now. */
+    public void flush() {
+        if (leader != null) {
+            leader.flush();
+        }
+    }
+
     /** Returns whether there is a leader whose ping is overdue by less than {@code timeout}. */
     public boolean isLeaderReachable(Duration timeout) {
         return leader != null && leader.getOverdueNanos() < timeout.toNanos();

@@ -1,24 +1,37 @@
 package com.saltmarsh.protocol.cell;
 
+import com.saltmarsh.protocol.model.Candidate;
 import com.saltmarsh.protocol.model.OfferId;
+import java.util.List;
 
 /** An offer for which its gateway or its bidder asks the wallet. */
 final class AwaitedGrant {
     final PendingRequest request;
     final PendingOffer pending;
+    final boolean isFromBidder;
+    /** False if the offer was funded or void on its arrival, so that the answer's delay cost nothing. */
+    final boolean isNeeded;
     /** The first request of each batch carries the batch's token of the {@link GrantLimiter}. */
     boolean holdsToken;
 
     /** When the gateway sent the request, or learned that the bidder had. */
     long sendNanos;
 
-    AwaitedGrant(PendingRequest request, PendingOffer pending) {
+    AwaitedGrant(PendingRequest request, PendingOffer pending, boolean isFromBidder) {
         this.request = request;
         this.pending = pending;
+        this.isFromBidder = isFromBidder;
+        this.isNeeded = pending.needsFunding();
     }
 
     OfferId getOfferId() {
         return new OfferId(pending.offerStream.id, pending.offer.sequence());
+    }
+
+    List<Candidate> listRequestedCandidates() {
+        return isFromBidder
+                ? pending.offer.candidates().subList(0, pending.offer.requestedCount())
+                : pending.listCandidatesAboveFallback();
     }
 
     boolean isObsolete() {

@@ -8,6 +8,9 @@ final class BidderSlices {
     final LongColumn balances = new LongColumn();
     Amounts sliceChanges = new Amounts();
     Amounts exhaustionChanges = new Amounts();
+    /** These are hints, which wait for an update that is sent for another reason. */
+    Amounts emptySliceChanges = new Amounts();
+
     /** Campaigns below this index have been offered a standing slice. */
     int standingIndex;
     /** After the removal of the bidder, its slices of campaigns below this index have been reclaimed. */

@@ -69,6 +69,12 @@ final class BidderStream {
     /** In the gateway's running time. */
     long lastContactNanos;
 
+    /** The open batch's permission to ask the wallet for grants; 0 if it has none. */
+    long grantTimeoutNanos;
+    /** When a grant request of the bidder last timed out. */
+    @Nullable
+    Long lostRequestNanos;
+
     private final LeaseLog log;
     private final ArrayDeque<SentBatch> sentBatches = new ArrayDeque<>();
     private final BidderLatency latency = new BidderLatency();
@@ -139,12 +145,14 @@ final class BidderStream {
         sentBatches.add(new SentBatch(batchRequests, serviceNanos, nowNanos));
         queuedServiceNanos += serviceNanos;
         if (connection != null) {
-            connection.send(new AuctionBatch(takeUpdate(nowNanos), batchCandidateLimit, batchBodies));
+            connection.send(
+                    new AuctionBatch(takeUpdate(nowNanos), batchCandidateLimit, grantTimeoutNanos, batchBodies));
             connection.flush();
         }
         batchRequests = new ArrayList<>(batchRequests.size());
         batchBodies = new ArrayList<>(batchBodies.size());
         batchBytes = 0;
+        grantTimeoutNanos = 0;
     }
 
     int getDispatchCount() {
@@ -230,11 +238,13 @@ final class BidderStream {
                 outcomes,
                 slices.sliceChanges,
                 slices.exhaustionChanges,
+                slices.emptySliceChanges,
                 chain.advanceReleasedSequence(),
                 log.getSyncedPosition());
         outcomes = new ArrayList<>(outcomes.size());
         slices.sliceChanges = new Amounts();
         slices.exhaustionChanges = new Amounts();
+        slices.emptySliceChanges = new Amounts();
         lastUpdateNanos = nowNanos;
         return update;
     }

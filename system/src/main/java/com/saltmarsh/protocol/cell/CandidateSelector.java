@@ -95,8 +95,8 @@ final class CandidateSelector {
      * A campaign whose remainder is between its bid price and a floor is not exhausted, and stays the first candidate of
      * every impression with that floor.
      */
-    void cacheRefusals(PendingOffer pending, @Nullable Grant grant) {
-        for (Candidate candidate : pending.listCandidatesAboveFallback()) {
+    void cacheRefusals(List<Candidate> requestedCandidates, @Nullable Grant grant) {
+        for (Candidate candidate : requestedCandidates) {
             if (grant != null && grant.campaignIndex() == candidate.campaignIndex()) {
                 return;
             }

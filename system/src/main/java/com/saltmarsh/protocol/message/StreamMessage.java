@@ -19,19 +19,22 @@ public sealed interface StreamMessage extends Message {
      * A batch without requests and its reply are the heartbeats, and measure the round trip.
      *
      * @param candidateLimit the most candidates that an unfunded offer may list
+     * @param grantTimeoutNanos permits one grant batch with this timeout; 0 if the bidder must not ask the wallet
      * @param bodies valid only while the message is being handled, because they are ranges of the received frame
      */
-    record AuctionBatch(StreamUpdate update, int candidateLimit, List<ByteRange> bodies)
+    record AuctionBatch(StreamUpdate update, int candidateLimit, long grantTimeoutNanos, List<ByteRange> bodies)
             implements StreamMessage, Writable {
         @Override
         public void write(WireWriter output) {
             update.write(output);
             output.writeInt(candidateLimit);
+            output.writeLong(grantTimeoutNanos);
             output.writeList(bodies, ByteRange::write);
         }
 
         public static AuctionBatch read(WireReader input) {
-            return new AuctionBatch(StreamUpdate.read(input), input.readInt(), input.readList(ByteRange::read));
+            return new AuctionBatch(
+                    StreamUpdate.read(input), input.readInt(), input.readLong(), input.readList(ByteRange::read));
         }
     }
 
@@ -57,6 +60,7 @@ public sealed interface StreamMessage extends Message {
      *
      * @param sliceChanges added to the bidder's slices; negative for a recall
      * @param exhaustionChanges 1 for a campaign that became exhausted, 0 for one that has money again
+     * @param emptySliceChanges 1 for a campaign whose bid price the cell can no longer pay, 0 for one that it can again
      * @param releasedSequence the bidder may drop every offer below it
      * @param logPosition the synced position of the gateway's receipt log
      */
@@ -64,6 +68,7 @@ public sealed interface StreamMessage extends Message {
             List<Outcome> outcomes,
             Amounts sliceChanges,
             Amounts exhaustionChanges,
+            Amounts emptySliceChanges,
             long releasedSequence,
             long logPosition)
             implements Writable {
@@ -72,6 +77,7 @@ public sealed interface StreamMessage extends Message {
             output.writeList(outcomes, Outcome::write);
             sliceChanges.write(output);
             exhaustionChanges.write(output);
+            emptySliceChanges.write(output);
             output.writeLong(releasedSequence);
             output.writeLong(logPosition);
         }
@@ -79,6 +85,7 @@ public sealed interface StreamMessage extends Message {
         public static StreamUpdate read(WireReader input) {
             return new StreamUpdate(
                     input.readList(Outcome::read),
+                    Amounts.read(input),
                     Amounts.read(input),
                     Amounts.read(input),
                     input.readLong(),

@@ -10,9 +10,10 @@ import java.util.List;
  *
  * @param sequence the offer's number in its stream, from 0
  * @param funded whether the bidder debited its own slice for the first candidate
+ * @param requestedCount the number of leading candidates in the bidder's own grant request; 0 if it sent none
  * @param candidates the winner and then the runners-up
  */
-public record Offer(long sequence, String impressionId, boolean funded, List<Candidate> candidates)
+public record Offer(long sequence, String impressionId, boolean funded, int requestedCount, List<Candidate> candidates)
         implements Writable {
     public Receipt createReceipt(long streamId, String requestId, int candidateIndex, long timeMillis) {
         Candidate candidate = candidates.get(candidateIndex);
@@ -31,10 +32,16 @@ public record Offer(long sequence, String impressionId, boolean funded, List<Can
         output.writeLong(sequence);
         output.writeString(impressionId);
         output.writeBoolean(funded);
+        output.writeInt(requestedCount);
         output.writeList(candidates, Candidate::write);
     }
 
     public static Offer read(WireReader input) {
-        return new Offer(input.readLong(), input.readString(), input.readBoolean(), input.readList(Candidate::read));
+        return new Offer(
+                input.readLong(),
+                input.readString(),
+                input.readBoolean(),
+                input.readInt(),
+                input.readList(Candidate::read));
     }
 }
