@@ -30,3 +30,19 @@ partition drops only the bidders' packets: they then notice it after 2.5 s, and 
 
 Waiting for the connection to close (2.5 s) was simpler, but a bidder that had lost every replica then kept its stream for
 4.5 s, and an existing scenario requires 2 s.
+
+## A slow leader
+
+On shared machines one replica is often several milliseconds further from the gateways than another, and a grant has only
+about 4 ms. Each gateway times a probe to every replica four times a second, which adds 128 messages/s at the leader of
+32 cells. A follower asks for the leadership when, for 0.5 s, most gateways reach it in under half the leader's time and at
+least 2 ms sooner. In the simulator a leader with 3 ms of extra delay is replaced within 2 s, and one with 0.5 ms stays.
+
+| option | why not |
+|---|---|
+| The leader judges itself by its share of late grants | The share also rises with slow gateways, and names no better replica |
+| Replicas time each other | It measures the wrong paths: grants go to gateways |
+| A fixed time between transfers | A leader that is slow because it leads would be replaced for ever |
+
+The hold time starts at 5 s and doubles with each short term, up to 10 minutes: when every leader is slow, there are six
+transfers in 200 s.

@@ -142,6 +142,35 @@ class LeaderReachabilityTest implements Caller {
         assertThat(countTransfers()).isZero();
     }
 
+    @ParameterizedTest
+    @CsvSource({"500, 0", "3000, 1"})
+    void replacesOnlyALeaderThatIsMuchSlowerThanAFollower(long extraDelayMicros, int expectedCount) {
+        startCluster(Durability.LOCAL, 3);
+        scheduler.runFor(Duration.ofSeconds(5));
+        firstLeader.setExtraWalletDelay(Duration.ofNanos(extraDelayMicros * 1000));
+
+        scheduler.runFor(Duration.ofSeconds(2));
+        assertThat(countTransfers()).isEqualTo(expectedCount);
+        scheduler.runFor(PARTITION_DURATION);
+        assertThat(countTransfers()).isEqualTo(expectedCount);
+        assertThat(sendRequests()).containsExactly("bid", "bid", "bid");
+    }
+
+    @Test
+    void transfersEverLessOftenWhenEveryLeaderIsSlow() {
+        startCluster(Durability.LOCAL, 3);
+        for (int second = 0; second < 200; second++) {
+            for (SimulatedNode replica : cluster.listNodes(Role.WALLET)) {
+                replica.setExtraWalletDelay(
+                        Duration.ofMillis(replica.equals(cluster.getConsensus().getLeaderNode()) ? 3 : 0));
+            }
+            scheduler.runFor(Duration.ofSeconds(1));
+        }
+
+        // The hold times are 5, 10, 20, 40, 80 and 160 s. The first leader starts to count one term later.
+        assertThat(countTransfers()).isEqualTo(6);
+    }
+
     @Test
     void keepsALeaderWhoseCommitsAreSlow() {
         startCluster(Durability.LOCAL, 3);

@@ -174,7 +174,8 @@ final class ReplicatedWallet implements WalletAccess {
 
         @Override
         public void requestLeadership(long term) {
-            log.requestLeadership(term, "most gateways or bidders reach this replica and not the leader");
+            log.requestLeadership(
+                    term, "most gateways or bidders reach this replica and not the leader, or reach it much faster");
         }
     }
 

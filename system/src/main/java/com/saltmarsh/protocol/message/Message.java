@@ -11,6 +11,7 @@ import com.saltmarsh.wire.WireFormatException;
 import com.saltmarsh.wire.WireReader;
 import com.saltmarsh.wire.WireWriter;
 import com.saltmarsh.wire.Writable;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,8 @@ public sealed interface Message
                 Message.TokenList,
                 Message.ReplicaProbe,
                 Message.ProbeReply,
+                Message.LatencyProbe,
+                Message.LatencyReply,
                 Message.PingInterval,
                 Message.CatalogRequest,
                 Message.CatalogDelta {
@@ -50,6 +53,14 @@ public sealed interface Message
 
     /** Any replica's answer to a {@link ReplicaProbe}. */
     record ProbeReply() implements Message {}
+
+    /** A gateway to every replica, once per {@link #INTERVAL}. */
+    record LatencyProbe(long sentNanos, boolean isFasterThanLeader) implements Message {
+        public static final Duration INTERVAL = Duration.ofMillis(250);
+    }
+
+    /** Any replica's answer to a {@link LatencyProbe}. */
+    record LatencyReply(long sentNanos) implements Message {}
 
     /** Any replica to a node: from now on, both ends ping the idle connection once in this many liveness checks. */
     record PingInterval(int checkCount) implements Message {}

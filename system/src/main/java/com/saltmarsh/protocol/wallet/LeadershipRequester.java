@@ -6,6 +6,7 @@ import com.saltmarsh.protocol.Ticker;
 import com.saltmarsh.protocol.ledger.CellLease;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.LedgerStream;
+import com.saltmarsh.protocol.message.Message.LatencyProbe;
 import com.saltmarsh.protocol.message.Message.ReplicaProbe;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.NodeInfo.Role;
@@ -20,7 +21,8 @@ import java.util.stream.Stream;
 /**
  * Asks for the leadership when most gateways reach this follower and not the leader, or when most bidders do and every
  * gateway reaches this follower. Every node that reaches the leader has an open lease or stream. Each transfer therefore
- * serves more gateways, or the same gateways and more bidders, so transfers cannot form a cycle.
+ * serves more gateways, or the same gateways and more bidders, so transfers cannot form a cycle. It also asks when the
+ * {@link SlowLeaderDetector} finds the leader slow.
  */
 final class LeadershipRequester {
     /** Longer than an election, and shorter than the default fence timeout. */
@@ -31,6 +33,7 @@ final class LeadershipRequester {
 
     private final ReplicatedLog log;
     private final Ticker ticker;
+    private final SlowLeaderDetector slowLeaderDetector;
 
     /** By role and incarnation, the time of the last probe of each node that reaches this replica and not the leader. */
     private final Map<Role, Map<Long, Long>> probeNanos = new EnumMap<>(Role.class);
@@ -43,6 +46,11 @@ final class LeadershipRequester {
     LeadershipRequester(ReplicatedLog log, Ticker ticker) {
         this.log = log;
         this.ticker = ticker;
+        this.slowLeaderDetector = new SlowLeaderDetector(ticker);
+    }
+
+    void onProbe(Connection connection, LatencyProbe probe) {
+        slowLeaderDetector.onProbe(connection, probe);
     }
 
     void onProbe(Connection connection, ReplicaProbe probe) {
@@ -69,7 +77,8 @@ final class LeadershipRequester {
             delayStartNanos = ticker.getRunningNanos();
             getProbeNanos(Role.BIDDER).clear();
         }
-        if (!hasNewProbe) {
+        boolean isLeaderSlow = slowLeaderDetector.detectSlowLeader(term, ledger);
+        if (!hasNewProbe && !isLeaderSlow) {
             return;
         }
         hasNewProbe = false;
@@ -77,7 +86,9 @@ final class LeadershipRequester {
             Duration validity = ReplicaProber.getInterval(role).multipliedBy(2);
             times.values().removeIf(nanos -> ticker.hasElapsed(nanos, validity));
         });
-        if (followedTerm != 0 && ticker.hasElapsed(delayStartNanos, REQUEST_DELAY) && servesMoreNodes(ledger)) {
+        if (followedTerm != 0
+                && ticker.hasElapsed(delayStartNanos, REQUEST_DELAY)
+                && (isLeaderSlow || servesMoreNodes(ledger))) {
             delayStartNanos = ticker.getRunningNanos();
             log.requestLeadership(followedTerm);
         }

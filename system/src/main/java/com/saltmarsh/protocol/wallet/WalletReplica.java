@@ -114,6 +114,9 @@ public final class WalletReplica implements ProtocolNode {
         } else if (message instanceof Message.ReplicaProbe probe) {
             connection.send(new Message.ProbeReply());
             leadershipRequester.onProbe(connection, probe);
+        } else if (message instanceof Message.LatencyProbe probe) {
+            connection.send(new Message.LatencyReply(probe.sentNanos()));
+            leadershipRequester.onProbe(connection, probe);
         } else if (leader != null) {
             leader.onMessage(connection, message);
         }
