@@ -63,7 +63,7 @@ class LoadBalancerIT {
                         URI.create(gateways.get(0).httpUrl()).getAuthority(),
                         "g2.example.net:7410",
                         URI.create(gateways.get(1).httpUrl()).getAuthority()))) {
-            waitUntil(() -> sendRequest().join() == 200 && sendRequest().join() == 200);
+            waitUntil(() -> sendRequest().join() == 200);
 
             sendSignal("STOP", gateways.get(0));
             List<CompletableFuture<Integer>> statuses = new ArrayList<>();
