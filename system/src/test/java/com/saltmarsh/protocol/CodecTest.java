@@ -9,6 +9,7 @@ import com.saltmarsh.protocol.ledger.CommandCodec;
 import com.saltmarsh.protocol.ledger.LedgerSnapshot;
 import com.saltmarsh.protocol.message.Message;
 import com.saltmarsh.protocol.message.MessageCodec;
+import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.ByteRange;
 import com.saltmarsh.protocol.model.LongColumn;
 import com.saltmarsh.receipt.replication.StoreMessage;
@@ -21,6 +22,7 @@ import java.lang.reflect.Type;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -71,6 +73,7 @@ class CodecTest {
             assertThat(decoded)
                     .as("seed=%d", seed)
                     .usingRecursiveComparison()
+                    .withComparatorForType(Comparator.comparing(Amounts::toString), Amounts.class)
                     .withEqualsForType(
                             (first, second) -> listValues(first).equals(listValues(second)), LongColumn.class)
                     .withEqualsForType(ByteRange::equals, ByteRange.class)

@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 final class SyntheticCell extends SyntheticNode {
     static final long PRICE_MICROS = 2_500;
 
-    private static final int STANDING_PRICES = 128;
+    private static final int STANDING_PRICES = SlicePolicy.MAX_CELL_STANDING_PRICES;
     private static final int SLICE_SECONDS = 10;
     private static final int MAX_REFILLS_PER_REPORT = 2048;
 
@@ -66,6 +66,7 @@ final class SyntheticCell extends SyntheticNode {
     }
 
     private final LeaseTerms terms;
+    private final int busyBidderCount;
     private final LoadStatistics statistics;
     private final SplittableRandom random;
     private final long[] heldMicros;
@@ -96,10 +97,12 @@ final class SyntheticCell extends SyntheticNode {
             int index,
             String storeAddress,
             int campaignCount,
+            int busyBidderCount,
             LeaseTerms.GrantMode grantMode,
             LoadStatistics statistics) {
         super(NodeInfo.Role.GATEWAY, "gateway-" + index, "gateway-host-" + index, storeAddress);
         this.statistics = statistics;
+        this.busyBidderCount = busyBidderCount;
         terms = new LeaseTerms(nodeInfo, LeaseTerms.Durability.LOCAL, grantMode);
         random = new SplittableRandom(index);
         heldMicros = new long[campaignCount];
@@ -164,7 +167,7 @@ final class SyntheticCell extends SyntheticNode {
         for (long remainingCount = bidCount; remainingCount > 0; remainingCount--) {
             int rank = cascade ? cascadeRank : (int) Math.exp(random.nextDouble(logCampaignCount));
             int campaignIndex = toCampaignIndex(rank);
-            Stream stream = streams.get(random.nextInt(streams.size()));
+            Stream stream = streams.get(random.nextInt(Math.min(busyBidderCount, streams.size())));
             if (heldMicros[campaignIndex] < PRICE_MICROS || random.nextDouble() < onDemandShare) {
                 requests.add(new GrantRequest(
                         stream.id, stream.nextSequence, cascade ? cascadePrices : listPrices(rank, 1)));
@@ -204,6 +207,9 @@ final class SyntheticCell extends SyntheticNode {
         List<StreamRange> ranges = new ArrayList<>();
         for (Stream stream : streams) {
             long toSequence = undecidedSequences.getOrDefault(stream.id, stream.nextSequence);
+            if (toSequence == stream.reportedSequence && stream.sliceSpend.isEmpty() && stream.grantSpend.isEmpty()) {
+                continue;
+            }
             var sliceSpend = new Amounts();
             stream.sliceSpend
                     .int2LongEntrySet()

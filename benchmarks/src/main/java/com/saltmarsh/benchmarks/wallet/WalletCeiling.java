@@ -43,7 +43,7 @@ import picocli.CommandLine.Option;
 public final class WalletCeiling implements Callable<Integer> {
     private static final long BUDGET_MICROS = 100_000_000_000_000L;
     private static final int IMPORT_BATCH_SIZE = 20_000;
-    private static final int MAX_STARTING_CELLS = 16;
+
     private static final int MAX_STARTING_BIDDERS = 512;
     private static final int START_TIMEOUT_SECONDS = 300;
 
@@ -86,6 +86,12 @@ public final class WalletCeiling implements Callable<Integer> {
             description =
                     "One campaign at a time takes all bids, and a grant lists 16 candidates. Use it with a share of 0.94.")
     private boolean isCascade;
+
+    @Option(
+            names = "--busy-bidders",
+            defaultValue = "8",
+            description = "The most bidders of a cell that share its bids.")
+    private int busyBidderCount;
 
     @Option(names = "--grant-mode", defaultValue = "memory")
     private GrantMode grantMode;
@@ -174,12 +180,12 @@ public final class WalletCeiling implements Callable<Integer> {
         List<SyntheticNode> starting = new ArrayList<>();
         for (int index = 0; index < cellCount; index++) {
             EventLoop loop = loops.next();
-            var cell = new SyntheticCell(index, wallets.getFirst().toString(), campaignCount, grantMode, statistics);
+            var cell = new SyntheticCell(
+                    index, wallets.getFirst().toString(), campaignCount, busyBidderCount, grantMode, statistics);
             cellLoops.put(cell, loop);
             cell.connectToWallets(new Transport(loop, tls), wallets);
             var _ = loop.scheduleWithFixedDelay(Halt.guardTask(cell::runTick), 1, 1, TimeUnit.MILLISECONDS);
             starting.add(cell);
-            awaitNodes(starting, MAX_STARTING_CELLS);
         }
         awaitNodes(starting, 0);
     }

@@ -5,10 +5,14 @@ import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.LeaseState;
 import com.saltmarsh.protocol.model.LeaseTerms;
 import com.saltmarsh.protocol.model.LongColumn;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongImmutableList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 
 /** A cell lease as the ledger knows it. Its id is its epoch: ids only increase. */
 public final class CellLease {
@@ -21,7 +25,11 @@ public final class CellLease {
     /** What recovery charged beyond the holdings, for grants that an election may have lost, by campaign. */
     final LongColumn overdrafts;
 
-    final Map<Long, LedgerStream> streams = new LinkedHashMap<>();
+    final Long2ObjectMap<LedgerStream> streams = new Long2ObjectLinkedOpenHashMap<>();
+
+    /** The few streams that have grants, so that a report visits no other. */
+    final Set<LedgerStream> streamsWithGrants = new LinkedHashSet<>();
+
     LeaseState state;
     CellMessage.CellProgress progress;
     /** The result of the latest report, which a retry gets again. */
@@ -112,6 +120,10 @@ public final class CellLease {
 
     public Collection<LedgerStream> getStreams() {
         return Collections.unmodifiableCollection(streams.values());
+    }
+
+    public List<Long> listStreamIds() {
+        return new LongImmutableList(streams.keySet());
     }
 
     /** Returns the latest open successor of a stream, or 0. */

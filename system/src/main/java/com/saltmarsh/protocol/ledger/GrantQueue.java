@@ -18,6 +18,10 @@ final class GrantQueue {
         grants = new ArrayList<>(sortedGrants);
     }
 
+    boolean isEmpty() {
+        return grants.isEmpty();
+    }
+
     boolean hasSequenceOf(Grant grant) {
         return searchGrant(grant) >= 0;
     }

@@ -123,6 +123,7 @@ public final class LeaseTable {
 
     void closeStream(LedgerStream stream, Closer closer) {
         stream.lease.streams.remove(stream.id);
+        stream.lease.streamsWithGrants.remove(stream);
         openStreams.remove(stream.id);
         closedStreams.put(
                 stream.id,

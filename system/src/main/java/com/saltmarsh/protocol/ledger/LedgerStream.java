@@ -1,5 +1,7 @@
 package com.saltmarsh.protocol.ledger;
 
+import com.saltmarsh.protocol.model.Amounts;
+import com.saltmarsh.protocol.model.Grant;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.Receipt;
 import java.util.List;
@@ -27,6 +29,9 @@ public final class LedgerStream {
         this.bidder = snapshot.bidder();
         this.reportedSequence = snapshot.reportedSequence();
         this.grants = new GrantQueue(snapshot.grants());
+        if (!grants.isEmpty()) {
+            lease.streamsWithGrants.add(this);
+        }
         this.stagedReceipts = new StagedReceipts(snapshot.stagedReceipts());
         this.witnesses = new LedgerWitnesses(lease.terms.witnesses(), snapshot.witnesses());
         snapshot.pendingReceipts().forEach(receipt -> pendingReceipts.put(receipt.sequence(), receipt));
@@ -50,6 +55,23 @@ public final class LedgerStream {
 
     public long getReportedSequence() {
         return reportedSequence;
+    }
+
+    void addGrant(Grant grant) {
+        grants.addGrant(grant);
+        lease.streamsWithGrants.add(this);
+    }
+
+    /** Returns the prices of the removed grants. */
+    Amounts removeGrantsBelow(long sequence) {
+        if (!lease.streamsWithGrants.contains(this)) {
+            return new Amounts();
+        }
+        Amounts prices = grants.removeGrantsBelow(sequence);
+        if (grants.isEmpty()) {
+            lease.streamsWithGrants.remove(this);
+        }
+        return prices;
     }
 
     LedgerSnapshot.Stream captureSnapshot() {

@@ -35,7 +35,7 @@ final class ReportRules {
             return new CommandResult.Refilled(lease.lastRefills);
         }
         lease.updateProgress(report.progress(), report.progress().logPosition());
-        lease.lastRefills = new Amounts();
+        lease.lastRefills = new Amounts(refills.size());
         if (lease.isOpen()) {
             report.receivedGrants().stream().filter(Grant::isCancellation).forEach(grant -> cancelGrant(lease, grant));
             report.successorRequests().forEach(request -> openSuccessor(lease, request));
@@ -61,7 +61,8 @@ final class ReportRules {
     }
 
     private void openSuccessor(CellLease lease, SuccessorRequest request) {
-        Function<Long, NodeInfo> getBidder = streamId -> Objects.requireNonNull(lease.streams.get(streamId)).bidder;
+        Function<Long, NodeInfo> getBidder =
+                streamId -> Objects.requireNonNull(lease.streams.get(streamId.longValue())).bidder;
         leases.openStream(
                 lease,
                 getBidder.apply(request.predecessorId()),
@@ -89,15 +90,16 @@ final class ReportRules {
                     .formatted(stream.id, range.fromSequence(), stream.reportedSequence));
         }
         stream.reportedSequence = range.toSequence();
-        stream.pendingReceipts
-                .headMap(range.toSequence() - range.unreplicatedCount())
-                .clear();
-        range.voidSequences().forEach(stream.pendingReceipts::remove);
+        if (!stream.pendingReceipts.isEmpty()) {
+            stream.pendingReceipts
+                    .headMap(range.toSequence() - range.unreplicatedCount())
+                    .clear();
+            range.voidSequences().forEach(stream.pendingReceipts::remove);
+        }
         range.unsyncedBids().forEach(receipt -> escrow.storeReceipt(new RecoveredReceipt(Kind.CONFIRMED, receipt)));
         if (lease.isOpen()) {
             // A bidder can have requested grants for offers that never reached the gateway.
-            stream.grants
-                    .removeGrantsBelow(range.closed() ? Long.MAX_VALUE : range.toSequence())
+            stream.removeGrantsBelow(range.closed() ? Long.MAX_VALUE : range.toSequence())
                     .forEach((campaignIndex, micros) -> escrow.releaseMoney(lease, campaignIndex, micros));
             range.sliceSpend().forEach((campaignIndex, micros) -> escrow.chargeHolding(lease, campaignIndex, micros));
             range.grantSpend()
@@ -135,7 +137,7 @@ final class ReportRules {
         }
         // An answered grant finds too little only if recovery presumed its money; its spend then converts that.
         long leasedMicros = escrow.leaseMoney(lease, campaignIndex, grant.priceMicros());
-        stream.grants.addGrant(new Grant(stream.id, grant.sequence(), campaignIndex, leasedMicros));
+        stream.addGrant(new Grant(stream.id, grant.sequence(), campaignIndex, leasedMicros));
         return true;
     }
 

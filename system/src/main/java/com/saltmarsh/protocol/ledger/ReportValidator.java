@@ -16,11 +16,11 @@ import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntToLongFunction;
@@ -39,10 +39,15 @@ public final class ReportValidator {
 
     /** What is left of each campaign's limit as a report's amounts are applied in order. */
     private final class Balances {
-        private final Int2LongOpenHashMap changes = new Int2LongOpenHashMap();
+        private final Int2LongOpenHashMap changes;
         private final IntToLongFunction limits;
 
         Balances(IntToLongFunction limits) {
+            this(limits, 0);
+        }
+
+        Balances(IntToLongFunction limits, int expectedCount) {
+            this.changes = new Int2LongOpenHashMap(expectedCount, 0.5f);
             this.limits = limits;
         }
 
@@ -64,18 +69,20 @@ public final class ReportValidator {
     private final Accounts accounts;
     private final LeaseTable leases;
     private final Escrow escrow;
+    private final ReportPrefetcher prefetcher;
 
     ReportValidator(CampaignTable campaigns, LeaseTable leases, Escrow escrow) {
         this.campaigns = campaigns;
         this.accounts = campaigns.getAccounts();
         this.leases = leases;
         this.escrow = escrow;
+        this.prefetcher = new ReportPrefetcher(campaigns);
     }
 
     public @Nullable Refused checkCommand(Command command) {
         return switch (command) {
-            case LeaderCommand.ApplyReport apply ->
-                checkCellReport(apply.report().leaseId(), apply.report());
+            case LeaderCommand.ApplyReport(var report, var refills) ->
+                checkCellReport(report.leaseId(), report, refills, /* isApplied= */ true);
             case LeaderCommand.RecordPending pending ->
                 runCheck(() -> pending.receipts().forEach(this::requireReceipt));
             case LeaderCommand.RecoverStream(var report) -> runCheck(() -> requireRecoveryReport(report));
@@ -86,11 +93,17 @@ public final class ReportValidator {
     }
 
     public @Nullable Refused checkCellReport(long leaseId, CellReport report) {
+        return checkCellReport(leaseId, report, report.refillRequests(), /* isApplied= */ false);
+    }
+
+    private @Nullable Refused checkCellReport(long leaseId, CellReport report, Amounts refills, boolean isApplied) {
         return runCheck(() -> {
             requireRange("leaseId", report.leaseId(), leaseId, leaseId);
             CellLease lease = leases.findLease(leaseId);
             new Balances(_ -> Long.MAX_VALUE / 2).subtractAmounts("returns", report.returns());
             if (lease != null && report.progress().reportSequence() > lease.progress.reportSequence()) {
+                prefetcher.prefetchSpend(lease, report, isApplied);
+                prefetcher.prefetchRefills(lease, refills);
                 List<StreamRange> ranges = report.ranges().stream()
                         .filter(range -> lease.streams.containsKey(range.streamId()))
                         .toList();
@@ -115,7 +128,7 @@ public final class ReportValidator {
     }
 
     private void requireContiguousRanges(CellLease lease, List<StreamRange> ranges) {
-        Set<Long> streamIds = new HashSet<>();
+        var streamIds = new LongOpenHashSet(ranges.size());
         for (StreamRange range : ranges) {
             if (!streamIds.add(range.streamId())) {
                 throw new InvalidReportException("streamId=%d has two ranges".formatted(range.streamId()));
@@ -137,10 +150,12 @@ public final class ReportValidator {
                 requirePrice(grant.campaignIndex(), grant.priceMicros());
             }
         }
-        var slices = new Balances(lease::getHeldMicros);
+        var slices = new Balances(
+                lease::getHeldMicros,
+                ranges.stream().mapToInt(range -> range.sliceSpend().size()).sum());
         var grantable = new Balances(index -> accounts.getAvailableMicros(index) + accounts.get(index, Field.PRESUMED));
-        Map<Long, List<Grant>> remainingGrants = new HashMap<>();
-        for (LedgerStream stream : lease.streams.values()) {
+        var remainingGrants = new Long2ObjectOpenHashMap<List<Grant>>();
+        for (LedgerStream stream : lease.streamsWithGrants) {
             for (Grant grant : stream.grants.listGrants()) {
                 slices.addMicros(grant.campaignIndex(), -grant.priceMicros());
                 if (cancellations.contains(grant.getOfferId())) {

@@ -12,12 +12,20 @@ import java.util.List;
 public final class Amounts implements Writable {
     private static final long[] NO_PAIRS = {};
 
-    private long[] pairs = NO_PAIRS;
+    private long[] pairs;
     private int size;
 
     /** Receives one pair. */
     public interface Visitor {
         void visit(int campaignIndex, long micros);
+    }
+
+    public Amounts() {
+        this(0);
+    }
+
+    public Amounts(int capacity) {
+        pairs = capacity == 0 ? NO_PAIRS : new long[2 * capacity];
     }
 
     public void add(int campaignIndex, long micros) {
@@ -69,8 +77,9 @@ public final class Amounts implements Writable {
     }
 
     public static Amounts read(WireReader input) {
-        var amounts = new Amounts();
-        for (int remaining = input.readCount(); remaining > 0; remaining--) {
+        int count = input.readCount();
+        var amounts = new Amounts(count);
+        for (int remaining = count; remaining > 0; remaining--) {
             int campaignIndex = input.readInt();
             if (campaignIndex < 0) {
                 throw new WireFormatException("campaignIndex=%d is negative".formatted(campaignIndex));

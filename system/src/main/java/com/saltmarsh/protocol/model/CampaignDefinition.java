@@ -106,6 +106,10 @@ public record CampaignDefinition(
         return matchingBytes.length + markupBytes.length;
     }
 
+    public boolean isActiveAt(long epochMillis) {
+        return !isPaused() && epochMillis <= activeUntilMillis;
+    }
+
     public boolean isPaused() {
         return activeUntilMillis == 0;
     }

@@ -4,16 +4,18 @@ import com.saltmarsh.wire.WireReader;
 import com.saltmarsh.wire.WireWriter;
 import com.saltmarsh.wire.Writable;
 import java.util.Arrays;
-import java.util.BitSet;
 
 /** An unbounded array of longs, initially zero. Pages are copied on write, so {@link #copy} costs one pointer a page. */
 public final class LongColumn implements Writable {
-    private static final int PAGE_SHIFT = 10;
+    /** Small, so that random writes after a copy take seconds to clone every page. See journal/wallet-scale.md. */
+    private static final int PAGE_SHIFT = 7;
+
     private static final int PAGE_SIZE = 1 << PAGE_SHIFT;
     private static final long[] ZERO_PAGE = new long[PAGE_SIZE];
 
     private long[][] pages = {};
-    private final BitSet ownedPages = new BitSet();
+    private boolean[] isOwned = {};
+    private int pageCount;
 
     public long get(int index) {
         int pageIndex = index >> PAGE_SHIFT;
@@ -33,20 +35,24 @@ public final class LongColumn implements Writable {
     }
 
     private long[] getOwnedPage(int pageIndex) {
-        if (!ownedPages.get(pageIndex)) {
-            int pageCount = pages.length;
-            if (pageIndex >= pageCount) {
-                pages = Arrays.copyOf(pages, pageIndex + 1);
-                Arrays.fill(pages, pageCount, pages.length, ZERO_PAGE);
-            }
-            pages[pageIndex] = pages[pageIndex].clone();
-            ownedPages.set(pageIndex);
+        return pageIndex < pages.length && isOwned[pageIndex] ? pages[pageIndex] : clonePage(pageIndex);
+    }
+
+    private long[] clonePage(int pageIndex) {
+        pageCount = Math.max(pageCount, pageIndex + 1);
+        int capacity = pages.length;
+        if (pageIndex >= capacity) {
+            pages = Arrays.copyOf(pages, pageCount + pageCount / 8);
+            Arrays.fill(pages, capacity, pages.length, ZERO_PAGE);
+            isOwned = Arrays.copyOf(isOwned, pages.length);
         }
+        pages[pageIndex] = pages[pageIndex].clone();
+        isOwned[pageIndex] = true;
         return pages[pageIndex];
     }
 
     public void forEachNonZero(Amounts.Visitor visitor) {
-        for (int index = 0; index < pages.length * PAGE_SIZE; index++) {
+        for (int index = 0; index < pageCount * PAGE_SIZE; index++) {
             long value = get(index);
             if (value != 0) {
                 visitor.visit(index, value);
@@ -58,15 +64,17 @@ public final class LongColumn implements Writable {
     public LongColumn copy() {
         var copy = new LongColumn();
         copy.pages = pages.clone();
-        ownedPages.clear();
+        copy.pageCount = pageCount;
+        copy.isOwned = new boolean[pages.length];
+        Arrays.fill(isOwned, false);
         return copy;
     }
 
     @Override
     public void write(WireWriter output) {
-        output.writeInt(pages.length * PAGE_SIZE);
-        for (long[] page : pages) {
-            for (long value : page) {
+        output.writeInt(pageCount * PAGE_SIZE);
+        for (int pageIndex = 0; pageIndex < pageCount; pageIndex++) {
+            for (long value : pages[pageIndex]) {
                 output.writeLong(value);
             }
         }

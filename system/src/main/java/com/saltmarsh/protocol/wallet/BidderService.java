@@ -32,6 +32,9 @@ final class BidderService {
     private static final Duration REBALANCE_INTERVAL = Duration.ofMillis(50);
 
     private static final Duration LEADER_TRANSFER_TIMEOUT = Duration.ofMillis(500);
+    /** Each compares every cell, and appends an entry. */
+    private static final int MAX_ASSIGNMENTS_PER_ROUND = 256;
+
     private static final Duration SWAP_PASS_TIMEOUT = Duration.ofSeconds(1);
 
     private record Layout(List<CellSession> servingCells, long lastId, int openStreamCount) {}
@@ -293,11 +296,10 @@ final class BidderService {
                         && !isSilent(session, timeouts.streamTimeout()))
                 .toList();
         var placement = new Placement(servingCells, liveBidders);
-        for (BidderSession session : liveBidders) {
-            if (session.needsAssignment()) {
-                openStream(session, placement.placeBidder(session));
-            }
-        }
+        liveBidders.stream()
+                .filter(BidderSession::needsAssignment)
+                .limit(MAX_ASSIGNMENTS_PER_ROUND)
+                .forEach(session -> openStream(session, placement.placeBidder(session)));
         // A new leader first waits until every live node has had time to make contact.
         if (ticker.hasElapsed(0, timeouts.streamTimeout())) {
             placement.rebalanceCells(rebalanceCount++);

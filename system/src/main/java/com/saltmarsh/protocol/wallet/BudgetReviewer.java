@@ -88,15 +88,17 @@ final class BudgetReviewer {
             return new Amounts(); // The ledger answers a repeated report with the first one's refills.
         }
         session.sizedReportSequence = sequence;
-        report.balances().forEach((campaignIndex, micros) -> slices.setBalance(lease, campaignIndex, micros));
+        LongColumn balances = slices.getBalances(lease);
+        report.balances().forEach((campaignIndex, micros) -> slices.setBalance(balances, campaignIndex, micros));
+        long nowMillis = allocator.getEpochMillis();
         int cellCount = countOpenLeases();
-        var refills = new Amounts();
+        var refills = new Amounts(report.refillRequests().size());
         report.refillRequests().forEach((campaignIndex, requestedMicros) -> {
             CampaignDefinition definition = campaigns.getDefinition(campaignIndex);
             long priceMicros = definition.bidPriceMicros();
-            long capMicros = getCapMicros(campaignIndex);
+            long capMicros = getCapMicros(campaignIndex, definition, nowMillis);
             long limitMicros = SlicePolicy.computeCellLimit(capMicros, session.rank, cellCount, priceMicros);
-            long heldMicros = slices.getBalanceMicros(lease, campaignIndex);
+            long heldMicros = balances.get(campaignIndex);
             long headroomMicros = capMicros - slices.getTotalMicros(campaignIndex);
             // A cell that does not know its limit yet would otherwise need a second request for its standing slice.
             long standingMicros = computeStandingMicros(limitMicros, definition);
@@ -106,7 +108,7 @@ final class BudgetReviewer {
             long refillMicros = Math.min(allowedMicros, Math.min(headroomMicros, grantableMicros));
             if (refillMicros > 0 && heldMicros + refillMicros >= priceMicros) {
                 allocator.reserveMoney(refills, campaignIndex, refillMicros);
-                slices.setBalance(lease, campaignIndex, heldMicros + refillMicros);
+                slices.setBalance(balances, campaignIndex, heldMicros + refillMicros);
             }
             if (refillMicros < allowedMicros) {
                 contended.set(campaignIndex);
@@ -182,11 +184,10 @@ final class BudgetReviewer {
     }
 
     /** Returns the most that all cells may hold; 0 for a paused or ended campaign. */
-    private long getCapMicros(int campaignIndex) {
-        if (!allocator.isActive(campaignIndex)) {
+    private long getCapMicros(int campaignIndex, CampaignDefinition definition, long nowMillis) {
+        if (!definition.isActiveAt(nowMillis)) {
             return 0;
         }
-        CampaignDefinition definition = campaigns.getDefinition(campaignIndex);
         return SlicePolicy.computeCap(
                 allocator.getRemainingMicros(campaignIndex, slices.getTotalMicros(campaignIndex)),
                 slices.getTotalMicros(campaignIndex),
@@ -198,13 +199,14 @@ final class BudgetReviewer {
 
     private void recallExcess(int campaignIndex, int cellCount) {
         long leasedMicros = slices.getTotalMicros(campaignIndex);
-        long capMicros = getCapMicros(campaignIndex);
+        CampaignDefinition definition = campaigns.getDefinition(campaignIndex);
+        long capMicros = getCapMicros(campaignIndex, definition, allocator.getEpochMillis());
         if (leasedMicros == 0
                 || (leasedMicros <= capMicros && !contended.get(campaignIndex) && !exhausted.get(campaignIndex))) {
 
             return;
         }
-        long priceMicros = campaigns.getDefinition(campaignIndex).bidPriceMicros();
+        long priceMicros = definition.bidPriceMicros();
         long minLimitMicros = SlicePolicy.computeShare(capMicros, cellCount, priceMicros);
         for (RankedCell cell : rankedCells) {
             long balanceMicros = cell.balances().get(campaignIndex);

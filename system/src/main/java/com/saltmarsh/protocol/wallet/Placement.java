@@ -1,6 +1,7 @@
 package com.saltmarsh.protocol.wallet;
 
 import com.saltmarsh.protocol.message.BidderMessage.LeaveRequest;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -30,6 +31,7 @@ final class Placement {
     private static final class Group {
         final CellSession cell;
         final List<BidderSession> members = new ArrayList<>();
+        private final Object2IntOpenHashMap<String> hostCounts = new Object2IntOpenHashMap<>();
 
         Group(CellSession cell) {
             this.cell = cell;
@@ -40,11 +42,18 @@ final class Placement {
         }
 
         int countOnHost(BidderSession bidder) {
-            int count = 0;
-            for (BidderSession member : members) {
-                count += member.getNode().hostId().equals(bidder.getNode().hostId()) ? 1 : 0;
+            return hostCounts.getInt(bidder.getNode().hostId());
+        }
+
+        void addMember(BidderSession bidder) {
+            members.add(bidder);
+            hostCounts.addTo(bidder.getNode().hostId(), 1);
+        }
+
+        void removeMember(BidderSession bidder) {
+            if (members.remove(bidder)) {
+                hostCounts.addTo(bidder.getNode().hostId(), -1);
             }
-            return count;
         }
 
         long countSettled() {
@@ -86,7 +95,7 @@ final class Placement {
         for (BidderSession bidder : bidders) {
             Group group = groups.get(bidder.leaseId);
             if (group != null && (bidder.moving || !bidder.needsAssignment())) {
-                group.members.add(bidder);
+                group.addMember(bidder);
             }
         }
     }
@@ -100,7 +109,7 @@ final class Placement {
                     Comparator.<Group>comparingInt(candidate -> candidate.rankRisk(bidder))
                             .thenComparingInt(Group::size)
                             .thenComparingInt(candidate -> -scoreHostCount(candidate.countOnHost(bidder))));
-            group.members.add(bidder);
+            group.addMember(bidder);
         }
         bidder.leaseId = group.cell.leaseId;
         bidder.moving = false;
@@ -190,8 +199,8 @@ final class Placement {
     }
 
     private static void moveMember(BidderSession member, Group from, Group to) {
-        from.members.remove(member);
-        to.members.add(member);
+        from.removeMember(member);
+        to.addMember(member);
         member.leaseId = to.cell.leaseId;
         member.moving = true;
         member.send(new LeaveRequest(member.status.activeStreamId()));

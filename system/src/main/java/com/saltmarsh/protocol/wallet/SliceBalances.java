@@ -33,12 +33,7 @@ final class SliceBalances {
         return totals.get(campaignIndex);
     }
 
-    long getBalanceMicros(CellLease lease, int campaignIndex) {
-        return getBalances(lease).get(campaignIndex);
-    }
-
-    void setBalance(CellLease lease, int campaignIndex, long micros) {
-        LongColumn balances = getBalances(lease);
+    void setBalance(LongColumn balances, int campaignIndex, long micros) {
         totals.add(campaignIndex, micros - balances.get(campaignIndex));
         balances.set(campaignIndex, micros);
     }
