@@ -20,9 +20,8 @@ public final class SlicePolicy {
     /** Funds the cells that spend their slices first, until the others have spent theirs. */
     private static final double MIN_WALLET_SHARE = 0.2;
 
-    private static final double MAX_WALLET_SHARE = 0.5;
     /** The wallet keeps money for this many times the grants of one recall's duration. */
-    private static final int GRANT_DEMAND_MULTIPLIER = 3;
+    private static final int GRANT_DEMAND_MULTIPLIER = 6;
     /** From this share of late grants on, one cell spends the last price about as soon as the wallet. */
     private static final double LAST_PRICE_LATE_SHARE = 0.95;
     /** Turns recent demand into about ten seconds of traffic. */
@@ -39,8 +38,8 @@ public final class SlicePolicy {
     private SlicePolicy() {}
 
     /**
-     * Returns the most unspent money that may be below the wallet. The wallet keeps 20 to 50% of {@code remaining} for
-     * grants if all are in time, and one maximum price if none is.
+     * Returns the most unspent money that may be below the wallet. If all grants are in time, the wallet keeps a fifth of
+     * {@code remaining} for them, or more if they need it. If none is, it keeps one maximum price.
      *
      * @param leased the part of {@code remaining} that the cells hold
      * @param grantDemand the money that grant requests asked for in about the time that a recall takes
@@ -48,9 +47,9 @@ public final class SlicePolicy {
      */
     public static long computeCap(
             long remaining, long leased, long grantDemand, double lateShare, long price, long maxPrice) {
-        double kept = Math.min(
-                remaining * MAX_WALLET_SHARE,
-                Math.max(remaining * MIN_WALLET_SHARE, (double) grantDemand * GRANT_DEMAND_MULTIPLIER));
+        long available = Math.max(0, remaining);
+        double kept =
+                Math.clamp((double) grantDemand * GRANT_DEMAND_MULTIPLIER, available * MIN_WALLET_SHARE, available);
         long cap = remaining - Math.max((long) (kept * (1 - lateShare)), maxPrice);
         if (cap >= price) {
             return cap - cap % price;
