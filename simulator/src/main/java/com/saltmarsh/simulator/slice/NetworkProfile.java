@@ -32,8 +32,8 @@ enum NetworkProfile {
     private static final long SYNC_MICROS = 500;
     private static final int GATEWAYS_PER_DISTANT_GATEWAY = 8;
     private static final Duration DISTANT_EXTRA_DELAY = Duration.ofMillis(2);
-    /** 26,000 at full size, for both directions and Raft together. */
-    private static final int TUNNELED_PACKETS_PER_CELL_SECOND = 812;
+    /** For both directions and Raft together. */
+    private static final int TUNNELED_PACKETS_PER_SECOND = 26_000;
     /** 8,000 at full size, without Raft's. */
     private static final int CONGESTED_PACKETS_PER_CELL_SECOND = 250;
 
@@ -61,7 +61,7 @@ enum NetworkProfile {
 
     void configureWallet(SimulatedNode wallet, int cellCount) {
         if (this == TUNNELED) {
-            wallet.limitPacketRate(TUNNELED_PACKETS_PER_CELL_SECOND * cellCount, /* followerCount= */ 2);
+            wallet.limitPacketRate(TUNNELED_PACKETS_PER_SECOND, /* followerCount= */ 2);
         } else if (this == CONGESTED) {
             wallet.limitPacketRate(CONGESTED_PACKETS_PER_CELL_SECOND * cellCount, /* followerCount= */ 0);
         }

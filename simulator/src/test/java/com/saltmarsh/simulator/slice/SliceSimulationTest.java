@@ -75,6 +75,19 @@ class SliceSimulationTest {
     }
 
     @Test
+    void fundsMovingCrowdFromSlicesWhenNoGrantFitsDeadline() {
+        var config =
+                new SliceConfig(1, GrantMode.COMMITTED, 30_000, 2, 4, 12, 400, 2000, 20_000, NetworkProfile.UNIFORM);
+        SliceResult result = new SliceSimulation(SliceWorkload.MOVING_CROWD, config).runWorkload();
+        assertThat(result.linearizedMisses().budgetNoBidCount())
+                .as(result::formatReport)
+                .isZero();
+        assertThat(result.linearizedMisses().missShare())
+                .as(result::formatReport)
+                .isLessThan(0.01);
+    }
+
+    @Test
     void missesFewerImpressionsThanTimeOutWhenNodesStall() {
         var config = new SliceConfig(1, GrantMode.MEMORY, 20_000, 5, 8, 16, 20_000, 500, 2500, NetworkProfile.STALLING);
 
