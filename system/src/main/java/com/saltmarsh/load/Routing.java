@@ -7,7 +7,7 @@ public enum Routing {
     /** By the weights, but traffic moves off a gateway that fails. */
     FAILOVER,
     /**
-     * Like FAILOVER, and a request goes to a second random gateway if that one is clearly faster. It avoids slow
+     * Like FAILOVER, and a request goes to the fastest of its own gateway and three random ones. It avoids slow
      * machines, and is not the default because it also hides them; use it to model a latency-aware load balancer. See
      * journal/routing.md.
      */
