@@ -19,7 +19,7 @@ Random request ids and block checksums set the limit. A log with UUIDs and large
 A columnar form was not built: blocks must stay identical between copies, so it would have to restore their exact bytes.
 
 A compressed file replaces the plain one under the same name, so a crash leaves one or the other. It is a series of frames of
-256 KiB with block headers, so seeking, scrubbing and the recovery of valid parts work as before. Recovery trusts only
+128 KiB with block headers, so seeking, scrubbing and the recovery of valid parts work as before. Recovery trusts only
 the file that the gateway wrote, by its inode, so the header of a compressed original names its new file.
 
 ## Where the index of the archive is
@@ -38,7 +38,8 @@ so each node compares the archive with its own segment first. That is three down
 
 `aws-lightweight-client-java` has 4,000 lines, no dependencies, and no code that asks a metadata service for credentials.
 The AWS SDK and MinIO's client were not tried: each brings its own HTTP stack, for four calls. The cost is that instance
-roles need a helper that refreshes the credentials file, and that an upload holds its segment in the heap.
+roles need a helper that refreshes the credentials file, and that uploads call its internal signer, because it
+sends only byte arrays, and MinIO refuses its presigned URLs. The first version did upload arrays, and read 256 KiB chunks: either makes ZGC commit a large page on a gateway.
 
 ## Measurements
 

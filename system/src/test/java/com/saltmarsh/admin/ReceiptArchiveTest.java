@@ -46,9 +46,14 @@ class ReceiptArchiveTest extends ReceiptApiFixture {
         ObjectStore directory = new DirectoryObjectStore(root.resolve("archive"));
         var faulty = new ObjectStore() {
             @Override
-            public void putObject(String parent, String name, byte[] content) throws IOException {
+            public void putObject(String parent, String name, Path source) throws IOException {
+                byte[] content = Files.readAllBytes(source);
                 directory.putObject(
-                        parent, name, corruptsUploads ? Arrays.copyOf(content, content.length - 1) : content);
+                        parent,
+                        name,
+                        corruptsUploads
+                                ? Files.write(root.resolve("truncated"), Arrays.copyOf(content, content.length - 1))
+                                : source);
             }
 
             @Override
@@ -237,9 +242,7 @@ class ReceiptArchiveTest extends ReceiptApiFixture {
         ReceiptStore.open(root.resolve("other")).storeBlocks(LEASE_ID, List.of(Block.encode(LEASE_ID, 1, 1, payload)));
         ReceiptStore.open(root.resolve("other"));
         File foreign = listFiles("other").getFirst();
-        createArchiveConfig()
-                .objects()
-                .putObject("lease-1", "0000000000000001_" + foreign.getName(), Files.readAllBytes(foreign.toPath()));
+        createArchiveConfig().objects().putObject("lease-1", "0000000000000001_" + foreign.getName(), foreign.toPath());
         appendLargeBids();
         removeBackup();
         runRoundsUntil(() -> getStatus().path("archive_failures").toString().contains("another cluster"));

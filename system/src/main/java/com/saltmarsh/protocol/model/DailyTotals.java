@@ -17,6 +17,7 @@ public final class DailyTotals {
 
     private final Int2ObjectSortedMap<DayColumns> days = new Int2ObjectRBTreeMap<>();
     private long totalConfirmedMicros;
+    private int rowCount;
 
     public void addReceipt(RecoveredReceipt.Kind kind, Receipt receipt) {
         int epochDay = DailyRow.toEpochDay(receipt.timeMillis());
@@ -33,13 +34,21 @@ public final class DailyTotals {
 
     private void addSpend(int epochDay, int campaignIndex, long bidCount, long confirmedMicros, long presumedMicros) {
         DayColumns day = days.computeIfAbsent(epochDay, _ -> new DayColumns());
-        day.campaignIndexes.set(campaignIndex);
+        if (!day.campaignIndexes.get(campaignIndex)) {
+            day.campaignIndexes.set(campaignIndex);
+            rowCount++;
+        }
         day.bidCounts.add(campaignIndex, bidCount);
         day.confirmedMicros.add(campaignIndex, confirmedMicros);
         if (presumedMicros != 0) {
             day.presumedMicros.add(campaignIndex, presumedMicros);
         }
         totalConfirmedMicros += confirmedMicros;
+    }
+
+    /** Also counts the rows whose amounts add up to zero. */
+    public int getRowCount() {
+        return rowCount;
     }
 
     /** The sum over all campaigns is a checksum, and may wrap around. */

@@ -2,18 +2,17 @@ package com.saltmarsh.receipt.archive;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Path;
 import java.util.List;
 
 /** Immutable objects by directory and name, in storage that all nodes share. Any thread may call any method. */
 public interface ObjectStore {
-    int PAGE_SIZE = 1000;
-
-    /** Stores the object atomically and durably. */
-    void putObject(String directory, String name, byte[] content) throws IOException;
+    /** Stores the content of {@code source} atomically and durably, without holding it in memory. */
+    void putObject(String directory, String name, Path source) throws IOException;
 
     InputStream openObject(String directory, String name) throws IOException;
 
-    /** Returns the next names above {@code afterName} in ascending order: at most {@link #PAGE_SIZE}, and none only at the end. */
+    /** Returns a page of the names above {@code afterName} in ascending order, which is empty only at the end. */
     List<String> listNames(String directory, String afterName) throws IOException;
 
     /** Succeeds if the object does not exist. */

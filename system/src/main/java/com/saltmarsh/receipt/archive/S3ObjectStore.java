@@ -5,14 +5,29 @@ import com.github.davidmoten.aws.lw.client.Credentials;
 import com.github.davidmoten.aws.lw.client.HttpMethod;
 import com.github.davidmoten.aws.lw.client.Request;
 import com.github.davidmoten.aws.lw.client.ResponseInputStream;
+import com.github.davidmoten.aws.lw.client.internal.Clock;
+import com.github.davidmoten.aws.lw.client.internal.auth.AwsSignatureVersion4;
 import com.github.davidmoten.aws.lw.client.xml.XmlElement;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InterruptedIOException;
+import java.io.OutputStream;
 import java.io.Reader;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.DigestInputStream;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
@@ -21,10 +36,13 @@ import java.util.stream.Collectors;
 
 /** Keeps objects in an S3 bucket. It contacts only the given endpoint, and takes credentials only from the given file. */
 public final class S3ObjectStore implements ObjectStore {
-    private static final Pattern URL = Pattern.compile("(https?://[^/?#@\\s]+/[\\w.-]+)((?:/[\\w.=-]+)*)/?");
+    private static final Pattern URL = Pattern.compile("(https?://[^/?#@\\s]+/[\\w.-]+)((?:/[\\w.-]+)*)/?");
     private static final Pattern ERROR_FIELD = Pattern.compile("<(?:Code|Message)>([^<]*)<");
     private static final int MAX_ERROR_BYTES = 4096;
     private static final int TIMEOUT_SECONDS = 5;
+    private static final Duration UPLOAD_TIMEOUT = Duration.ofSeconds(30);
+    /** Keeps a response below 128 KiB, because larger arrays stall a gateway. */
+    private static final int PAGE_SIZE = 200;
 
     private final String bucketUrl;
     /** Empty, or ends with a slash. */
@@ -38,23 +56,52 @@ public final class S3ObjectStore implements ObjectStore {
         Matcher parts = URL.matcher(url);
         if (!parts.matches()) {
             throw new IllegalArgumentException(
-                    "the archive URL must have the form https://HOST[:PORT]/BUCKET[/PREFIX], such as https://s3.us-east-1.amazonaws.com/receipts/production, with only letters, digits and ._=- in the prefix");
+                    "the archive URL must have the form https://HOST[:PORT]/BUCKET[/PREFIX], such as https://s3.us-east-1.amazonaws.com/receipts/production, with only letters, digits and ._- in the prefix");
         }
-        bucketUrl = parts.group(1);
+        // The signature covers the Host header, in which clients omit a default port.
+        bucketUrl =
+                parts.group(1).replaceFirst("^(https://[^/]+):443/", "$1/").replaceFirst("^(http://[^/]+):80/", "$1/");
         keyPrefix = (parts.group(2) + "/").substring(1);
         this.region = region;
         this.credentialsFile = credentialsFile;
         readCredentials();
     }
 
+    /** The library sends only byte arrays, so it only signs this request, and the JDK streams the file. */
     @Override
-    public void putObject(String directory, String name, byte[] content) throws IOException {
-        sendRequest(createClient()
-                        .path(formatKey(directory, name))
-                        .method(HttpMethod.PUT)
-                        .header("Content-Type", "application/octet-stream")
-                        .requestBody(content))
-                .close();
+    public void putObject(String directory, String name, Path source) throws IOException {
+        URI uri = URI.create(bucketUrl + "/" + formatKey(directory, name));
+        Credentials credentials = readCredentials();
+        String contentHash = computeSha256(source);
+        Map<String, String> headers = new HashMap<>(Map.of("x-amz-content-sha256", contentHash));
+        credentials.sessionToken().ifPresent(token -> headers.put("x-amz-security-token", token));
+        // This also adds the date and the host to the headers.
+        String authorization = AwsSignatureVersion4.computeSignatureForAuthorizationHeader(
+                uri.toURL(),
+                "PUT",
+                "s3",
+                region,
+                Clock.DEFAULT,
+                headers,
+                Map.of(),
+                contentHash,
+                credentials.accessKey(),
+                credentials.secretKey());
+        headers.remove("Host");
+        HttpRequest.Builder request = HttpRequest.newBuilder(uri)
+                .header("Authorization", authorization)
+                .timeout(UPLOAD_TIMEOUT)
+                .PUT(HttpRequest.BodyPublishers.ofFile(source));
+        headers.forEach(request::header);
+        try (HttpClient client =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+            HttpResponse<InputStream> response =
+                    client.send(request.build(), HttpResponse.BodyHandlers.ofInputStream());
+            requireSuccess(response.statusCode(), response.body()).close();
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("the upload was interrupted");
+        }
     }
 
     @Override
@@ -91,6 +138,15 @@ public final class S3ObjectStore implements ObjectStore {
     public void deleteObject(String directory, String name) throws IOException {
         sendRequest(createClient().path(formatKey(directory, name)).method(HttpMethod.DELETE))
                 .close();
+    }
+
+    private static String computeSha256(Path file) throws IOException {
+        try (var input = new DigestInputStream(Files.newInputStream(file), MessageDigest.getInstance("SHA-256"))) {
+            input.transferTo(OutputStream.nullOutputStream());
+            return HexFormat.of().formatHex(input.getMessageDigest().digest());
+        } catch (NoSuchAlgorithmException exception) {
+            throw new IllegalStateException("the JDK lacks SHA-256", exception);
+        }
     }
 
     private String formatKey(String directory, String name) {
@@ -139,17 +195,20 @@ public final class S3ObjectStore implements ObjectStore {
         } catch (RuntimeException exception) {
             throw new IOException("cannot reach bucket=%s: %s".formatted(bucketUrl, exception.getMessage()), exception);
         }
-        if (response.statusCode() / 100 == 2) {
-            return response;
+        return requireSuccess(response.statusCode(), response);
+    }
+
+    private InputStream requireSuccess(int status, InputStream body) throws IOException {
+        if (status / 100 == 2) {
+            return body;
         }
-        try (response) {
+        try (body) {
             String detail = ERROR_FIELD
-                    .matcher(new String(response.readNBytes(MAX_ERROR_BYTES), StandardCharsets.UTF_8))
+                    .matcher(new String(body.readNBytes(MAX_ERROR_BYTES), StandardCharsets.UTF_8))
                     .results()
                     .map(field -> field.group(1))
                     .collect(Collectors.joining(": "));
-            throw new IOException(
-                    "bucket=%s answered status=%d %s".formatted(bucketUrl, response.statusCode(), detail));
+            throw new IOException("bucket=%s answered status=%d %s".formatted(bucketUrl, status, detail));
         }
     }
 }

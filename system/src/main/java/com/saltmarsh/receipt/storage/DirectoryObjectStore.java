@@ -12,27 +12,29 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.stream.Stream;
 
 /** Keeps objects as files under {@code root}. It never creates {@code root}, which may be a missing mount. */
 public record DirectoryObjectStore(Path root) implements ObjectStore {
     private static final String TEMPORARY_PREFIX = ".";
+    private static final int PAGE_SIZE = 10_000;
 
     @Override
-    public void putObject(String directory, String name, byte[] content) throws IOException {
+    public void putObject(String directory, String name, Path source) throws IOException {
         Path parent = resolveDirectory(directory);
         FileAccess.createDirectory(parent);
         Path file = parent.resolve(TEMPORARY_PREFIX + UUID.randomUUID());
         try {
-            try (FileChannel channel =
-                    FileChannel.open(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+            try (InputStream input = Files.newInputStream(source);
+                    FileChannel channel =
+                            FileChannel.open(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
                 // The directory can share its disk with a log, whose syncs must not queue behind much data.
-                for (int offset = 0; offset < content.length; offset += Segment.CHUNK_BYTES) {
-                    FileAccess.writeBytes(
-                            channel,
-                            offset,
-                            ByteBuffer.wrap(content, offset, Math.min(Segment.CHUNK_BYTES, content.length - offset)));
+                byte[] chunk;
+                while ((chunk = input.readNBytes(Segment.CHUNK_BYTES)).length > 0) {
+                    FileAccess.writeBytes(channel, channel.size(), ByteBuffer.wrap(chunk));
                     channel.force(false);
                 }
             }
@@ -51,11 +53,15 @@ public record DirectoryObjectStore(Path root) implements ObjectStore {
     @Override
     public List<String> listNames(String directory, String afterName) throws IOException {
         try (Stream<Path> files = Files.list(resolveDirectory(directory))) {
-            return files.map(file -> file.getFileName().toString())
+            NavigableSet<String> names = new TreeSet<>();
+            files.map(file -> file.getFileName().toString())
                     .filter(name -> !name.startsWith(TEMPORARY_PREFIX) && name.compareTo(afterName) > 0)
-                    .sorted()
-                    .limit(PAGE_SIZE)
-                    .toList();
+                    .forEach(name -> {
+                        if (names.add(name) && names.size() > PAGE_SIZE) {
+                            names.removeLast();
+                        }
+                    });
+            return List.copyOf(names);
         } catch (NoSuchFileException _) {
             return List.of();
         } catch (UncheckedIOException exception) {

@@ -19,7 +19,10 @@ import java.util.List;
  * the fleet. It keeps no state between pages: any node that has the next records can continue a scan.
  */
 public final class LogScanner implements LogRecord.Visitor {
-    private static final int MAX_PAGE_BYTES = 256 << 10;
+    /** Keeps the buffers of a reply within {@link Segment#CHUNK_BYTES}. */
+    private static final int MAX_PAGE_BYTES = 96 << 10;
+
+    private static final int ROW_BYTES = 12;
     private static final int RECEIPT_BYTES_WITHOUT_IDS = 24;
 
     /**
@@ -82,13 +85,15 @@ public final class LogScanner implements LogRecord.Visitor {
         long position = extent.firstPosition();
         do {
             position = scanner.scanChunk(store, extent, position);
-        } while (position <= extent.lastPosition()
-                && scanner.listedBytes < MAX_PAGE_BYTES
-                && System.nanoTime() - deadlineNanos < 0);
+        } while (position <= extent.lastPosition() && !scanner.isPageFull() && System.nanoTime() - deadlineNanos < 0);
         return scanner.createPage(Math.min(position, extent.lastPosition() + 1));
     }
 
-    /** Returns the position after the chunk. */
+    private boolean isPageFull() {
+        return listedBytes + (long) totals.getRowCount() * ROW_BYTES >= MAX_PAGE_BYTES;
+    }
+
+    /** Returns the position after the blocks that it has read. */
     private long scanChunk(LogSource store, Extent extent, long position) throws IOException {
         long skippedPosition = store.skipSegmentOutside(filter.timeRange(), extent.leaseId(), position);
         if (skippedPosition > position
@@ -97,7 +102,7 @@ public final class LogScanner implements LogRecord.Visitor {
         }
         long nextPosition = position;
         for (Block block : store.readBlocks(extent.leaseId(), position)) {
-            if (nextPosition <= extent.lastPosition()) {
+            if (nextPosition <= extent.lastPosition() && !isPageFull()) {
                 LogRecord.visitRecords(block, nextPosition, this);
                 nextPosition = block.lastPosition() + 1;
             }

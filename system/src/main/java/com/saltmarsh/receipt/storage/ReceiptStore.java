@@ -19,6 +19,8 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -334,9 +336,11 @@ public final class ReceiptStore implements LogSource {
 
     /** Returns the segments of all logs, in a new list. */
     List<Segment> listSegments() {
-        List<Segment> segments = new ArrayList<>();
-        logs.values().forEach(log -> segments.addAll(log.segments.values()));
-        return segments;
+        return streamSegments().collect(Collectors.toCollection(ArrayList::new));
+    }
+
+    Stream<Segment> streamSegments() {
+        return logs.values().stream().flatMap(log -> log.segments.values().stream());
     }
 
     public long getFreeBytes() {
@@ -344,7 +348,7 @@ public final class ReceiptStore implements LogSource {
     }
 
     public long getStoredBytes() {
-        return listSegments().stream().mapToLong(Segment::getByteCount).sum();
+        return streamSegments().mapToLong(Segment::getByteCount).sum();
     }
 
     /** Returns whether this process has started a log of its own. */

@@ -27,7 +27,9 @@ final class Segment {
     static final String OPEN_SUFFIX = ".open";
     static final int MAX_BYTES = 32 << 20;
 
-    static final int CHUNK_BYTES = 256 << 10;
+    /** An array of 256 KiB makes ZGC commit a medium page, which stalls a gateway. See journal/catalog-deltas.md. */
+    static final int CHUNK_BYTES = 128 << 10;
+
     private static final int MAX_BOUNDARY_COUNT = 32;
 
     /** The end of a block: its last position, and the file offset after it. */

@@ -4,7 +4,6 @@ import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.receipt.archive.ArchiveConfig;
 import com.saltmarsh.receipt.archive.ObjectStore;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -159,7 +158,7 @@ public final class SegmentArchiver {
             boolean isNew = !storedNames.contains(name);
             if (isNew) {
                 requireSameLog(segment, storedNames);
-                objects.putObject(directory, name.formatObjectName(), Files.readAllBytes(segment.getFile()));
+                objects.putObject(directory, name.formatObjectName(), segment.getFile());
             }
             try {
                 store.requireSameBlocks(

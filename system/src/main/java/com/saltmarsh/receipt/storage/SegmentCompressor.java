@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -19,8 +20,8 @@ public final class SegmentCompressor implements AutoCloseable {
     private static final Duration PASS_INTERVAL = Duration.ofSeconds(5);
     private static final Duration FAILURE_DELAY = Duration.ofMinutes(1);
     private static final Duration IDLE_COPY_AGE = Duration.ofHours(1);
-    /** After each chunk of 256 KiB, so that compression reads at most 32 MiB/s from the bid path's disk. */
-    private static final Duration CHUNK_PAUSE = Duration.ofMillis(8);
+    /** After each chunk of 128 KiB, so that compression reads at most 32 MiB/s from the bid path's disk. */
+    private static final Duration CHUNK_PAUSE = Duration.ofMillis(4);
 
     private final ReceiptStore store;
     private final CountDownLatch closed = new CountDownLatch(1);
@@ -51,10 +52,12 @@ public final class SegmentCompressor implements AutoCloseable {
     boolean compressSegments() {
         store.sealIdleCopies(System.currentTimeMillis() - IDLE_COPY_AGE.toMillis());
         boolean isComplete = true;
-        for (Segment segment : store.listSegments()) {
+        List<Segment> segments = store.streamSegments()
+                .filter(segment -> !segment.isKnownCompressed())
+                .toList();
+        for (Segment segment : segments) {
             try {
                 if (closed.getCount() > 0
-                        && !segment.isKnownCompressed()
                         && segment.isSealed()
                         && !segment.readHeader().isCompressed()) {
                     compressSegment(segment);

@@ -18,13 +18,17 @@ class ObjectStoreTest {
     @TempDir
     Path directory;
 
-    private static void assertContract(ObjectStore store) throws IOException {
+    private Path writeSource(byte... content) throws IOException {
+        return Files.write(directory.resolve("source"), content);
+    }
+
+    private void assertContract(ObjectStore store) throws IOException {
         assertThat(store.listNames("lease-1", "")).isEmpty();
         var content = new byte[3_000_000];
         new Random(1).nextBytes(content);
-        store.putObject("lease-1", "b_-1.segment", content);
-        store.putObject("lease-1", "a", new byte[] {1});
-        store.putObject("lease-10", "c", new byte[] {2});
+        store.putObject("lease-1", "b_-1.segment", writeSource(content));
+        store.putObject("lease-1", "a", writeSource((byte) 1));
+        store.putObject("lease-10", "c", writeSource((byte) 2));
         assertThat(store.listNames("lease-1", "")).containsExactly("a", "b_-1.segment");
         assertThat(store.listNames("lease-1", "a")).containsExactly("b_-1.segment");
         try (InputStream input = store.openObject("lease-1", "b_-1.segment")) {
@@ -47,12 +51,12 @@ class ObjectStoreTest {
         try (var server = new MinioServer(directory)) {
             store = new S3ObjectStore(server.bucketUrl, "us-east-1", server.credentialsFile);
             assertContract(store);
-            assertContract(new S3ObjectStore(server.bucketUrl + "/cluster=a/b/", "us-east-1", server.credentialsFile));
+            assertContract(new S3ObjectStore(server.bucketUrl + "/cluster-a/b/", "us-east-1", server.credentialsFile));
             assertThatThrownBy(() -> new S3ObjectStore(server.bucketUrl + "-typo", "us-east-1", server.credentialsFile)
                             .listNames("lease-1", ""))
                     .hasMessageContaining("NoSuchBucket");
             Files.writeString(server.credentialsFile, "aws_secret_access_key = rotated\n", StandardOpenOption.APPEND);
-            assertThatThrownBy(() -> store.putObject("lease-1", "a", new byte[] {1}))
+            assertThatThrownBy(() -> store.putObject("lease-1", "a", writeSource((byte) 1)))
                     .hasMessageContaining("SignatureDoesNotMatch");
         }
         assertThatThrownBy(() -> store.listNames("lease-1", ""))
