@@ -70,7 +70,10 @@ final class LoadCommand implements Callable<Integer> {
             description = "Give the kth gateway the weight 1/k^S. Default: 0, which is even.")
     private double gatewaySkew;
 
-    @Option(names = "--threads", paramLabel = "N", description = "Event loops. Default: one per 15,000 requests/s.")
+    @Option(
+            names = "--threads",
+            paramLabel = "N",
+            description = "Event loops. Default: one per 15,000 requests/s, or 30,000 with --http2.")
     private int threadCount;
 
     @Option(

@@ -72,10 +72,13 @@ public final class LoadGenerator {
      * @param recordFile must not exist yet; null keeps no record
      */
     public LoadSummary runLoad(@Nullable Path recordFile) throws IOException, InterruptedException {
+        // Over HTTP/2, the requests of one thread share their writes.
+        int requestsPerThread =
+                REQUESTS_PER_SECOND_PER_THREAD * (options.connections().usesHttp2() ? 2 : 1);
         int threadCount = options.threadCount() > 0
                 ? options.threadCount()
                 : Math.min(
-                        Math.ceilDiv(requestsPerSecond, REQUESTS_PER_SECOND_PER_THREAD),
+                        Math.ceilDiv(requestsPerSecond, requestsPerThread),
                         Runtime.getRuntime().availableProcessors());
         FileDescriptors.growTable();
         EventLoopGroup group = EventLoops.createLowLatencyGroup("load", threadCount);
