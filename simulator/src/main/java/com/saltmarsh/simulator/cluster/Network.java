@@ -31,6 +31,12 @@ public final class Network {
         return addPartition((source, destination) -> side.contains(source) != side.contains(destination));
     }
 
+    /** Drops the packets between two groups, in both directions, and returns the action that heals this. */
+    public Runnable separateNodes(List<SimulatedNode> side, List<SimulatedNode> otherSide) {
+        return addPartition((source, destination) -> (side.contains(source) && otherSide.contains(destination))
+                || (side.contains(destination) && otherSide.contains(source)));
+    }
+
     /** Adds a random delay to the packets from and to {@code node}, and returns the action that ends this. */
     public Runnable addCongestion(SimulatedNode node, Duration maxDelay) {
         var congestion = new Congestion(node, maxDelay.toNanos());

@@ -162,10 +162,7 @@ final class FaultInjector {
 
     void separateNodes(List<SimulatedNode> side, List<SimulatedNode> otherSide, Duration duration) {
         trace.accept("fault partition of " + side + " from " + otherSide + " for " + duration.toMillis() + " ms");
-        scheduleRepair(
-                duration,
-                network.addPartition((source, destination) -> (side.contains(source) && otherSide.contains(destination))
-                        || (side.contains(destination) && otherSide.contains(source))));
+        scheduleRepair(duration, network.separateNodes(side, otherSide));
     }
 
     void scheduleFault(Fault fault, SimulatedNode node, Duration delay, Duration duration) {

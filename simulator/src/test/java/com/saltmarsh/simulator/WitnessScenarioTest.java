@@ -1,0 +1,365 @@
+package com.saltmarsh.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.saltmarsh.load.record.Bid;
+import com.saltmarsh.protocol.Timeouts;
+import com.saltmarsh.protocol.cell.Caller;
+import com.saltmarsh.protocol.ledger.CellLease;
+import com.saltmarsh.protocol.ledger.ClosedStream.Closer;
+import com.saltmarsh.protocol.ledger.LedgerStream;
+import com.saltmarsh.protocol.ledger.SpendReport;
+import com.saltmarsh.protocol.model.LeaseState;
+import com.saltmarsh.protocol.model.LeaseTerms.Durability;
+import com.saltmarsh.protocol.model.LeaseTerms.GrantMode;
+import com.saltmarsh.protocol.model.NoBidReason;
+import com.saltmarsh.protocol.model.NodeInfo.Role;
+import com.saltmarsh.protocol.model.RecoveredReceipt;
+import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;
+import com.saltmarsh.protocol.model.WitnessPolicy;
+import com.saltmarsh.simulator.check.LeaseChecker;
+import com.saltmarsh.simulator.check.MoneyChecker;
+import com.saltmarsh.simulator.check.ReceiptChecker;
+import com.saltmarsh.simulator.cluster.ClusterConfig;
+import com.saltmarsh.simulator.cluster.GatewayProcess;
+import com.saltmarsh.simulator.cluster.Latencies;
+import com.saltmarsh.simulator.cluster.Scheduler;
+import com.saltmarsh.simulator.cluster.SimulatedCluster;
+import com.saltmarsh.simulator.cluster.SimulatedDisk;
+import com.saltmarsh.simulator.cluster.SimulatedNode;
+import com.saltmarsh.simulator.fault.SyntheticMatcher;
+import com.saltmarsh.simulator.fleet.Fleet;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * The counterexamples of the witness model, and the races of a successor stream. The cell has one bidder on each host,
+ * and the oldest takes the requests. The simulator's checkers run throughout.
+ */
+class WitnessScenarioTest {
+    private static final long PRICE = 1000;
+    private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+    private final Scheduler scheduler = new Scheduler(1);
+    private final List<String> answers = new ArrayList<>();
+    private SimulatedCluster cluster;
+    private ReceiptChecker receiptChecker;
+    private SimulatedNode gateway;
+    private SimulatedNode bidder;
+    private CellLease lease;
+
+    @ParameterizedTest
+    @CsvSource({"1, 1", "2, 1", "2, 2", "3, 2"})
+    void witnessesChargeAnOfferOnceWhenItsGatewayAndBidderAreDestroyed(int witnessCount, int ackCount) {
+        startCluster(new WitnessPolicy(witnessCount, ackCount), 4);
+        sendBid();
+        listWitnesses()
+                .subList(0, ackCount - 1)
+                .forEach(witness -> witness.getProcess().cutPower());
+        destroyGatewayAndBidder();
+
+        awaitClose();
+        assertThat(getSpend().spentMicros()).isEqualTo(PRICE);
+        assertThat(cluster.getLedger().getRecoveredReceipts()).hasSize(1);
+    }
+
+    @Test
+    void witnessThatMissedABidCannotCloseItsStreamAlone() {
+        startCluster(WitnessPolicy.DEFAULT, 3);
+        List<SimulatedNode> witnesses = listWitnesses();
+        separateNodes(List.of(bidder), witnesses.subList(0, 1));
+        sendBid();
+        Runnable heal = cluster.getNetwork().isolateNodes(witnesses.subList(1, 2));
+        destroyGatewayAndBidder();
+        scheduler.runFor(TIMEOUT);
+        assertThat(lease.getState()).isEqualTo(LeaseState.IN_DOUBT);
+
+        heal.run();
+        awaitClose();
+        assertThat(getSpend().spentMicros()).isEqualTo(PRICE);
+    }
+
+    @Test
+    void restartedWitnessCannotReportForItsPredecessor() {
+        startCluster(WitnessPolicy.DEFAULT, 3);
+        List<SimulatedNode> witnesses = listWitnesses();
+        separateNodes(List.of(bidder), witnesses.subList(0, 1));
+        sendBid();
+        destroyGatewayAndBidder();
+        witnesses.getLast().getProcess().kill();
+        cluster.startNode(witnesses.getLast());
+
+        scheduler.runFor(TIMEOUT);
+        assertThat(lease.getState()).isEqualTo(LeaseState.IN_DOUBT);
+    }
+
+    @Test
+    void witnessAcknowledgesNothingAfterItsReport() {
+        startCluster(new WitnessPolicy(1, 1), 2);
+        cluster.addNode(Role.GATEWAY, "other-gateway-host");
+        SimulatedNode witness = listWitnesses().getFirst();
+        separateNodes(List.of(bidder, gateway), cluster.listNodes(Role.WALLET));
+        // The witness gets the requests for its own stream and for its copy together, and still has a gateway.
+        Runnable heal = cluster.getNetwork()
+                .addPartition((source, destination) -> source.getRole() == Role.WALLET && destination.equals(witness));
+        scheduler.runFor(Duration.ofMillis(1200));
+        assertThat(lease.getState()).isEqualTo(LeaseState.FENCED);
+        heal.run();
+        scheduler.scheduleEvery(Duration.ofMillis(1), this::sendRequest);
+
+        awaitClose();
+        long bidCount = countBids();
+        scheduler.runFor(Duration.ofSeconds(1));
+        assertThat(countBids()).isEqualTo(bidCount).isPositive();
+        assertThat(getSpend().spentMicros()).isGreaterThanOrEqualTo(bidCount * PRICE);
+    }
+
+    @Test
+    void replacedWitnessesStillCloseTheOffersThatTheyAcknowledged() {
+        startCluster(new WitnessPolicy(1, 1), 3);
+        SimulatedNode oldWitness = listWitnesses().getFirst();
+        long oldStreamId = findBiddingStream().getId();
+        sendBidWithoutBackup();
+        oldWitness.getProcess().startDrain();
+        scheduler.runUntil(
+                "the bidder has switched", TIMEOUT, () -> findBiddingStream().getId() != oldStreamId);
+        scheduler.runFor(Duration.ofMillis(50));
+        sendBid();
+        assertThat(oldWitness.isUp()).isTrue();
+        destroyGatewayAndBidder();
+
+        awaitClose();
+        assertThat(cluster.getLedger()
+                        .getLeaseTable()
+                        .findClosedStream(oldStreamId)
+                        .closer())
+                .isEqualTo(Closer.WITNESSES);
+        assertThat(getSpend().spentMicros()).isEqualTo(2 * PRICE);
+        scheduler.runUntil("the old witness has drained", TIMEOUT, () -> !oldWitness.isUp());
+    }
+
+    @Test
+    void chargedBidWithoutABackupKeepsItsReceipt() {
+        startCluster(WitnessPolicy.DEFAULT, 3);
+        sendBidWithoutBackup();
+        Runnable heal = separateNodes(List.of(bidder), listWitnesses());
+        scheduler.runFor(Duration.ofMillis(200));
+        assertThat(getSpend().spentMicros()).as("no witness has the outcome").isZero();
+        heal.run();
+        scheduler.runUntil("the bid is charged", TIMEOUT, () -> getSpend().spentMicros() == PRICE);
+        destroyGatewayAndBidder();
+
+        awaitClose();
+        assertThat(getSpend().spentMicros()).isEqualTo(PRICE);
+        assertThat(cluster.getLedger().getRecoveredReceipts())
+                .extracting(RecoveredReceipt::kind)
+                .containsExactly(Kind.CONFIRMED);
+    }
+
+    @Test
+    void outcomeThatOneWitnessKnowsIsNotPresumed() {
+        startCluster(WitnessPolicy.DEFAULT, 3);
+        separateNodes(List.of(gateway), cluster.listNodes(Role.WALLET));
+        sendBid();
+        gateway.getDisk().stallUntil(Long.MAX_VALUE / 2);
+        sendRequest();
+        scheduler.runFor(Duration.ofMillis(3));
+        separateNodes(List.of(bidder), listWitnesses().subList(0, 1));
+        scheduler.runFor(Duration.ofMillis(50));
+        assertThat(answers).containsExactly("bid", "timeout");
+        destroyGatewayAndBidder();
+
+        awaitClose();
+        assertThat(getSpend().spentMicros()).isEqualTo(PRICE);
+        assertThat(getSpend().presumedMicros()).isZero();
+    }
+
+    @Test
+    void deposedLeaderDoesNotReleaseASuccessorThatItNeverCommitted() {
+        startCluster(WitnessPolicy.DEFAULT, 3);
+        SimulatedNode deposed = cluster.getConsensus().getLeaderNode();
+        List<SimulatedNode> otherReplicas = cluster.listNodes(Role.WALLET).stream()
+                .filter(node -> !node.equals(deposed))
+                .toList();
+        separateNodes(List.of(deposed, bidder), otherReplicas);
+        cluster.getConsensus().electLeader();
+        long oldStreamId = findBiddingStream().getId();
+        listWitnesses().getFirst().getProcess().kill();
+        scheduler.runFor(Duration.ofMillis(200));
+
+        assertThat(findBiddingStream().getId()).isGreaterThan(oldStreamId);
+        assertThat(bidder.getProcess().isReady()).isTrue();
+    }
+
+    @Test
+    void cellBidsWithoutWitnessesWhileItsBiddersCannotReachEachOther() {
+        startCluster(WitnessPolicy.DEFAULT, 5);
+        List<SimulatedNode> bidders = cluster.listNodes(Role.BIDDER);
+        Runnable heal = separateNodes(bidders, bidders);
+        scheduler.scheduleEvery(Duration.ofMillis(10), this::sendRequest);
+        scheduler.runFor(Duration.ofSeconds(2));
+        answers.clear();
+        scheduler.runFor(Duration.ofSeconds(12));
+        assertThat(answers).containsOnly("bid");
+        assertThat(countDegradedStreams()).isPositive();
+
+        heal.run();
+        scheduler.runUntil(
+                "every stream has its witnesses", TIMEOUT.multipliedBy(2), () -> countDegradedStreams() == 0);
+    }
+
+    @Test
+    void drainOfEveryWitnessLosesNoRequest() {
+        startCluster(WitnessPolicy.DEFAULT, 4);
+        scheduler.scheduleEvery(Duration.ofNanos(200_000), this::sendRequest);
+        List<SimulatedNode> witnesses = listWitnesses();
+        witnesses.forEach(witness -> witness.getProcess().startDrain());
+
+        scheduler.runUntil(
+                "the witnesses have exited", TIMEOUT, () -> witnesses.stream().noneMatch(SimulatedNode::isUp));
+        assertThat(answers).containsOnly("bid");
+    }
+
+    @Test
+    void cellKeepsBiddingThroughAnElectionAndTheLossOfAWitness() {
+        startCluster(WitnessPolicy.DEFAULT, 3);
+        cluster.getConsensus().getLeaderNode().getProcess().kill();
+        listWitnesses().getFirst().getProcess().kill();
+        scheduler.scheduleEvery(Duration.ofMillis(10), this::sendRequest);
+
+        scheduler.runFor(Duration.ofSeconds(2));
+
+        assertThat(answers).containsOnly("bid");
+    }
+
+    @Test
+    void cellOnOneHostBidsWithoutWitnesses() {
+        startCluster(WitnessPolicy.DEFAULT, 1);
+        cluster.addNode(Role.BIDDER, "bidder-host-0");
+        cluster.addNode(Role.BIDDER, "gateway-host");
+        scheduler.runFor(Duration.ofSeconds(1));
+
+        assertThat(listWitnesses()).isEmpty();
+        assertThat(countDegradedStreams()).isEqualTo(3);
+        sendBid();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void everyCellBidsWithin300MillisAfterAQuarterOfTheBiddersPause(boolean failsWholeHosts) {
+        for (long seed = 1; seed <= 3; seed++) {
+            assertThat(new Fleet(seed, 8, WitnessPolicy.DEFAULT)
+                            .failQuarter(process -> process.pauseFor(TIMEOUT), failsWholeHosts))
+                    .as("seed=%d", seed)
+                    .isLessThan(Duration.ofMillis(300));
+        }
+    }
+
+    private void startCluster(WitnessPolicy policy, int bidderCount) {
+        var latencies = new Latencies(_ -> 200_000, _ -> 1_000_000, _ -> 1_000_000, _ -> 0);
+        cluster = new SimulatedCluster(
+                scheduler,
+                new ClusterConfig(
+                        3,
+                        Durability.LOCAL,
+                        GrantMode.MEMORY,
+                        Duration.ofMillis(10),
+                        Timeouts.DEFAULT,
+                        latencies,
+                        _ -> new SyntheticMatcher(),
+                        true,
+                        policy));
+        receiptChecker = new ReceiptChecker(cluster);
+        List.of(new MoneyChecker(cluster), new LeaseChecker(Timeouts.DEFAULT), receiptChecker)
+                .forEach(cluster::addObserver);
+        cluster.putCampaigns(List.of(SyntheticMatcher.createCampaign(0, 1_000_000 * PRICE, PRICE, PRICE)));
+        gateway = cluster.addNode(Role.GATEWAY, "gateway-host");
+        for (int index = 0; index < bidderCount; index++) {
+            cluster.addNode(Role.BIDDER, "bidder-host-" + index);
+            scheduler.runFor(Duration.ofMillis(200));
+        }
+        scheduler.runFor(Duration.ofSeconds(1));
+        bidder = cluster.listNodes(Role.BIDDER).getFirst();
+        lease = cluster.getLedger().getLeaseTable().getLeases().iterator().next();
+    }
+
+    private LedgerStream findBiddingStream() {
+        return lease.getStreams().stream()
+                .filter(stream -> stream.getBidder().name().equals(bidder.getName()))
+                .toList()
+                .getLast();
+    }
+
+    private List<SimulatedNode> listWitnesses() {
+        return findBiddingStream().getWitnesses().listAwaited().stream()
+                .map(witness -> cluster.getNode(witness.name()))
+                .toList();
+    }
+
+    private Runnable separateNodes(List<SimulatedNode> side, List<SimulatedNode> otherSide) {
+        return cluster.getNetwork().separateNodes(side, otherSide);
+    }
+
+    /** With one gateway, a replica holds the backup. Its first write hangs, and so do all that follow. */
+    private void sendBidWithoutBackup() {
+        cluster.listNodes(Role.WALLET).forEach(node -> node.getDisk().setMaxExtraDelay(Duration.ofDays(1)));
+        sendBid();
+        cluster.listNodes(Role.WALLET).forEach(node -> node.getDisk().setMaxExtraDelay(Duration.ZERO));
+    }
+
+    private void destroyGatewayAndBidder() {
+        List.of(gateway, bidder).forEach(node -> node.getProcess().cutPower());
+        gateway.getDisk().restoreImage(SimulatedDisk.Image.EMPTY);
+    }
+
+    private void awaitClose() {
+        scheduler.runUntil("the lease is closed", TIMEOUT, () -> lease.getState() == LeaseState.CLOSED);
+        receiptChecker.reconcileReceipts();
+    }
+
+    /** Returns as the bid is sent, before any other node has its outcome. */
+    private void sendBid() {
+        int answerCount = answers.size();
+        sendRequest();
+        while (answers.size() == answerCount) {
+            scheduler.runFor(Duration.ofNanos(10_000));
+        }
+        assertThat(answers.getLast()).isEqualTo("bid");
+    }
+
+    private void sendRequest() {
+        cluster.sendRequest(gateway, SyntheticMatcher.createRequest(1, 0, 1, 0), new Caller() {
+            @Override
+            public void sendBids(String requestId, List<Bid> bids) {
+                answers.add("bid");
+            }
+
+            @Override
+            public void sendNoBid(NoBidReason reason) {
+                answers.add(reason.getHeaderValue());
+            }
+
+            @Override
+            public void sendRejection(String error) {
+                answers.add(error);
+            }
+        });
+    }
+
+    private long countBids() {
+        return answers.stream().filter("bid"::equals).count();
+    }
+
+    private int countDegradedStreams() {
+        return ((GatewayProcess) gateway.getProcess()).getProtocol().getStatus().degradedStreamCount();
+    }
+
+    private SpendReport getSpend() {
+        return cluster.getLedger().getSpendReport(0, scheduler.getEpochMillis());
+    }
+}
