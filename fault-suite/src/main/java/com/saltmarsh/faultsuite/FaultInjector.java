@@ -13,7 +13,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -21,11 +24,15 @@ import org.jspecify.annotations.Nullable;
 final class FaultInjector {
     final TestCluster cluster;
     private final JsonNode clusterState;
+    private final Map<Node, Double> retainedOfferCounts = new HashMap<>();
     private final List<FaultEvent> events = new ArrayList<>();
 
     FaultInjector(TestCluster cluster) throws IOException {
         this.cluster = cluster;
         clusterState = cluster.getJson("/v1/cluster");
+        for (Node bidder : cluster.getNodes(NodeRole.BIDDER)) {
+            retainedOfferCounts.put(bidder, cluster.readRetainedOfferCount(bidder));
+        }
     }
 
     List<FaultEvent> getEvents() {
@@ -44,7 +51,10 @@ final class FaultInjector {
     }
 
     List<Node> selectNodes(Target target) {
-        return target.selectNodes(cluster, clusterState);
+        return target.selectNodes(
+                cluster,
+                clusterState,
+                Comparator.comparingDouble(bidder -> -retainedOfferCounts.getOrDefault(bidder, 0.0)));
     }
 
     static List<Node> excludeNodes(List<Node> nodes, List<Node> excludedNodes) {

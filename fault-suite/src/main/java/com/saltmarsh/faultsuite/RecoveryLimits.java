@@ -6,7 +6,9 @@ enum RecoveryLimits {
     GATEWAY(5_000, 2_000),
     /** An election and a fence may follow each other, so reports get the limit of one node twice. */
     SEVERAL_NODES(5_000, 4_000),
-    /** The wallet has no quorum, or both ends of a stream are unreachable. */
+    /** Both ends of a stream are unreachable, and its witnesses close it. No money may be in doubt at any time. */
+    WITNESSED(5_000, 4_000),
+    /** The wallet has no quorum, or both ends of a stream and too many of its witnesses are unreachable. */
     AFTER_REPAIR(5_000, 5_000);
 
     final long moneyMillis;

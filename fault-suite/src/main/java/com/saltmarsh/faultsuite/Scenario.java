@@ -3,16 +3,10 @@ package com.saltmarsh.faultsuite;
 import com.saltmarsh.load.workload.Phase;
 import com.saltmarsh.load.workload.Workload;
 import com.saltmarsh.load.workload.WorkloadSpec;
-import com.saltmarsh.protocol.model.LeaseTerms.Durability;
 
 /** A script of faults and repairs, which starts at {@link #FAULT_SECOND} of a run of {@code durationSeconds}. */
 record Scenario(
-        String name,
-        Durability durability,
-        Requirement requirement,
-        RecoveryLimits limits,
-        int durationSeconds,
-        Script script) {
+        String name, Setup setup, Requirement requirement, RecoveryLimits limits, int durationSeconds, Script script) {
     static final int FAULT_SECOND = 8;
 
     private static final int REQUESTS_PER_SECOND = 2_000;

@@ -77,6 +77,15 @@ final class ScenarioJudge {
                 : Scenario.FAULT_SECOND * 1_000_000L;
         checkFigure("money_ms", Math.max(0, findProbeExhaustionMicros() - startMicros) / 1_000, limits.moneyMillis);
         checkFigure("reports_ms", computeLongestRefusalMicros(startMicros) / 1_000, limits.reportMillis);
+        if (limits == RecoveryLimits.WITNESSED) {
+            checkFigure(
+                    "in_doubt_micros",
+                    history.getPolls().stream()
+                            .mapToLong(SpendPoll::sumInDoubtMicros)
+                            .max()
+                            .orElseThrow(),
+                    0);
+        }
         checkFailedRequests();
         checkPresumedReceipts(receiptsFile);
         checkGatewaysBid();
@@ -129,7 +138,7 @@ final class ScenarioJudge {
         List<Exchange> failed =
                 exchanges.stream().filter(ScenarioJudge::hasFailed).toList();
         boolean hasQuorumElection =
-                !mayFailRequests() && scenario.durability() == Durability.QUORUM && !events.isEmpty();
+                !mayFailRequests() && scenario.setup().durability == Durability.QUORUM && !events.isEmpty();
         checkFigure("failed_requests", failed.size(), mayFailRequests() || hasQuorumElection ? Long.MAX_VALUE : 0);
         if (hasQuorumElection) {
             long startMicros = Scenario.FAULT_SECOND * 1_000_000L - TestCluster.DEADLINE.toMillis() * 1_000;

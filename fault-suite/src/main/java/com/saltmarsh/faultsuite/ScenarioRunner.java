@@ -70,7 +70,7 @@ final class ScenarioRunner implements Callable<Integer> {
         Path receiptsFile = directory.resolve("receipts.ndjson");
         List<FaultEvent> events;
         JsonNode reconciliation;
-        try (var cluster = new TestCluster(directory, scenario.durability(), hasNamespaces, nodeOptions)) {
+        try (var cluster = new TestCluster(directory, scenario.setup(), hasNamespaces, nodeOptions)) {
             Runtime.getRuntime().addShutdownHook(new Thread(cluster::close));
             cluster.startCluster();
             events = runLoad(scenario, cluster, recordFile);

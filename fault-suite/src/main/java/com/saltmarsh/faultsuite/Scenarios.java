@@ -7,6 +7,7 @@ import static com.saltmarsh.faultsuite.Target.CELL;
 import static com.saltmarsh.faultsuite.Target.FOLLOWER;
 import static com.saltmarsh.faultsuite.Target.GATEWAY;
 import static com.saltmarsh.faultsuite.Target.GATEWAY_AND_BIDDER;
+import static com.saltmarsh.faultsuite.Target.GATEWAY_AND_TWO_BIDDERS;
 import static com.saltmarsh.faultsuite.Target.LEADER;
 import static com.saltmarsh.faultsuite.Target.LEADER_AND_BIDDER;
 import static com.saltmarsh.faultsuite.Target.LEADER_AND_CELL;
@@ -20,7 +21,6 @@ import com.saltmarsh.cluster.NodeRole;
 import com.saltmarsh.faultsuite.FaultInjector.Direction;
 import com.saltmarsh.faultsuite.Scenario.Requirement;
 import com.saltmarsh.faultsuite.Scenario.Script;
-import com.saltmarsh.protocol.model.LeaseTerms.Durability;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -39,14 +39,14 @@ final class Scenarios {
     private static final Duration PARTITION_DURATION = Duration.ofSeconds(13);
 
     private final List<Scenario> scenarios = new ArrayList<>();
-    private final Durability durability;
+    private final Setup setup;
 
-    private Scenarios(Durability durability) {
-        this.durability = durability;
+    private Scenarios(Setup setup) {
+        this.setup = setup;
     }
 
     static List<Scenario> listScenarios() {
-        var local = new Scenarios(Durability.LOCAL);
+        var local = new Scenarios(Setup.DEFAULT);
         local.addCommonScenarios();
         Stream.of(TWO_BIDDERS, TWO_GATEWAYS, FOLLOWER, LEADER_AND_FOLLOWER, LEADER_AND_GATEWAY, LEADER_AND_BIDDER)
                 .forEach(local::addKillAndPause);
@@ -56,14 +56,25 @@ final class Scenarios {
         Stream.of(Direction.INBOUND, Direction.OUTBOUND).forEach(local::addLeaderPartitionFromCells);
         local.addLeaderPartitionFromBidders();
         local.addDiskScenarios();
+        local.addDiskLossWithPausedBidder();
         Stream.of(LEADER, FOLLOWER).forEach(local::addRestartWithDeadReplica);
         local.addScenario(
                 "write-off", Requirement.NONE, RecoveryLimits.AFTER_REPAIR, 45, WriteOff::loseCellAndWriteOff);
         local.addScenario("rotate-tokens", Requirement.NONE, RecoveryLimits.ONE_NODE, 18, TokenRotation::rotateTokens);
 
-        var quorum = new Scenarios(Durability.QUORUM);
+        var quorum = new Scenarios(Setup.QUORUM);
         quorum.addCommonScenarios();
-        return Stream.concat(local.scenarios.stream(), quorum.scenarios.stream())
+        var noWitness = new Scenarios(Setup.NO_WITNESS);
+        noWitness.addKillAndPause(GATEWAY_AND_BIDDER);
+        noWitness.addDiskLossWithPausedBidder();
+        var twoWitnesses = new Scenarios(Setup.TWO_WITNESSES);
+        twoWitnesses.addKillAndPause(GATEWAY_AND_BIDDER);
+        twoWitnesses.addKill(GATEWAY_AND_TWO_BIDDERS, 30);
+        twoWitnesses.addPartition(GATEWAY_AND_BIDDER, Direction.BOTH);
+        var threeWitnesses = new Scenarios(Setup.THREE_WITNESSES);
+        threeWitnesses.addKill(GATEWAY_AND_TWO_BIDDERS, 30);
+        return Stream.of(local, quorum, noWitness, twoWitnesses, threeWitnesses)
+                .flatMap(group -> group.scenarios.stream())
                 .toList();
     }
 
@@ -82,7 +93,7 @@ final class Scenarios {
 
     private void addKillAndPause(Target target) {
         addKill(target, 30);
-        addScenario("pause-" + target.getLabel(), Requirement.NONE, target.getLimits(durability), 38, injector -> {
+        addScenario("pause-" + target.getLabel(), Requirement.NONE, target.getLimits(setup), 38, injector -> {
             injector.pauseNodes(injector.selectNodes(target));
             Thread.sleep(PAUSE_DURATION);
             injector.resumeNodes(injector.selectNodes(target));
@@ -91,11 +102,7 @@ final class Scenarios {
 
     private void addKill(Target target, int durationSeconds) {
         addScenario(
-                "kill-" + target.getLabel(),
-                Requirement.NONE,
-                target.getLimits(durability),
-                durationSeconds,
-                injector -> {
+                "kill-" + target.getLabel(), Requirement.NONE, target.getLimits(setup), durationSeconds, injector -> {
                     injector.killNodes(injector.selectNodes(target));
                     Thread.sleep(DOWNTIME);
                     injector.restartNodes(injector.selectNodes(target));
@@ -106,7 +113,7 @@ final class Scenarios {
         addScenario(
                 "partition-" + target.getLabel() + formatSuffix(direction),
                 Requirement.NAMESPACES,
-                target.getLimits(durability),
+                target.getLimits(setup),
                 31,
                 injector -> {
                     List<Node> nodes = injector.selectNodes(target);
@@ -184,16 +191,6 @@ final class Scenarios {
                     RecoveryLimits.GATEWAY,
                     28,
                     injector -> replaceGatewayDisk(injector, hasOldCopy, List.of()));
-            addScenario(
-                    prefix + "gateway-and-pause-bidder",
-                    Requirement.NONE,
-                    RecoveryLimits.AFTER_REPAIR,
-                    42,
-                    injector -> {
-                        replaceGatewayDisk(injector, hasOldCopy, injector.selectNodes(BIDDER));
-                        Thread.sleep(PARTITION_DURATION);
-                        injector.resumeNodes(injector.selectNodes(BIDDER));
-                    });
         }
         addScenario(
                 "fill-gateway-disk",
@@ -208,6 +205,21 @@ final class Scenarios {
                 // The Raft log is preallocated, so the first write to fail can be a snapshot, 30 s later.
                 60,
                 injector -> fillDisk(injector, LEADER));
+    }
+
+    private void addDiskLossWithPausedBidder() {
+        for (boolean hasOldCopy : List.of(false, true)) {
+            addScenario(
+                    (hasOldCopy ? "restore-" : "wipe-") + "gateway-and-pause-bidder",
+                    Requirement.NONE,
+                    GATEWAY_AND_BIDDER.getLimits(setup),
+                    42,
+                    injector -> {
+                        replaceGatewayDisk(injector, hasOldCopy, injector.selectNodes(BIDDER));
+                        Thread.sleep(PARTITION_DURATION);
+                        injector.resumeNodes(injector.selectNodes(BIDDER));
+                    });
+        }
     }
 
     private static void replaceWalletDisk(FaultInjector injector, boolean hasOldCopy) throws Exception {
@@ -261,7 +273,6 @@ final class Scenarios {
 
     private void addScenario(
             String name, Requirement requirement, RecoveryLimits limits, int durationSeconds, Script script) {
-        String prefix = durability == Durability.QUORUM ? "quorum-" : "";
-        scenarios.add(new Scenario(prefix + name, durability, requirement, limits, durationSeconds, script));
+        scenarios.add(new Scenario(setup.namePrefix + name, setup, requirement, limits, durationSeconds, script));
     }
 }

@@ -3,6 +3,7 @@ package com.saltmarsh.faultsuite;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.saltmarsh.cluster.NodeRole;
 import com.saltmarsh.protocol.model.LeaseTerms.Durability;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
@@ -23,6 +24,7 @@ enum Target {
     LEADER_AND_BIDDER,
     /** Both ends of one stream. */
     GATEWAY_AND_BIDDER,
+    GATEWAY_AND_TWO_BIDDERS,
     CELL,
     LEADER_AND_CELL,
     ALL;
@@ -31,8 +33,8 @@ enum Target {
         return name().toLowerCase(Locale.ROOT).replace('_', '-');
     }
 
-    /** {@code clusterState} is the body of {@code GET /v1/cluster}. */
-    List<Node> selectNodes(TestCluster cluster, JsonNode clusterState) {
+    /** {@code clusterState} is the body of {@code GET /v1/cluster}. A gateway leaves most bidders idle, so the busiest is hit first. */
+    List<Node> selectNodes(TestCluster cluster, JsonNode clusterState, Comparator<Node> busiestFirst) {
         Node leader = cluster.getNode(clusterState.path("leader").asText());
         Node follower = cluster.getNodes(NodeRole.WALLET).stream()
                 .filter(node -> !node.equals(leader))
@@ -45,6 +47,7 @@ enum Target {
                 .at("/leases/0/bidders")
                 .valueStream()
                 .map(name -> cluster.getNode(name.asText()))
+                .sorted(busiestFirst)
                 .toList();
         return switch (this) {
             case BIDDER -> bidders.subList(0, 1);
@@ -57,6 +60,7 @@ enum Target {
             case LEADER_AND_GATEWAY -> List.of(leader, gateway);
             case LEADER_AND_BIDDER -> List.of(leader, bidders.getFirst());
             case GATEWAY_AND_BIDDER -> List.of(gateway, bidders.getFirst());
+            case GATEWAY_AND_TWO_BIDDERS -> List.of(gateway, bidders.get(0), bidders.get(1));
             case CELL -> Stream.concat(Stream.of(gateway), bidders.stream()).toList();
             case LEADER_AND_CELL ->
                 Stream.concat(Stream.of(leader, gateway), bidders.stream()).toList();
@@ -65,13 +69,21 @@ enum Target {
     }
 
     /** Returns the limits that hold while these nodes are unreachable. */
-    RecoveryLimits getLimits(Durability durability) {
+    RecoveryLimits getLimits(Setup setup) {
+        Durability durability = setup.durability;
         return switch (this) {
             case BIDDER, TWO_BIDDERS, LEADER, FOLLOWER -> RecoveryLimits.ONE_NODE;
             case GATEWAY -> RecoveryLimits.GATEWAY;
             case TWO_GATEWAYS, LEADER_AND_GATEWAY, LEADER_AND_BIDDER -> RecoveryLimits.SEVERAL_NODES;
-            case GATEWAY_AND_BIDDER, CELL ->
-                durability == Durability.QUORUM ? RecoveryLimits.GATEWAY : RecoveryLimits.AFTER_REPAIR;
+            case GATEWAY_AND_BIDDER ->
+                switch (setup) {
+                    case QUORUM -> RecoveryLimits.GATEWAY;
+                    case NO_WITNESS -> RecoveryLimits.AFTER_REPAIR;
+                    default -> RecoveryLimits.WITNESSED;
+                };
+            case GATEWAY_AND_TWO_BIDDERS ->
+                setup == Setup.THREE_WITNESSES ? RecoveryLimits.WITNESSED : RecoveryLimits.AFTER_REPAIR;
+            case CELL -> durability == Durability.QUORUM ? RecoveryLimits.GATEWAY : RecoveryLimits.AFTER_REPAIR;
             case LEADER_AND_CELL ->
                 durability == Durability.QUORUM ? RecoveryLimits.SEVERAL_NODES : RecoveryLimits.AFTER_REPAIR;
             case LEADER_AND_FOLLOWER, ALL -> RecoveryLimits.AFTER_REPAIR;

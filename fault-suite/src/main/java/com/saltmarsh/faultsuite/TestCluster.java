@@ -10,16 +10,17 @@ import com.saltmarsh.admin.client.AdminClient;
 import com.saltmarsh.cluster.LocalCluster;
 import com.saltmarsh.cluster.NodeRole;
 import com.saltmarsh.node.JvmCommand;
-import com.saltmarsh.protocol.model.LeaseTerms.Durability;
 import com.saltmarsh.security.Scope;
 import com.saltmarsh.security.SecretsDirectory;
 import com.saltmarsh.security.TokenFile;
 import java.io.IOException;
+import java.io.InputStream;
 import java.lang.ProcessBuilder.Redirect;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -40,28 +41,29 @@ final class TestCluster implements AutoCloseable {
     /** Many clusters share a machine, so the deadline leaves room for scheduling delays. */
     static final Duration DEADLINE = Duration.ofMillis(100);
 
-    private static final Map<NodeRole, Integer> NODE_COUNTS = Map.of(WALLET, 3, GATEWAY, 3, BIDDER, 6);
+    /** The number of replicas, and of gateways. */
+    private static final int NODE_COUNT = 3;
+
     private static final Duration WAIT_TIMEOUT = Duration.ofMinutes(2);
 
     final HttpClient httpClient =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     private final Path directory;
-    private final Durability durability;
+    private final Setup setup;
     private final boolean hasNamespaces;
     private final List<String> extraOptions;
     private final List<Node> nodes = new ArrayList<>();
     private final Map<Node, Process> processes = new ConcurrentHashMap<>();
 
     /** {@code extraOptions} go to every node. */
-    TestCluster(Path directory, Durability durability, boolean hasNamespaces, List<String> extraOptions)
-            throws IOException {
+    TestCluster(Path directory, Setup setup, boolean hasNamespaces, List<String> extraOptions) throws IOException {
         this.directory = directory;
-        this.durability = durability;
+        this.setup = setup;
         this.hasNamespaces = hasNamespaces;
         this.extraOptions = extraOptions;
         int basePort = LocalCluster.findFreeBasePort();
         for (NodeRole role : NodeRole.values()) {
-            for (int index = 0; index < Objects.requireNonNull(NODE_COUNTS.get(role)); index++) {
+            for (int index = 0; index < NODE_COUNT * (role == BIDDER ? setup.biddersPerGateway : 1); index++) {
                 String name = role.getLabel() + "-" + index;
                 String host = hasNamespaces ? Namespaces.formatAddress(nodes.size()) : "127.0.0.1";
                 nodes.add(new Node(name, role, host, basePort + 3 * nodes.size(), directory.resolve("data/" + name)));
@@ -112,7 +114,8 @@ final class TestCluster implements AutoCloseable {
                         ? List.of("--raft-port=" + node.getRaftPort(), "--replicas=" + joinWallets(Node::getRaftPort))
                         : List.of("--wallets=" + joinWallets(Node::getPeerPort), "--warm-up-ms=500"));
         if (node.role() == GATEWAY) {
-            command.add("--receipt-durability=" + durability.name().toLowerCase(Locale.ROOT));
+            command.add("--receipt-durability=" + setup.durability.name().toLowerCase(Locale.ROOT));
+            command.add("--witnesses=" + setup.witnessCount);
             command.add("--deadline-ms=" + DEADLINE.toMillis());
         }
         command.addAll(extraOptions);
@@ -168,6 +171,20 @@ final class TestCluster implements AutoCloseable {
     JsonNode getJson(String path) throws IOException {
         try (AdminClient client = createAdminClient()) {
             return client.getJson(path);
+        }
+    }
+
+    /** Returns how many offers a bidder retains, which shows whether it is getting requests. */
+    double readRetainedOfferCount(Node bidder) throws IOException {
+        try (var client = new AdminClient(List.of(bidder.getHttpUrl()), readSecret(Scope.ADMIN));
+                InputStream metrics = client.openStream("/metrics")) {
+            String prefix = "saltmarsh_bidder_retained_offers ";
+            return new String(metrics.readAllBytes(), StandardCharsets.UTF_8)
+                    .lines()
+                    .filter(line -> line.startsWith(prefix))
+                    .mapToDouble(line -> Double.parseDouble(line.substring(prefix.length())))
+                    .findFirst()
+                    .orElseThrow();
         }
     }
 

@@ -224,7 +224,12 @@ final class MixedFaults implements ClusterObserver {
         switch (random.nextInt(8)) {
             case 0, 1, 2 -> injector.separateNodes(List.of(bidder), List.of(witness), pickDuration());
             case 3 -> injectNodeFault(witness);
-            case 4 -> injector.scheduleFault(scheduler.pickElement(OUTAGES), witness, pickDuration(), pickDuration());
+            case 4 ->
+                injector.scheduleFault(
+                        scheduler.pickElement(OUTAGES),
+                        witness,
+                        Duration.ofMillis(random.nextLong(1500)),
+                        pickDuration());
             case 5 -> {
                 // The gateway and the bidder keep bidding, while the wallet recovers from the witnesses.
                 Duration duration = pickDuration().plusSeconds(1);
