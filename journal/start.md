@@ -46,3 +46,17 @@ effect on that growth. The index of 400,000 generated campaigns, in a process of
 Edits still leave garbage, so `HeapCompactor` runs a full collection when the old generation has grown by half. With 400,000
 campaigns it pauses the bidder for about 1 s, in which the gateway uses the others. The check runs at random times, because all
 bidders of a cell get the same edits.
+
+In a running bidder the same catalog leaves 295 MiB in use, and the process has 425 MB resident, of which 373 MB are private.
+A full collection after each start would save about 35 MB, which does not repay its pause. A larger survivor space and a later
+promotion saved under 4 MB. `AlwaysPreTouch` made a private copy of the cache's read-only 25 MB in each process, so the bidder
+touches its heap itself.
+
+## Warm-ups
+
+A warm-up of 3 s took a gateway 7.3 s, because only the requests were timed, and not the three temporary clusters around them.
+The duration now covers everything. The warm-up's traffic comes from a small generator of its own, in place of the load generator.
+
+Loading the catalog took about 50 µs per campaign from a busy gateway, against 20 in a process of its own: the two ends worked in
+turns. A follower now requests the next delta as it starts to apply one. From an idle gateway, one start each with 400,000
+campaigns took 13.6 s before and 11.7 s after.

@@ -66,7 +66,7 @@ final class BidderCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         Timeouts timeouts = timeoutOptions.toTimeouts();
-        Duration warmUpLimit = memberOptions.getWarmUpLimit(Duration.ofMillis(300));
+        Duration warmUpLimit = memberOptions.getWarmUpLimit(Duration.ofMillis(700));
         Duration drainTimeout = memberOptions.getDrainTimeout();
         if (count != null) {
             return runProcesses(count);
@@ -90,9 +90,9 @@ final class BidderCommand implements Callable<Integer> {
         });
         bidder.joinCluster();
         new WarmUp(context, warmUpLimit).warmBidder();
+        HeapCompactor.start(bidder::isReady);
         bidder.setWarmingUp(false);
         CompilerPriority.lowerPriority();
-        HeapCompactor.start();
         process.awaitExit();
         return 0;
     }

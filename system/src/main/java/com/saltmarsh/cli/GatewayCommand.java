@@ -90,7 +90,7 @@ final class GatewayCommand implements Callable<Integer> {
                 CellMemberOptions.toDuration("--deadline-ms", deadlineMillis, 1),
                 timeoutOptions.toTimeouts());
         Duration drainGrace = CellMemberOptions.toDuration("--drain-grace-ms", drainGraceMillis, 0);
-        Duration warmUpLimit = memberOptions.getWarmUpLimit(Duration.ofSeconds(3));
+        Duration warmUpLimit = memberOptions.getWarmUpLimit(Duration.ofSeconds(4));
         Duration drainTimeout = memberOptions.getDrainTimeout();
         FileDescriptors.growTable();
         ArchiveConfig archive = archiveOptions.createConfig();

@@ -15,7 +15,7 @@ import picocli.CommandLine;
 
 /** The run from which {@code bin/update-aot-cache} records a role's classes and profiles. It joins no cluster. */
 public final class TrainingRun {
-    private static final Duration WARM_UP_DURATION = Duration.ofMillis(1500);
+    private static final Duration WARM_UP_DURATION = Duration.ofSeconds(3);
 
     private TrainingRun() {}
 

@@ -37,12 +37,12 @@ final class ProcessMetricSet {
                 .help("The time at which a certificate that this node loaded at its start expires")
                 .labelNames("certificate")
                 .register(registry);
-        expiry.labelValues("cluster")
-                .set(SecretsDirectory.readExpiry(options.getSecretsDirectory()).getEpochSecond());
+        expiry.labelValues("cluster").set((double)
+                SecretsDirectory.readExpiry(options.getSecretsDirectory()).getEpochSecond());
         Path httpsCertificate = options.getHttpsCertificate();
         if (httpsCertificate != null) {
             expiry.labelValues("https")
-                    .set(Certificates.readExpiry(httpsCertificate).getEpochSecond());
+                    .set((double) Certificates.readExpiry(httpsCertificate).getEpochSecond());
         }
     }
 }

@@ -15,6 +15,7 @@ public final class CatalogFollower {
     private final Consumer<CatalogEntry> entryConsumer;
     private final ArrayDeque<CatalogEntry> pendingEntries = new ArrayDeque<>();
     private @Nullable Connection deltaSource;
+    private int deltaStartRevision;
     private int version;
     private int ledgerVersion;
     private int completeVersion;
@@ -34,18 +35,17 @@ public final class CatalogFollower {
 
     public void requestChanges(Connection source) {
         pendingEntries.clear();
-        deltaSource = null;
-        source.send(new CatalogRequest(version, completeVersion));
+        sendRequest(source);
     }
 
     /** Queues the new entries for {@link #applyEntries}. */
     public void onDelta(Connection source, CatalogDelta delta) {
         ledgerVersion = Math.max(ledgerVersion, delta.getLedgerVersion());
         for (CatalogEntry entry : delta.getEntries()) {
-            if (entry.revision()
-                    > (pendingEntries.isEmpty()
-                            ? version
-                            : pendingEntries.getLast().revision())) {
+            if (entry.revision() > getReceivedVersion()) {
+                if (deltaSource == null) {
+                    deltaStartRevision = entry.revision();
+                }
                 pendingEntries.add(entry);
                 deltaSource = source;
             }
@@ -66,9 +66,22 @@ public final class CatalogFollower {
             entryConsumer.accept(entry);
             count += entry.definition().matchingBytes().length / BYTES_PER_COUNT;
         }
-        if (pendingEntries.isEmpty() && deltaSource != null) {
-            requestChanges(deltaSource);
+        // The source prepares the next delta while this one is applied. Only the request after the last one waits,
+        // because
+        // it confirms the catalog.
+        boolean isBulkTransfer = getReceivedVersion() < ledgerVersion;
+        if (deltaSource != null && (isBulkTransfer ? version >= deltaStartRevision : pendingEntries.isEmpty())) {
+            sendRequest(deltaSource);
         }
         return !pendingEntries.isEmpty();
+    }
+
+    private int getReceivedVersion() {
+        return pendingEntries.isEmpty() ? version : pendingEntries.getLast().revision();
+    }
+
+    private void sendRequest(Connection source) {
+        deltaSource = null;
+        source.send(new CatalogRequest(getReceivedVersion(), completeVersion));
     }
 }

@@ -42,6 +42,19 @@ class CatalogFollowerTest {
     }
 
     @Test
+    void requestsOneDeltaAheadDuringABulkTransfer() {
+        follower.onDelta(source, new CatalogDelta(createDelta(1, 3).getEntries(), 9));
+        follower.applyEntries(1);
+        assertThat(source.takeMessages(CatalogRequest.class)).containsExactly(new CatalogRequest(3, 0));
+
+        follower.onDelta(source, new CatalogDelta(createDelta(4, 6).getEntries(), 9));
+        follower.applyEntries(2);
+        assertThat(source.takeMessages(CatalogRequest.class)).isEmpty();
+        follower.applyEntries(1);
+        assertThat(source.takeMessages(CatalogRequest.class)).containsExactly(new CatalogRequest(6, 0));
+    }
+
+    @Test
     void endsAStepAfterOneLargeEntry() {
         follower.onDelta(source, createDelta(1, 3, 80_000));
 

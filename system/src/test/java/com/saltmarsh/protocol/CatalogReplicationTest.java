@@ -115,9 +115,10 @@ class CatalogReplicationTest {
     }
 
     private static List<Candidate> listCandidates(IndexMatcher matcher, int listIndex) {
-        String json =
-                "{'id': 'r', 'imp': [{'id': '1', 'banner': {'w': 1, 'h': 1}}], 'site': {'domain': '%d-0.example'}}";
-        matcher.startMatch(TestRequests.parseRequest(json.formatted(listIndex)), 0, 0);
+        String request =
+                "{'id': 'r', 'imp': [{'id': '1', 'banner': {'w': 1, 'h': 1}}], 'site': {'domain': '%d-0.example'}}"
+                        .formatted(listIndex);
+        matcher.startMatch(TestRequests.parseRequest(request), 0, 0);
         return Stream.generate(matcher::nextCandidate)
                 .takeWhile(Objects::nonNull)
                 .toList();

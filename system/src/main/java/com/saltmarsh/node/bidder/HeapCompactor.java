@@ -3,9 +3,11 @@ package com.saltmarsh.node.bidder;
 import com.saltmarsh.node.Halt;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
+import java.lang.ref.Reference;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -18,6 +20,8 @@ public final class HeapCompactor {
 
     private static final long MAX_DELAY_MILLIS = 50_000;
 
+    private static final int MAX_TOUCHED_BYTES = 1 << 30;
+
     private final LongSupplier usedBytes;
     private final Runnable collector;
     private final long minLimitBytes;
@@ -29,15 +33,19 @@ public final class HeapCompactor {
         this.minLimitBytes = minLimitBytes;
     }
 
-    /** Does nothing under another collector. */
-    public static void start() {
+    /**
+     * Discards the warm-up's objects, touches the initial heap, and starts the checks. The first touch of a huge page takes up to 8 ms on a virtual
+     * machine, and would happen inside a collection. {@code AlwaysPreTouch} would also make a private copy of the
+     * ahead-of-time cache. Does nothing under another collector.
+     */
+    public static void start(BooleanSupplier isReady) {
         for (MemoryPoolMXBean pool : ManagementFactory.getMemoryPoolMXBeans()) {
             if (pool.getName().equals("Tenured Gen")) {
-                new HeapCompactor(
-                                () -> pool.getUsage().getUsed(),
-                                System::gc,
-                                pool.getUsage().getInit() / 10 * 9)
-                        .scheduleCheck();
+                long minLimitBytes = pool.getUsage().getInit() / 10 * 9;
+                Reference.reachabilityFence(
+                        new byte[Math.clamp(minLimitBytes - pool.getUsage().getUsed(), 0, MAX_TOUCHED_BYTES)]);
+                System.gc();
+                new HeapCompactor(() -> pool.getUsage().getUsed(), System::gc, minLimitBytes).scheduleCheck(isReady);
             }
         }
     }
@@ -52,11 +60,13 @@ public final class HeapCompactor {
         }
     }
 
-    private void scheduleCheck() {
+    private void scheduleCheck(BooleanSupplier isReady) {
         long delayMillis = ThreadLocalRandom.current().nextLong(MIN_DELAY_MILLIS, MAX_DELAY_MILLIS);
         CompletableFuture.delayedExecutor(delayMillis, TimeUnit.MILLISECONDS).execute(Halt.guardTask(() -> {
-            checkUsage();
-            scheduleCheck();
+            if (isReady.getAsBoolean()) {
+                checkUsage();
+            }
+            scheduleCheck(isReady);
         }));
     }
 }

@@ -46,13 +46,14 @@ public final class WarmUp {
         void sendRequests() throws IOException, InterruptedException;
     }
 
-    /** The life of one {@link WarmUpCluster}. */
-    private record Stage(Duration deadline, Duration duration, int minRoundCount) {}
+    /** The life of one {@link WarmUpCluster}, which ends at {@code endTime} after the start of the warm-up. */
+    private record Stage(Duration deadline, Duration endTime, int minRoundCount) {}
 
     private final NodeContext context;
     private final Duration duration;
+    private final long startNanos = System.nanoTime();
 
-    /** Requests are sent for {@code duration}, or longer on a busy machine. Zero skips the warm-up. */
+    /** The warm-up ends {@code duration} from now, or later on a busy machine. Zero skips the warm-up. */
     public WarmUp(NodeContext context, Duration duration) {
         this.context = context;
         this.duration = duration;
@@ -94,15 +95,15 @@ public final class WarmUp {
             return;
         }
         WarmUpTraffic traffic = WarmUpTraffic.generate();
-        Duration sixth = duration.dividedBy(6);
+        Duration quarter = duration.dividedBy(4);
         try {
             int roundCount = runGatewayStage(
-                    process, durability, traffic, new Stage(WarmUpCluster.DEADLINE, sixth, MIN_ROUND_COUNT));
-            roundCount += runGatewayStage(process, durability, traffic, new Stage(SHORT_DEADLINE, sixth, 1));
+                    process, durability, traffic, new Stage(WarmUpCluster.DEADLINE, quarter, MIN_ROUND_COUNT));
             // Any earlier, this would slow down the recovery of the gateway's money.
-            var _ = HeapSizer.startTouching(sixth.multipliedBy(7).dividedBy(2));
+            var _ = HeapSizer.startTouching(quarter.multipliedBy(2));
             roundCount += runGatewayStage(
-                    process, durability, traffic, new Stage(WarmUpCluster.DEADLINE, sixth.multipliedBy(4), 1));
+                    process, durability, traffic, new Stage(SHORT_DEADLINE, quarter.multipliedBy(2), 1));
+            roundCount += runGatewayStage(process, durability, traffic, new Stage(WarmUpCluster.DEADLINE, duration, 1));
             LOG.info("Warmed up with roundCount={}", roundCount);
         } catch (IOException | TimeoutException exception) {
             logFailure(exception);
@@ -124,20 +125,19 @@ public final class WarmUp {
                         cluster.createContext(), cluster.getCell(), binding, new TokenStore(List.of(token)))) {
             var client = new WarmUpHttpClient(
                     gateway.getHttpPort(), binding.tlsContext() != null, token.secret(), traffic.bodies());
-            return runRounds(cluster, stage.duration(), stage.minRoundCount(), client::sendRequests);
+            return runRounds(cluster, stage.endTime(), stage.minRoundCount(), client::sendRequests);
         } finally {
             FileUtils.deleteQuietly(directory.toFile());
         }
     }
 
     /** Returns the number of rounds. */
-    private static int runRounds(WarmUpCluster cluster, Duration minDuration, int minRoundCount, Round round)
+    private int runRounds(WarmUpCluster cluster, Duration endTime, int minRoundCount, Round round)
             throws IOException, InterruptedException, TimeoutException {
         cluster.getCell().waitUntilReady(WarmUpCluster.TIMEOUT);
-        long startNanos = System.nanoTime();
         long elapsedNanos = 0;
         int roundCount = 0;
-        while (elapsedNanos < minDuration.toNanos()
+        while (elapsedNanos < endTime.toNanos()
                 || (roundCount < minRoundCount && elapsedNanos < WarmUpCluster.TIMEOUT.toNanos())) {
             round.sendRequests();
             roundCount++;
