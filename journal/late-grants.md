@@ -13,7 +13,7 @@ collapse under Zipf demand.
 
 ## Options
 
-The chosen rules are in [docs/slices.md](../docs/slices.md#late-grants). Each row removes one of them from an intermediate
+The chosen rules are in [the page of release 0.1.0](slices-release-0.1.md#late-grants). Each row removes one of them from an intermediate
 version, in the same 4 s run (seed 1, one run each). 0.7% of requests time out on this network anyway.
 
 | Variant | Requests with a bid, % | Campaigns exhausted | Reports/s |

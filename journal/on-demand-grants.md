@@ -12,7 +12,7 @@ A grant from memory omits the commit, at the cost of a holdback after each elect
 Both forms pass the fault simulator, which picks one for each seed (2,000 seeds with the final policy).
 
 `bin/simulate slices --seed 12`, at full size. Memory grants have at most 0.0002% net misses and leave at most one price
-in every workload; their table is in [docs/slices.md](../docs/slices.md). Committed grants, over 4 s (`scaling`: 26 s):
+in every workload; their table is in [the page of release 0.1.0](slices-release-0.1.md). Committed grants, over 4 s (`scaling`: 26 s):
 
 | Workload | Commit | Net misses, % (worst campaign) | Most left, in prices | Requests with a bid, % | Wallet messages/s |
 |---|---|---|---|---|---|

@@ -17,7 +17,7 @@ The protocol thus amplified stalls of 10 ms to seconds. `--network stalling` rep
 
 ## Options in the simulator
 
-The command is in [docs/slices.md](../docs/slices.md#stalls). Each figure is the mean of seeds 1 to 8, without timeouts, and
+The command is in [the page of release 0.1.0](slices-release-0.1.md#stalls). Each figure is the mean of seeds 1 to 8, without timeouts, and
 each row changes one rule of the first. `experiments/stall-variants.patch`, for commit `c5ac393`, has the switches.
 
 | Variant | Misses, % | Worst campaign, % | Rule kept |
