@@ -13,6 +13,7 @@ import com.saltmarsh.protocol.message.BidderMessage.RecoveryReport;
 import com.saltmarsh.protocol.message.BidderMessage.RecoveryRequest;
 import com.saltmarsh.protocol.message.BidderMessage.StreamAssignment;
 import com.saltmarsh.protocol.message.BidderMessage.StreamRelease;
+import com.saltmarsh.protocol.message.CellMessage.GrantBatch;
 import com.saltmarsh.protocol.message.CellMessage.GrantReply;
 import com.saltmarsh.protocol.message.CellMessage.LeaseOpened;
 import com.saltmarsh.protocol.message.CellMessage.LogReport;
@@ -58,6 +59,7 @@ final class MixedFaults implements ClusterObserver {
             WitnessReport.class,
             RecoverFromWitness.class,
             LogReport.class,
+            GrantBatch.class,
             GrantReply.class,
             FenceLease.class,
             RecoverStream.class,
@@ -102,10 +104,21 @@ final class MixedFaults implements ClusterObserver {
     /** Delays a trigger message, and changes the cluster's state before it arrives. */
     @Override
     public void onMessageSent(SimulatedProcess sender, Message message) {
-        if (armedTriggers.remove(message.getClass())) {
+        if (message instanceof GrantBatch && sender.getNode().getRole() == Role.BIDDER) {
+            if (armedTriggers.remove(GrantBatch.class)) {
+                loseGrantBeforeItsOffer(sender.getNode());
+            }
+        } else if (armedTriggers.remove(message.getClass())) {
             injector.blockOutput(sender.getNode(), pickDuration());
             scheduler.scheduleAfter(0, this::injectAnyFault);
         }
+    }
+
+    /** The gateway gets a bidder's grant, then a leader that lacks it, and only then the offer. */
+    private void loseGrantBeforeItsOffer(SimulatedNode bidder) {
+        injector.separateFromRole(bidder, Role.GATEWAY, Duration.ofMillis(random.nextLong(20, 150)));
+        injector.separateFromRole(cluster.getConsensus().getLeaderNode(), Role.WALLET, pickDuration());
+        scheduler.scheduleAfter(random.nextLong(BURST_WINDOW.toNanos()), cluster.getConsensus()::electLeader);
     }
 
     /** Delays the commit of a trigger command, while the leader keeps serving. */
