@@ -53,7 +53,8 @@ final class BackupEndpoints {
                     throw problem;
                 }
             }
-            var planner = new RestorePlanner(copyRestoredLedger(), context);
+            var planner =
+                    new RestorePlanner(ledgerClient.getHistory().addArchivedStreams(copyRestoredLedger()), context);
             List<String> gateways = planner.listUnrestartedGateways();
             if (!gateways.isEmpty()) {
                 throw new HttpProblem(

@@ -23,6 +23,10 @@ final class CompleteLedgerReader {
     }
 
     Ledger copyLedger(ScanContext context) throws IOException {
+        return ledgerClient.getHistory().addArchivedStreams(commitLateReceipts(context));
+    }
+
+    private Ledger commitLateReceipts(ScanContext context) throws IOException {
         Ledger ledger = ledgerClient.copyLedger();
         if (ledger.getPendingRestore().isPending()) {
             throw new HttpProblem(

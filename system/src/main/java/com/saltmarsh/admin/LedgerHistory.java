@@ -1,6 +1,8 @@
 package com.saltmarsh.admin;
 
 import com.saltmarsh.protocol.ledger.AdminCommand;
+import com.saltmarsh.protocol.ledger.ClosedStream;
+import com.saltmarsh.protocol.ledger.ClosedStreamTable;
 import com.saltmarsh.protocol.ledger.Command;
 import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.Ledger;
@@ -16,15 +18,21 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
-/** All that has left the ledger's heap: old audit entries, and the daily spend of past days. Thread-safe. */
+/** All that has left the ledger's heap: old audit entries, closed streams, and the daily spend of past days. Thread-safe. */
 public final class LedgerHistory {
     private final HistoryFiles<AuditArchive.Row> auditFiles;
     private final HistoryFiles<DailyRow> daySegments;
+    private final HistoryFiles<ClosedStream> streamSegments;
 
     public LedgerHistory(Path dataDirectory, Executor writeExecutor, Consumer<Throwable> failureHandler) {
         auditFiles = new HistoryFiles<>(
                 dataDirectory.resolve("audit"),
                 Codecs.deriveCodec(AuditArchive.Row.class),
+                writeExecutor,
+                failureHandler);
+        streamSegments = new HistoryFiles<>(
+                dataDirectory.resolve("streams"),
+                Codecs.deriveCodec(ClosedStream.class),
                 writeExecutor,
                 failureHandler);
         daySegments = new HistoryFiles<>(
@@ -46,6 +54,20 @@ public final class LedgerHistory {
         } else if (command instanceof AdminCommand) {
             getAuditArchive().archiveSegments(ledger.getCampaigns().getAuditLog());
         }
+        ClosedStreamTable streams = ledger.getLeaseTable().getClosedStreamTable();
+        List<ClosedStream> segment = streams.takeFullSegment();
+        if (!segment.isEmpty()) {
+            streamSegments.writeRows(streams.getArchive().segmentCount(), segment, Function.identity());
+        }
+    }
+
+    /** Adds the archived streams to {@code ledger}, a private copy, for a scan of receipts. Returns {@code ledger}. */
+    Ledger addArchivedStreams(Ledger ledger) {
+        ClosedStreamTable streams = ledger.getLeaseTable().getClosedStreamTable();
+        for (long number = 1; number <= streams.getArchive().segmentCount(); number++) {
+            streams.putStreams(streamSegments.readRows(number));
+        }
+        return ledger;
     }
 
     List<DailyRow> readDaySegment(long segmentId) {
@@ -54,30 +76,34 @@ public final class LedgerHistory {
 
     /** Links those of a snapshot's {@code files} that are missing. */
     public void linkFiles(List<Path> files) {
-        auditFiles.linkFiles(files);
-        daySegments.linkFiles(files);
+        streamKinds().forEach(kind -> kind.linkFiles(files));
     }
 
     /** Waits for all files, and returns them. */
     public List<Path> listFiles() {
-        return Stream.of(auditFiles, daySegments)
+        return streamKinds()
                 .flatMap(files -> files.listFiles(Long.MAX_VALUE).stream())
                 .toList();
     }
 
     /** Returns the files that {@code snapshot} needs. A backup's own checksum would hide damage, so they are verified. */
     List<Path> listBackupFiles(LedgerSnapshot snapshot) {
-        return Stream.concat(
-                        auditFiles
-                                .listVerifiedFiles(
-                                        snapshot.campaigns().auditLog().getArchivedCount())
-                                .stream(),
-                        daySegments.listVerifiedFiles(snapshot.dailySpend().lastSegmentId()).stream())
+        return Stream.of(
+                        auditFiles.listVerifiedFiles(
+                                snapshot.campaigns().auditLog().getArchivedCount()),
+                        daySegments.listVerifiedFiles(snapshot.dailySpend().lastSegmentId()),
+                        streamSegments.listVerifiedFiles(
+                                snapshot.leases().streamArchive().segmentCount()))
+                .flatMap(List::stream)
                 .toList();
     }
 
     /** Reads every file, with {@code pause} after each, and returns the number of damaged ones. */
     public int scrubFiles(Duration pause) {
-        return auditFiles.scrubFiles(pause) + daySegments.scrubFiles(pause);
+        return streamKinds().mapToInt(kind -> kind.scrubFiles(pause)).sum();
+    }
+
+    private Stream<HistoryFiles<?>> streamKinds() {
+        return Stream.of(auditFiles, daySegments, streamSegments);
     }
 }

@@ -47,7 +47,7 @@ final class InMemoryWallet implements WalletAccess, Clock {
 
     synchronized CommandResult applyCommand(Command command) {
         CommandResult result = ledger.applyCommand(ledger.getAppliedIndex() + 1, 1, command);
-        if (command instanceof AdminCommand.StoreDaySegment) {
+        if (command instanceof AdminCommand.StoreDaySegment || command instanceof LeaderCommand) {
             history.onCommandApplied(ledger, command, result);
         }
         return result;

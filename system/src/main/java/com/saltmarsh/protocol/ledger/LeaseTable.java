@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class LeaseTable {
     private final Map<Long, CellLease> leases = new LinkedHashMap<>();
     private final Map<Long, LedgerStream> openStreams = new HashMap<>();
-    private final Map<Long, ClosedStream> closedStreams = new LinkedHashMap<>();
+    private final ClosedStreamTable closedStreams;
     private final Escrow escrow;
     private final EventListener listener;
     private final long restoreId;
@@ -38,7 +38,7 @@ public final class LeaseTable {
             leases.put(lease.id, lease);
             openStreams.putAll(lease.streams);
         }
-        snapshot.closedStreams().forEach(stream -> closedStreams.put(stream.streamId(), stream));
+        closedStreams = new ClosedStreamTable(snapshot.closedStreams(), snapshot.streamArchive());
     }
 
     public long getRestoreId() {
@@ -58,8 +58,13 @@ public final class LeaseTable {
         return lastId;
     }
 
+    /** Omits the archived ones. */
     public Collection<ClosedStream> getClosedStreams() {
-        return Collections.unmodifiableCollection(closedStreams.values());
+        return closedStreams.getStreams();
+    }
+
+    public ClosedStreamTable getClosedStreamTable() {
+        return closedStreams;
     }
 
     public @Nullable CellLease findLease(long leaseId) {
@@ -76,15 +81,17 @@ public final class LeaseTable {
     }
 
     public @Nullable ClosedStream findClosedStream(long streamId) {
-        return closedStreams.get(streamId);
+        return closedStreams.findStream(streamId);
     }
 
     /** Returns whether {@code recovered} is a second copy of a bid that a gateway's report charged. */
     public boolean isReportedBid(RecoveredReceipt recovered) {
         long streamId = recovered.receipt().streamId();
         LedgerStream open = openStreams.get(streamId);
-        ClosedStream closed = closedStreams.get(streamId);
-        long reportedSequence = open != null ? open.reportedSequence : closed != null ? closed.reportedSequence() : 0;
+        ClosedStream closed = closedStreams.findStream(streamId);
+        // An archived stream has no unreported offer.
+        long reportedSequence =
+                open != null ? open.reportedSequence : closed != null ? closed.reportedSequence() : Long.MAX_VALUE;
         return recovered.kind() == RecoveredReceipt.Kind.CONFIRMED
                 && recovered.receipt().sequence() < reportedSequence;
     }
@@ -125,39 +132,35 @@ public final class LeaseTable {
         stream.lease.streams.remove(stream.id);
         stream.lease.streamsWithGrants.remove(stream);
         openStreams.remove(stream.id);
-        closedStreams.put(
+        closedStreams.putStream(new ClosedStream(
                 stream.id,
-                new ClosedStream(
-                        stream.id,
-                        stream.lease.id,
-                        stream.reportedSequence,
-                        closer,
-                        stream.lease.progress.logPosition(),
-                        stream.lease.progress.backupPosition(),
-                        closer == Closer.GATEWAY
-                                || closer == Closer.BIDDER
-                                || closer == Closer.WITNESSES
-                                || closer == Closer.UNUSED,
-                        stream.lease.progress.replayPosition()));
+                stream.lease.id,
+                stream.reportedSequence,
+                closer,
+                stream.lease.progress.logPosition(),
+                stream.lease.progress.backupPosition(),
+                closer == Closer.GATEWAY
+                        || closer == Closer.BIDDER
+                        || closer == Closer.WITNESSES
+                        || closer == Closer.UNUSED,
+                stream.lease.progress.replayPosition()));
     }
 
     void adoptRestoredStreams(List<ClosedStream> streams, long lastIssuedId) {
-        streams.forEach(stream -> closedStreams.put(stream.streamId(), stream));
+        closedStreams.putStreams(streams);
         lastId = Math.max(lastId, lastIssuedId);
     }
 
     void markReplicated(ClosedStream stream) {
-        closedStreams.put(
+        closedStreams.putStream(new ClosedStream(
                 stream.streamId(),
-                new ClosedStream(
-                        stream.streamId(),
-                        stream.leaseId(),
-                        stream.reportedSequence(),
-                        stream.closer(),
-                        stream.logPosition(),
-                        stream.backupPosition(),
-                        true,
-                        stream.replayPosition()));
+                stream.leaseId(),
+                stream.reportedSequence(),
+                stream.closer(),
+                stream.logPosition(),
+                stream.backupPosition(),
+                true,
+                stream.replayPosition()));
     }
 
     /** Closes the remaining streams, whose bids must all be charged, and releases what the cell still holds. */
@@ -189,7 +192,8 @@ public final class LeaseTable {
                 leases.values().stream()
                         .map(lease -> lease.captureSnapshot(isForQueries))
                         .toList(),
-                List.copyOf(closedStreams.values()),
-                restoreId);
+                List.copyOf(closedStreams.getStreams()),
+                restoreId,
+                closedStreams.getArchive());
     }
 }

@@ -55,7 +55,8 @@ public record LedgerSnapshot(
             long lastId,
             List<Lease> leases,
             List<ClosedStream> closedStreams,
-            @Since(2) long restoreId) {}
+            @Since(2) long restoreId,
+            @Since(2) ClosedStreamTable.Archive streamArchive) {}
 
     /** The state of a {@link CellLease}. */
     public record Lease(
@@ -93,7 +94,7 @@ public record LedgerSnapshot(
                         new AuditLog(new LongColumn(), 0, List.of()),
                         List.of()),
                 new Writes(0, new LongColumn()),
-                new Leases(0, List.of(), List.of(), 0),
+                new Leases(0, List.of(), List.of(), 0, ClosedStreamTable.Archive.EMPTY),
                 List.of(),
                 List.of(),
                 PrunedReceipts.createEmpty(),

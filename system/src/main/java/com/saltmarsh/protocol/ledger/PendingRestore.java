@@ -35,7 +35,8 @@ public record PendingRestore(long asOfMillis, long lastId, List<LedgerSnapshot.L
                 new LedgerSnapshot.Campaigns(
                         campaigns.catalog(), accounts, campaigns.budgetDecreases(), campaigns.auditLog(), List.of()),
                 backup.writes(),
-                new LedgerSnapshot.Leases(leases.lastId(), List.of(), leases.closedStreams(), restoreId),
+                new LedgerSnapshot.Leases(
+                        leases.lastId(), List.of(), leases.closedStreams(), restoreId, leases.streamArchive()),
                 backup.recoveredReceipts(),
                 backup.nodes().stream()
                         .filter(node -> node.role() == NodeInfo.Role.GATEWAY)

@@ -122,6 +122,11 @@ public final class ArchiveCoordinator {
         Set<Long> leaseIds = new TreeSet<>(inventory.findLastPositions().keySet());
         ledger.getArchivedExtents().forEach(extent -> leaseIds.add(extent.leaseId()));
         ledger.getLeaseTable().getClosedStreams().forEach(stream -> leaseIds.add(stream.leaseId()));
+        ledger.getLeaseTable()
+                .getClosedStreamTable()
+                .getArchive()
+                .backupPositions()
+                .forEach(log -> leaseIds.add(log.leaseId()));
         StoreClient client = clients.getClient(stores.getFirst().peerAddress());
         List<Extent> found = new ArrayList<>();
         for (long leaseId : leaseIds) {

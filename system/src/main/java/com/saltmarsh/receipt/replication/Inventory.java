@@ -65,6 +65,11 @@ public record Inventory(Map<NodeInfo, StoreMessage.Extents> extentsByStore) {
             lastPositions.merge(lease.getId(), lease.getProgress().logPosition(), Math::max);
             neededLeaseIds.add(lease.getId());
         }
+        ledger.getLeaseTable()
+                .getClosedStreamTable()
+                .getArchive()
+                .backupPositions()
+                .forEach(log -> lastPositions.merge(log.leaseId(), log.position(), Math::max));
         for (ClosedStream stream : ledger.getLeaseTable().getClosedStreams()) {
             // The ledger has whatever the backup had not acknowledged, from the bidder or as pending receipts.
             if (stream.replicated() || stream.closer() == ClosedStream.Closer.QUORUM_FENCE) {
