@@ -42,6 +42,14 @@ public final class WalletLink {
         return connection.equals(leader);
     }
 
+    public @Nullable Connection getLeader() {
+        return leader;
+    }
+
+    public long getRestoreId() {
+        return restoreId;
+    }
+
     public boolean isConnected() {
         return leader != null;
     }

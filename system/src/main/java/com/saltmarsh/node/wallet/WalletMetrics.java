@@ -1,6 +1,5 @@
 package com.saltmarsh.node.wallet;
 
-import com.saltmarsh.protocol.ledger.Accounts;
 import com.saltmarsh.protocol.ledger.CellLease;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.message.Message;
@@ -107,15 +106,10 @@ final class WalletMetrics {
                 .mapToLong(lease -> lease.getProgress().asOfMillis())
                 .reduce(nowMillis, Math::min);
         reportLagSeconds.set((nowMillis - asOfMillis) / 1e3);
-        inDoubtMicros.set(cellLeases.stream().allMatch(CellLease::isOpen) ? 0 : sumInDoubtMicros(ledger));
-    }
-
-    private static double sumInDoubtMicros(Ledger ledger) {
-        double totalMicros = 0;
-        for (int index = 0; index < ledger.getCampaigns().size(); index++) {
-            totalMicros += (double) ledger.getCampaigns().getAccounts().get(index, Accounts.Field.IN_DOUBT);
-        }
-        return totalMicros;
+        inDoubtMicros.set(cellLeases.stream()
+                .filter(lease -> lease.getState() == LeaseState.IN_DOUBT)
+                .mapToDouble(CellLease::getTotalHeldMicros)
+                .sum());
     }
 
     private Gauge addGauge(String name, String help, String... labelNames) {

@@ -42,7 +42,7 @@ public sealed interface Message
     record TokenList(TokenTable tokens) implements Message {}
 
     /** Any replica to every gateway and bidder, on connection and on a change. A node connects to all replicas. */
-    record ReplicaList(List<String> peerAddresses) implements Message {}
+    record ReplicaList(List<String> peerAddresses, long restoreId) implements Message {}
 
     /**
      * A gateway or bidder to every replica, repeatedly while the leader is silent. A gateway also sends one on connection.

@@ -22,8 +22,6 @@ final class Allowances {
     private static final int MIN_SHARE_COUNT = 3;
     /** A burst can spend a whole budget within one commit, and unevenly, so an equal share per cell is too small. */
     private static final int CELLS_PER_SHARE = 8;
-    /** The sweep of all campaigns finds the changes that did not fit in a command. */
-    private static final int MAX_CHANGES_PER_COMMAND = 65_536;
 
     private final CampaignTable campaigns;
     private final Allocator allocator;
@@ -50,9 +48,7 @@ final class Allowances {
             return;
         }
         var changes = new Amounts();
-        for (int index = campaignIndexes.nextSetBit(0);
-                index >= 0 && changes.size() < MAX_CHANGES_PER_COMMAND;
-                index = campaignIndexes.nextSetBit(index + 1)) {
+        for (int index = campaignIndexes.nextSetBit(0); index >= 0; index = campaignIndexes.nextSetBit(index + 1)) {
             long targetMicros = computeTargetMicros(index, cellCount);
             if (targetMicros != limits.get(index) && !uncommitted.get(index)) {
 

@@ -38,6 +38,7 @@ public final class WalletReplica implements ProtocolNode {
     private final EventListener listener;
     private final Ticker ticker;
     private final LeadershipRequester leadershipRequester;
+    private final CatalogService catalogService = new CatalogService();
     private final Set<Connection> connections = new LinkedHashSet<>();
     private final NavigableMap<Long, Sample> samples = new TreeMap<>();
     private Ledger ledger;
@@ -111,6 +112,8 @@ public final class WalletReplica implements ProtocolNode {
             if (sample != null) {
                 sample.bodies().addAll(reply.bodies());
             }
+        } else if (message instanceof Message.CatalogRequest request) {
+            catalogService.onRequest(connection, request);
         } else if (message instanceof Message.ReplicaProbe probe) {
             connection.send(new Message.ProbeReply());
             leadershipRequester.onProbe(connection, probe);
@@ -125,6 +128,7 @@ public final class WalletReplica implements ProtocolNode {
     @Override
     public void onClosed(Connection connection) {
         connections.remove(connection);
+        catalogService.onClosed(connection);
         leadershipRequester.onClosed(connection);
         if (leader != null) {
             leader.onClosed(connection);
@@ -147,6 +151,7 @@ public final class WalletReplica implements ProtocolNode {
             Sample sample = samples.pollFirstEntry().getValue();
             sample.callback().accept(sample.bodies());
         }
+        catalogService.sendChanges(ledger.getCampaigns().getCatalog(), ticker);
         return leader != null ? leader.poll() : ticker.getNanosUntilTick();
     }
 
@@ -158,10 +163,12 @@ public final class WalletReplica implements ProtocolNode {
     }
 
     private void sendReplicaList(Connection connection) {
-        connection.send(new Message.ReplicaList(ledger.getNodes().stream()
-                .filter(node -> node.role() == NodeInfo.Role.WALLET)
-                .map(NodeInfo::peerAddress)
-                .toList()));
+        connection.send(new Message.ReplicaList(
+                ledger.getNodes().stream()
+                        .filter(node -> node.role() == NodeInfo.Role.WALLET)
+                        .map(NodeInfo::peerAddress)
+                        .toList(),
+                ledger.getLeaseTable().getRestoreId()));
     }
 
     private void onCampaignChanged(int campaignIndex) {
