@@ -1,5 +1,6 @@
 package com.saltmarsh.load;
 
+import com.saltmarsh.http.Http2Codecs;
 import com.saltmarsh.load.RequestBatch.PendingRequest;
 import com.saltmarsh.load.record.RequestOutcome;
 import com.saltmarsh.transport.EventLoops;
@@ -13,8 +14,6 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http2.Http2ConnectionAdapter;
 import io.netty.handler.codec.http2.Http2ConnectionHandler;
-import io.netty.handler.codec.http2.Http2ConnectionHandlerBuilder;
-import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2FrameAdapter;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Settings;
@@ -26,8 +25,6 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 final class Http2BidConnection extends BidConnection {
     /** The least limit that RFC 9113 recommends to servers. */
     static final int MAX_STREAMS = 100;
-
-    private static final int WINDOW_BYTES = 8 << 20;
 
     private final Http2Headers requestHeaders;
     private final Http2ConnectionHandler codec;
@@ -49,11 +46,9 @@ final class Http2BidConnection extends BidConnection {
     Http2BidConnection(ConnectionPool pool, Channel channel, Gateway gateway) {
         super(pool, channel);
         requestHeaders = gateway.http2Headers;
-        codec = new Http2ConnectionHandlerBuilder()
-                .server(false)
+        codec = Http2Codecs.createBuilder(/* isServer= */ false)
                 .frameListener(new FrameListener())
                 .initialSettings(new Http2Settings().pushEnabled(false))
-                .gracefulShutdownTimeoutMillis(0)
                 .build();
         codec.connection().addListener(new Http2ConnectionAdapter() {
             @Override
@@ -140,12 +135,10 @@ final class Http2BidConnection extends BidConnection {
 
     private final class FrameListener extends Http2FrameAdapter {
         @Override
-        public void onSettingsRead(ChannelHandlerContext frameContext, Http2Settings settings) throws Http2Exception {
+        public void onSettingsRead(ChannelHandlerContext frameContext, Http2Settings settings) {
             if (!hasSettings) {
                 hasSettings = true;
-                codec.decoder()
-                        .flowController()
-                        .incrementWindowSize(codec.connection().connectionStream(), WINDOW_BYTES);
+                Http2Codecs.enlargeWindow(codec);
             }
             scheduleFlush();
         }

@@ -1,5 +1,6 @@
 package com.saltmarsh.node.gateway.http;
 
+import com.saltmarsh.http.Http2Codecs;
 import com.saltmarsh.socket.DuplexSocket;
 import com.saltmarsh.transport.EventLoops;
 import io.netty.buffer.ByteBuf;
@@ -12,7 +13,6 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http2.Http2Connection.PropertyKey;
 import io.netty.handler.codec.http2.Http2ConnectionAdapter;
 import io.netty.handler.codec.http2.Http2ConnectionHandler;
-import io.netty.handler.codec.http2.Http2ConnectionHandlerBuilder;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2FrameAdapter;
@@ -26,9 +26,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A connection that speaks HTTP/2, through Netty's codec. The responses of one loop iteration share a write. */
 final class Http2Connection extends HttpConnection {
-    /** The server takes all input at once, so the window only has to keep flow control from delaying a request. */
-    private static final int WINDOW_BYTES = 8 << 20;
-
     private static final byte[] NO_BYTES = {};
 
     private final Http2ConnectionHandler codec;
@@ -46,16 +43,14 @@ final class Http2Connection extends HttpConnection {
 
     Http2Connection(BidServer server, DuplexSocket socket) {
         super(server, socket);
-        codec = new Http2ConnectionHandlerBuilder()
-                .server(true)
+        codec = Http2Codecs.createBuilder(/* isServer= */ true)
                 .frameListener(new FrameListener())
                 .initialSettings(new Http2Settings()
                         .maxConcurrentStreams(BidServer.MAX_REQUESTS_PER_CONNECTION)
                         .maxHeaderListSize(BidServer.MAX_HEADER_BYTES)
-                        .initialWindowSize(WINDOW_BYTES))
+                        .initialWindowSize(Http2Codecs.WINDOW_BYTES))
                 // A load balancer resets every stream whose caller gives up. openExchangeCount bounds their work.
                 .decoderEnforceMaxRstFramesPerWindow(0, 0)
-                .gracefulShutdownTimeoutMillis(0)
                 .build();
         exchangeKey = codec.connection().newKey();
         codec.connection().addListener(new Http2ConnectionAdapter() {
@@ -70,13 +65,7 @@ final class Http2Connection extends HttpConnection {
         });
         channel = new SocketChannelAdapter(server, socket, codec);
         context = channel.pipeline().context(codec);
-        try {
-            codec.decoder()
-                    .flowController()
-                    .incrementWindowSize(codec.connection().connectionStream(), WINDOW_BYTES);
-        } catch (Http2Exception exception) {
-            throw new IllegalStateException("cannot enlarge the window by byteCount=" + WINDOW_BYTES, exception);
-        }
+        Http2Codecs.enlargeWindow(codec);
     }
 
     @Override
