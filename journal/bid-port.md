@@ -1,5 +1,7 @@
 # The bid port: arrival times, uploads and closing
 
+This entry describes the port on Netty's channels. [Its successor](bid-server.md) keeps the behavior.
+
 ## Arrival times
 
 The gateway dated a request when it had read all of it. A request with `tmax` 100 that waited 400 ms for a paused gateway
