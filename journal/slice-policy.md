@@ -207,3 +207,84 @@ Cascades under stalls regressed, so several refunds were tried. Each row is one 
 
 Two tokens for a timely batch gave the fewest strict misses of these refunds on both networks, at a cost of 3.5 points of
 bids under stalls. No other seed was run.
+
+## The study behind that policy
+
+Means of three seeds, strict misses in %. *Paced*: 500-price campaigns at 40 requests/s. *Slow* is `congested` with a 3 ms
+round trip. Cascades ran for 1 s on one seed.
+
+| One change | Paced, `congested` | Paced, slow | Zipf, slow | Cascade, `uniform` | Cascade bids, `congested` |
+|---|---|---|---|---|---|
+| Release 0.1.0 | 1.63 | 3.37 | 5.02 | 0.01 | 84 |
+| ... with two prices per cell | 0.82 | 1.75 | 2.36 | 3.8 | 83 |
+| ... without its throttle | 6.49 | 16.5 | 15.2 | 0.01 | 4 |
+| Cap of half of the remainder | 0.11 | 0.35 | 0.15 | 0.81 | 99 |
+| ... without ranking cells by late grants | 0.26 | 0.51 | 0.15 | 0.81 | 99 |
+| ... with a cap that ignores late grants | 0.12 | 0.55 | 0.25 | 0.81 | 90 |
+| ... without tokens | 0.11 | 0.35 | 0.15 | 0.81 | 69 |
+| ... with reports every 50 ms | 0.13 | 0.38 | 0.25 | 0.97 | 99 |
+
+In a model of a cascade, one exact counter had 12% strict misses at latencies of p50 5 ms and p99 9 ms, so linearized misses
+are judged. The network that this page calls `tunneled` above is now `congested`.
+
+## Fitting the network
+
+| Measured on the test machines | `tunneled` |
+|---|---|
+| A round trip: 1.0 ms at best, p50 1.5-1.9 ms, p99 2.8-4.6 ms on a few machines | One way: 0.5 ms plus an exponential of 0.5 ms, so p50 1.8 ms and p99 4.3 ms |
+| 1.0% of round trips over 10 ms on 228 machines, from steal time | The process stalls of `stalling`, which give about 1.1% by calculation |
+| The leader handled 26,000 packets/s | That limit. It is the most that was seen, and may not be the ceiling |
+| 3.5-4.4% of gateway-requested grants were late | 2-3% under Zipf demand |
+
+Raft adds four packets at most once per millisecond. That interval is inferred from the leader's 13,000 packets/s under
+Zipf demand.
+
+## Splitting small budgets in advance
+
+A flash crowd spends 5 USD in 20 ms, before any refill. Its grants then need 64,000 packets/s. With the cap of half of the
+remainder, idle cells held only 5% of it, and the worst campaign of a moving crowd missed 66% on `tunneled`.
+
+Linearized misses in %, with the worst campaign in parentheses. Seed 1, 3 s, of which 2 s have the phase. Each figure is
+one run, and cascades under stalls vary by a factor of two between nearly equal variants. The first table has Raft packets
+for every entry.
+
+| Held in advance | Cascade, `uniform` | Cascade, `tunneled` | Cascade, `stalling` | Moving crowd, `tunneled` | Zipf, `tunneled` (4 s) |
+|---|---|---|---|---|---|
+| 5% | 0 | 54 | 16 | 5.0 (66) | 0.056 (36) |
+| 75%, reserved fallback | | | | | 0.004 (1.5) |
+| 85%, reserved fallback | 0.004 | 42 | 8.9 | 0.43 (7.3) | |
+| 90%, reserved fallback | 0.011 | 47 | 12 | 0.37 (7.7) | 0.009 (4.0) |
+| ... and a batch every 3 ms | 0.010 | 28 | 11 | 0.32 (9.7) | |
+| ... and one unanswered batch | 0.008 | 13 | 15 | 0.14 (6.8) | |
+| ... and cells return the slices of later runners-up | 0.009 | 40 | 15 | 0.37 (7.9) | |
+| 96%, reserved fallback | 1.6 | 53 | 34 | 0.41 (10) | 0.024 (14) |
+
+- **Reserved fallback.** Without it, holding 90% missed 11% of a cascade on `uniform`, as the study had found. Wrong guess:
+  that cells drift apart. They do, but the wallet's part corrects that, unless requests that list every candidate spend it
+  several campaigns ahead. Ending the list at a slice of three prices did not help (12%): waiting offers counted on the
+  same slice.
+- **Falling back in time** instead of waiting until the cutoff cut a stalling cascade's `budget` no-bids from 5,021 to 166.
+- **Strict misses** in a cascade on `uniform` rose from 0.5% to 20%. The order of bids differs by a few milliseconds.
+
+| From 75%, one unanswered batch | Cascade, `tunneled` | Cascade, `stalling` | Other effect | Decision |
+|---|---|---|---|---|
+| Unchanged | 5.1 | 12 | | |
+| Two unanswered batches; any number | 36; 45 | 6.9; 4.5 | Moving crowd: worst 5.6; 25 instead of 1.9 | one, because `tunneled` is the measured network |
+| No runner-up delay and no suspension of candidates | 5.4 | 11 | Strict misses on `uniform`: 20 instead of 12 | both deleted |
+| No cache of refusals at a floor | | | Zipf: 5,370 messages/s instead of 2,661 | cache kept |
+| The wallet keeps 3 times the recent grant requests, up to half | | | `floors` on `uniform`: 0 campaigns over 1% instead of 7 | kept |
+| Limits in maximum prices; cells return fractions | | | The same: 3; 6 | rejected |
+
+On seed 3, with 80% held, six times the requests and no upper limit took `floors` from 2 campaigns over 1% to none, and
+the worst campaign on `tunneled` from 16% to 2.9%. Sizing the wallet's part by all spend, instead of grants, was as good on
+`uniform`, and doubled the misses of small campaigns on `tunneled`. Stating every changed balance gained nothing.
+
+What remains:
+
+- **Cascades under stalls.** Two stalled cells hold 5% of a campaign, and so does a stalled wallet. Holding 73 or 86%
+  instead of 80% did not help, over three seeds. On `stalling`, strict misses and timeouts together are 692,000 of
+  1,250,000 requests, against 476,000 in release 0.1.0, although timeouts fell from 134,000 to about 55,000.
+- **Budgets of a few hundred prices that last under 300 ms.** The wallet's part ends while cells still hold 8%, and a recall
+  takes 50 ms. A skew between gateways has the same effect: with weights of `1/k`, one such campaign missed 48%, and none
+  did while cells held 5%.
+- **The last campaign of a cascade whose traffic stops**, because no later request spends what other cells still hold.
