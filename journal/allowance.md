@@ -44,6 +44,15 @@ With 3 cells, single requests were still lost, for two reasons. The last few pri
 is 4 prices instead of one. And 64 answered grants could wait for another command before their append, which was a whole
 small allowance; the limit is now a quarter of the allowance.
 
+## The holdback is not money left
+
+The holdback did not count when slices were sized, so that an election recalls none. Once cells held 80% of a small budget
+in advance, the fault suite's `write-off` scenario failed: the wallet's share of the remainder was all holdback, so it
+recalled nothing from an idle cell and refused the busy one. The holdback of a lease in doubt now counts. Counting it only
+once the wallet covered it was not enough: recalls stopped one price short, and 53 of 83 prices were spent. But recalled
+slices fill the holdback first, and that of many lost cells can exceed a small budget. So it does not count if it would
+take more than half of the slices, and the surviving cells spend what they hold.
+
 ## Reports
 
 - A report that broke an invariant halted every replica when it was applied. The leader now validates it before the

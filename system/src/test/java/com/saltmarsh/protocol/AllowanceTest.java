@@ -9,6 +9,7 @@ import com.saltmarsh.protocol.ledger.AdminCommand.PutCampaigns;
 import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.LedgerStream;
+import com.saltmarsh.protocol.message.CellMessage.BudgetNotice;
 import com.saltmarsh.protocol.model.CampaignDefinition;
 import com.saltmarsh.protocol.model.LeaseState;
 import com.saltmarsh.protocol.model.LeaseTerms.GrantMode;
@@ -96,6 +97,19 @@ class AllowanceTest {
         runLiveCell(Duration.ofSeconds(3));
         assertThat(lost.lease.getState()).isEqualTo(LeaseState.IN_DOUBT);
         assertThat(exhaustBudget()).isEqualTo(200 - 64);
+    }
+
+    @Test
+    void holdbackOfALeaseInDoubtDoesNotCountAsMoneyLeft() {
+        wallet.startTerm();
+        runLiveCell(Duration.ofSeconds(3));
+        live.connection.takeMessages(BudgetNotice.class);
+
+        live.sendGrantBatch(liveStream, 200 - 64);
+
+        assertThat(live.connection.takeMessages(BudgetNotice.class))
+                .singleElement()
+                .satisfies(notice -> assertThat(notice.exhaustionChanges()).hasToString("[0=1]"));
     }
 
     @Test
