@@ -9,6 +9,9 @@ import com.saltmarsh.protocol.ledger.CellLease;
 import com.saltmarsh.protocol.ledger.ClosedStream.Closer;
 import com.saltmarsh.protocol.ledger.LedgerStream;
 import com.saltmarsh.protocol.ledger.SpendReport;
+import com.saltmarsh.protocol.message.BidderMessage.RecoveryReport;
+import com.saltmarsh.protocol.message.Message;
+import com.saltmarsh.protocol.message.StreamMessage.StreamSwitch;
 import com.saltmarsh.protocol.model.LeaseState;
 import com.saltmarsh.protocol.model.LeaseTerms.Durability;
 import com.saltmarsh.protocol.model.LeaseTerms.GrantMode;
@@ -21,12 +24,14 @@ import com.saltmarsh.simulator.check.LeaseChecker;
 import com.saltmarsh.simulator.check.MoneyChecker;
 import com.saltmarsh.simulator.check.ReceiptChecker;
 import com.saltmarsh.simulator.cluster.ClusterConfig;
+import com.saltmarsh.simulator.cluster.ClusterObserver;
 import com.saltmarsh.simulator.cluster.GatewayProcess;
 import com.saltmarsh.simulator.cluster.Latencies;
 import com.saltmarsh.simulator.cluster.Scheduler;
 import com.saltmarsh.simulator.cluster.SimulatedCluster;
 import com.saltmarsh.simulator.cluster.SimulatedDisk;
 import com.saltmarsh.simulator.cluster.SimulatedNode;
+import com.saltmarsh.simulator.cluster.SimulatedProcess;
 import com.saltmarsh.simulator.fault.SyntheticMatcher;
 import com.saltmarsh.simulator.fleet.Fleet;
 import java.time.Duration;
@@ -47,6 +52,7 @@ class WitnessScenarioTest {
 
     private final Scheduler scheduler = new Scheduler(1);
     private final List<String> answers = new ArrayList<>();
+    private Timeouts timeouts = Timeouts.DEFAULT;
     private SimulatedCluster cluster;
     private ReceiptChecker receiptChecker;
     private SimulatedNode gateway;
@@ -119,16 +125,21 @@ class WitnessScenarioTest {
         assertThat(getSpend().spentMicros()).isGreaterThanOrEqualTo(bidCount * PRICE);
     }
 
-    @Test
-    void replacedWitnessesStillCloseTheOffersThatTheyAcknowledged() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replacedWitnessesStillCloseTheOffersThatTheyAcknowledged(boolean drains) {
         startCluster(new WitnessPolicy(1, 1), 3);
         SimulatedNode oldWitness = listWitnesses().getFirst();
         long oldStreamId = findBiddingStream().getId();
         sendBidWithoutBackup();
-        oldWitness.getProcess().startDrain();
+        if (drains) {
+            oldWitness.getProcess().startDrain();
+        } else {
+            oldWitness.getProcess().pauseFor(Duration.ofMillis(300));
+        }
         scheduler.runUntil(
                 "the bidder has switched", TIMEOUT, () -> findBiddingStream().getId() != oldStreamId);
-        scheduler.runFor(Duration.ofMillis(50));
+        scheduler.runFor(Duration.ofMillis(300));
         sendBid();
         assertThat(oldWitness.isUp()).isTrue();
         destroyGatewayAndBidder();
@@ -140,6 +151,7 @@ class WitnessScenarioTest {
                         .closer())
                 .isEqualTo(Closer.WITNESSES);
         assertThat(getSpend().spentMicros()).isEqualTo(2 * PRICE);
+        oldWitness.getProcess().startDrain();
         scheduler.runUntil("the old witness has drained", TIMEOUT, () -> !oldWitness.isUp());
     }
 
@@ -194,6 +206,37 @@ class WitnessScenarioTest {
 
         assertThat(findBiddingStream().getId()).isGreaterThan(oldStreamId);
         assertThat(bidder.getProcess().isReady()).isTrue();
+    }
+
+    @Test
+    void bidderRefusesADelayedSwitchToASuccessorThatItHasReported() {
+        timeouts = new Timeouts(timeouts.leaseTtl(), timeouts.fenceTimeout(), TIMEOUT);
+        startCluster(WitnessPolicy.DEFAULT, 1);
+        bidder.getProcess().kill();
+        List<SimulatedNode> wallets = cluster.listNodes(Role.WALLET);
+        List<Runnable> heals = new ArrayList<>();
+        cluster.addObserver(new ClusterObserver() {
+            @Override
+            public void onMessageSent(SimulatedProcess sender, Message message) {
+                if (message instanceof StreamSwitch && heals.isEmpty()) {
+                    heals.add(separateNodes(List.of(gateway), List.of(bidder)));
+                    separateNodes(List.of(gateway), wallets);
+                } else if (message instanceof RecoveryReport) {
+                    cluster.getNetwork()
+                            .addPartition(
+                                    (source, destination) -> wallets.contains(source) && destination.equals(bidder));
+                }
+            }
+        });
+        cluster.startNode(bidder);
+        scheduler.runUntil("the switch is delayed", TIMEOUT, () -> !heals.isEmpty());
+        cluster.addNode(Role.GATEWAY, "other-gateway-host");
+        awaitClose();
+        heals.getFirst().run();
+        scheduler.scheduleEvery(Duration.ofMillis(10), this::sendRequest);
+
+        scheduler.runFor(Duration.ofSeconds(1));
+        assertThat(answers).containsOnly("unavailable");
     }
 
     @Test
@@ -269,7 +312,7 @@ class WitnessScenarioTest {
                         Durability.LOCAL,
                         GrantMode.MEMORY,
                         Duration.ofMillis(10),
-                        Timeouts.DEFAULT,
+                        timeouts,
                         latencies,
                         _ -> new SyntheticMatcher(),
                         true,
