@@ -280,6 +280,27 @@ class WitnessScenarioTest {
         assertThat(answers).containsOnly("bid");
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, 3", "false, 8"})
+    void flappingGatewayGetsNoBiddersWhileAnotherCellCanTakeThem(boolean hasOtherGateway, int expectedReadyCount) {
+        startCluster(WitnessPolicy.DEFAULT, 4);
+        if (hasOtherGateway) {
+            cluster.addNode(Role.GATEWAY, "other-gateway-host");
+        }
+        int readyCount = 0;
+        for (int flap = 0; flap < 8; flap++) {
+            scheduler.runFor(Duration.ofSeconds(3));
+            readyCount += gateway.getProcess().isReady() ? 1 : 0;
+            gateway.getProcess().pauseFor(Duration.ofMillis(1500));
+        }
+
+        assertThat(readyCount).isEqualTo(expectedReadyCount);
+        scheduler.runUntil(
+                "the gateway bids again",
+                Duration.ofSeconds(12),
+                () -> !gateway.getProcess().isPaused() && gateway.getProcess().isReady());
+    }
+
     @Test
     void cellOnOneHostBidsWithoutWitnesses() {
         startCluster(WitnessPolicy.DEFAULT, 1);

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 final class CellSessions {
     private static final Duration RESPONSIVE_WINDOW = Duration.ofNanos(5 * Timeouts.HEARTBEAT_NANOS);
 
+    final FlapDamper flapDamper;
+
     private final LeaseTable leases;
     private final Ticker ticker;
     private final Map<Long, CellSession> byLeaseId = new TreeMap<>();
@@ -27,6 +29,7 @@ final class CellSessions {
     CellSessions(LeaseTable leases, Ticker ticker) {
         this.leases = leases;
         this.ticker = ticker;
+        this.flapDamper = new FlapDamper(ticker);
         leases.getLeases()
                 .forEach(lease -> byLeaseId.put(lease.getId(), new CellSession(lease.getId(), lease.getTerms())));
     }
@@ -89,9 +92,9 @@ final class CellSessions {
 
     /** Returns the cells that can take a bidder, in lease order. */
     List<CellSession> listServingSessions() {
-        return listLiveSessions().stream()
+        return flapDamper.filterCells(listLiveSessions().stream()
                 .filter(session -> session.phase == CellPhase.SERVING)
-                .toList();
+                .toList());
     }
 
     /** Returns the cells that can store a backup, in lease order. */

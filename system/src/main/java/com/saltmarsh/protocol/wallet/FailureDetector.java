@@ -47,6 +47,7 @@ final class FailureDetector {
                 session.lastOpenNanos = ticker.getRunningNanos();
                 if (!session.fenceAppended && shouldFence(session, lease)) {
                     session.fenceAppended = true;
+                    sessions.flapDamper.recordFence(session.terms.gateway());
                     pipeline.appendCommand(new LeaderCommand.FenceLease(lease.getId()), _ -> {});
                 }
             } else if (lease != null) {

@@ -23,7 +23,7 @@ final class Placement {
 
     /** A swap takes one bidder out of each cell for a moment. */
     private static final int MIN_SWAP_CELL_SIZE = 2;
-    /** A swap must raise the sum of all {@link #scoreHostCount} values by this much. */
+    /** A swap must raise the sum of all {@link Group#scoreHostCount} values by this much. */
     private static final int MIN_SWAP_GAIN = 2;
     /** Each bidder is considered for a swap once in this many rounds. */
     private static final int ROUNDS_PER_SWAP_PASS = 10;
@@ -32,6 +32,9 @@ final class Placement {
         final CellSession cell;
         final List<BidderSession> members = new ArrayList<>();
         private final Object2IntOpenHashMap<String> hostCounts = new Object2IntOpenHashMap<>();
+
+        /** The most bidders that the cell should have on one host. */
+        int hostLimit;
 
         Group(CellSession cell) {
             this.cell = cell;
@@ -56,6 +59,17 @@ final class Placement {
             }
         }
 
+        /** Under the limit, {@code cellSize} bidders need as many hosts as their witnesses do. */
+        void setHostLimit(int cellSize) {
+            int hostCount = Math.max(MIN_HOSTS_PER_CELL, cell.terms.witnesses().witnessCount() + 1);
+            hostLimit = Math.max(1, Math.min((cellSize - 1) / (hostCount - 1), Math.ceilDiv(cellSize, hostCount)));
+        }
+
+        /** Scores adding a bidder to {@code count} others on its host. An excess outweighs any other gain. */
+        int scoreHostCount(int count) {
+            return count < hostLimit ? count : 2 * hostLimit * (hostLimit - count - 1);
+        }
+
         long countSettled() {
             return members.stream().filter(BidderSession::isSettled).count();
         }
@@ -74,23 +88,8 @@ final class Placement {
     private final Map<Long, Group> groups = new LinkedHashMap<>();
     private final List<BidderSession> bidders;
 
-    /** The most bidders that a cell should have on one host. */
-    private final int hostLimit;
-
     Placement(List<CellSession> cells, List<BidderSession> bidders) {
         this.bidders = bidders;
-        int hostCount = Math.max(
-                MIN_HOSTS_PER_CELL,
-                1
-                        + cells.stream()
-                                .mapToInt(cell -> cell.terms.witnesses().witnessCount())
-                                .max()
-                                .orElse(0));
-        // Under the second bound, even the smallest cell does not fit on fewer hosts.
-        hostLimit = Math.clamp(
-                (bidders.size() / cells.size() - 1) / (hostCount - 1),
-                1,
-                Math.max(1, Math.ceilDiv(bidders.size(), hostCount * cells.size())));
         cells.forEach(cell -> groups.put(cell.leaseId, new Group(cell)));
         for (BidderSession bidder : bidders) {
             Group group = groups.get(bidder.leaseId);
@@ -98,6 +97,7 @@ final class Placement {
                 group.addMember(bidder);
             }
         }
+        groups.values().forEach(group -> group.setHostLimit(Math.max(group.size(), bidders.size() / cells.size())));
     }
 
     /** Chooses the cell of a bidder that has no stream. */
@@ -108,7 +108,7 @@ final class Placement {
                     groups.values(),
                     Comparator.<Group>comparingInt(candidate -> candidate.rankRisk(bidder))
                             .thenComparingInt(Group::size)
-                            .thenComparingInt(candidate -> -scoreHostCount(candidate.countOnHost(bidder))));
+                            .thenComparingInt(candidate -> -candidate.scoreHostCount(candidate.countOnHost(bidder))));
             group.addMember(bidder);
         }
         bidder.leaseId = group.cell.leaseId;
@@ -159,7 +159,7 @@ final class Placement {
         }
         int bestGain = MIN_SWAP_GAIN - 1;
         Runnable bestSwap = () -> {};
-        List<Group> targets = source.countOnHost(bidder) > hostLimit
+        List<Group> targets = source.countOnHost(bidder) > source.hostLimit
                 ? List.copyOf(groups.values())
                 : sameHostBidders.stream()
                         .map(other -> groups.get(other.leaseId))
@@ -190,12 +190,7 @@ final class Placement {
     }
 
     private int computeHostGain(BidderSession member, Group from, Group to) {
-        return scoreHostCount(to.countOnHost(member)) - scoreHostCount(from.countOnHost(member) - 1);
-    }
-
-    /** Scores adding a bidder to a cell that has {@code count} on its host. An excess outweighs any other gain. */
-    private int scoreHostCount(int count) {
-        return count < hostLimit ? count : 2 * hostLimit * (hostLimit - count - 1);
+        return to.scoreHostCount(to.countOnHost(member)) - from.scoreHostCount(from.countOnHost(member) - 1);
     }
 
     private static void moveMember(BidderSession member, Group from, Group to) {
