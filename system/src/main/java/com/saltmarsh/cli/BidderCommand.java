@@ -71,6 +71,7 @@ final class BidderCommand implements Callable<Integer> {
         if (count != null) {
             return runProcesses(count);
         }
+        HeapCompactor.startTouching();
         NodeProcess process = NodeProcess.start(nodeOptions, /* offersHttp2= */ false);
         NodeContext context = NodeContext.create(process, "bidder", memberOptions.getWalletAddresses());
         var bidder = new BidderNode(
@@ -90,7 +91,7 @@ final class BidderCommand implements Callable<Integer> {
         });
         bidder.joinCluster();
         new WarmUp(context, warmUpLimit).warmBidder();
-        HeapCompactor.start(bidder::isReady);
+        HeapCompactor.startChecks(bidder::isReady);
         bidder.setWarmingUp(false);
         CompilerPriority.lowerPriority();
         process.awaitExit();

@@ -3,7 +3,7 @@ package com.saltmarsh.node.bidder;
 import com.saltmarsh.node.Halt;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
-import java.lang.ref.Reference;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -33,21 +33,39 @@ public final class HeapCompactor {
         this.minLimitBytes = minLimitBytes;
     }
 
+    /** Touches the initial heap in the background. Like {@link #startChecks}, it does nothing under another collector. */
+    public static void startTouching() {
+        findOldGeneration()
+                .ifPresent(
+                        pool -> Thread.ofPlatform().daemon().name("heap-touch").start(() -> {
+                            touchMemory(getMinLimitBytes(pool));
+                            System.gc();
+                        }));
+    }
+
+    public static void startChecks(BooleanSupplier isReady) {
+        findOldGeneration()
+                .ifPresent(
+                        pool -> new HeapCompactor(() -> pool.getUsage().getUsed(), System::gc, getMinLimitBytes(pool))
+                                .scheduleCheck(isReady));
+    }
+
+    private static Optional<MemoryPoolMXBean> findOldGeneration() {
+        return ManagementFactory.getMemoryPoolMXBeans().stream()
+                .filter(pool -> pool.getName().equals("Tenured Gen"))
+                .findAny();
+    }
+
+    private static long getMinLimitBytes(MemoryPoolMXBean oldGeneration) {
+        return oldGeneration.getUsage().getInit() / 10 * 9;
+    }
+
     /**
-     * Discards the warm-up's objects, touches the initial heap, and starts the checks. The first touch of a huge page takes up to 8 ms on a virtual
-     * machine, and would happen inside a collection. {@code AlwaysPreTouch} would also make a private copy of the
-     * ahead-of-time cache. Does nothing under another collector.
+     * The first touch of a huge page takes up to 8 ms on a virtual machine, and would happen inside a collection. {@code
+     * AlwaysPreTouch} would also make a private copy of the ahead-of-time cache.
      */
-    public static void start(BooleanSupplier isReady) {
-        for (MemoryPoolMXBean pool : ManagementFactory.getMemoryPoolMXBeans()) {
-            if (pool.getName().equals("Tenured Gen")) {
-                long minLimitBytes = pool.getUsage().getInit() / 10 * 9;
-                Reference.reachabilityFence(
-                        new byte[Math.clamp(minLimitBytes - pool.getUsage().getUsed(), 0, MAX_TOUCHED_BYTES)]);
-                System.gc();
-                new HeapCompactor(() -> pool.getUsage().getUsed(), System::gc, minLimitBytes).scheduleCheck(isReady);
-            }
-        }
+    private static void touchMemory(long byteCount) {
+        var _ = new byte[(int) Math.min(byteCount, MAX_TOUCHED_BYTES)];
     }
 
     /** The first check only takes the size of the loaded catalog. */
