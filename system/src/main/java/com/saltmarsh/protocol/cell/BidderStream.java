@@ -48,8 +48,8 @@ final class BidderStream {
     private static final long MAX_OUTCOME_DELAY_NANOS = 2_000_000;
 
     // About what a queued request adds to the latency of the next, so that others avoid a burst or a large request.
-    private static final long SERVICE_NANOS_PER_REQUEST = 2_000;
-    private static final long SERVICE_NANOS_PER_BYTE = 8;
+    private static final long SERVICE_NANOS_PER_REQUEST = 1_000;
+    private static final long SERVICE_NANOS_PER_BYTE = 10;
 
     final long firstStreamId;
     final BidderSlices slices = new BidderSlices();
@@ -166,7 +166,8 @@ final class BidderStream {
     /** Removes the oldest batch that the bidder has not answered, and returns its requests. */
     List<PendingRequest> takeBatch(long nowNanos) {
         SentBatch batch = sentBatches.remove();
-        latency.recordSample(nowNanos - batch.sendNanos());
+        // Without the time of its auctions, a batch compares with the heartbeat of an idle bidder.
+        latency.recordSample(Math.max(0, nowNanos - batch.sendNanos() - batch.serviceNanos()));
         silentTickCount = 0;
         dispatchCount -= batch.requests().size();
         queuedServiceNanos -= batch.serviceNanos();
@@ -179,8 +180,8 @@ final class BidderStream {
 
     /** Witnesses count only if they are slower than a round trip, because an idle bidder's delay is unknown. */
     long estimateLatencyNanos(long nowNanos) {
-        long roundTripNanos = Math.max(latency.getEstimateNanos(), getBacklogNanos(nowNanos));
-        return Math.max(roundTripNanos, chain.getNextWitnesses().estimateDelayNanos(nowNanos)) + queuedServiceNanos;
+        long roundTripNanos = Math.max(latency.getEstimateNanos() + queuedServiceNanos, getBacklogNanos(nowNanos));
+        return Math.max(roundTripNanos, chain.getNextWitnesses().estimateDelayNanos(nowNanos));
     }
 
     /** Returns how long the bidder has owed a reply and sent none. A pause of the gateway counts as one tick. */
