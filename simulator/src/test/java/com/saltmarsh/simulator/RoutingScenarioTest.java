@@ -97,6 +97,21 @@ class RoutingScenarioTest {
     }
 
     @Test
+    void roundTripOfFullBatchesDoesNotMoveTrafficToAnIdleBidder() {
+        SimulatedNode gateway = startGateway();
+        SimulatedNode first = addBidder();
+        addBidder();
+        List<ReceivedBatch> batches = recordBatches();
+
+        for (int index = 0; index < 4000; index++) {
+            cluster.sendRequest(gateway, Arrays.copyOf(SyntheticMatcher.createRequest(1, 0, 1, 0), 1000), caller);
+            scheduler.runFor(Duration.ofNanos(20_000));
+        }
+
+        assertThat(batches).extracting(ReceivedBatch::bidder).containsOnly(first);
+    }
+
+    @Test
     void isolatedRequestDoesNotWaitForABatch() {
         SimulatedNode gateway = startGateway();
         addBidder();
