@@ -87,8 +87,10 @@ final class BidderStream {
     private int batchBytes;
     private int batchCandidateLimit;
 
-    // The requests of all unanswered batches.
+    /** The requests of all unanswered batches. */
     private int dispatchCount;
+
+    /** The expected work of the bidder as of the latest batch, without the batches that it should have finished. */
     private long queuedServiceNanos;
 
     private long lastUpdateNanos;
@@ -142,8 +144,8 @@ final class BidderStream {
     /** Sends the open batch, which may have no request. */
     void sendBatch(long nowNanos) {
         long serviceNanos = batchRequests.size() * SERVICE_NANOS_PER_REQUEST + batchBytes * SERVICE_NANOS_PER_BYTE;
+        queuedServiceNanos = estimateQueueNanos(nowNanos) + serviceNanos;
         sentBatches.add(new SentBatch(batchRequests, serviceNanos, nowNanos));
-        queuedServiceNanos += serviceNanos;
         if (connection != null) {
             connection.send(
                     new AuctionBatch(takeUpdate(nowNanos), batchCandidateLimit, grantTimeoutNanos, batchBodies));
@@ -170,8 +172,15 @@ final class BidderStream {
         latency.recordSample(Math.max(0, nowNanos - batch.sendNanos() - batch.serviceNanos()));
         silentTickCount = 0;
         dispatchCount -= batch.requests().size();
-        queuedServiceNanos -= batch.serviceNanos();
         return batch.requests();
+    }
+
+    private long estimateQueueNanos(long nowNanos) {
+        return sentBatches.isEmpty()
+                ? 0
+                : Math.max(
+                        0,
+                        queuedServiceNanos - (nowNanos - sentBatches.getLast().sendNanos()));
     }
 
     long getBacklogNanos(long nowNanos) {
@@ -180,7 +189,8 @@ final class BidderStream {
 
     /** Witnesses count only if they are slower than a round trip, because an idle bidder's delay is unknown. */
     long estimateLatencyNanos(long nowNanos) {
-        long roundTripNanos = Math.max(latency.getEstimateNanos() + queuedServiceNanos, getBacklogNanos(nowNanos));
+        long roundTripNanos =
+                Math.max(latency.getEstimateNanos() + estimateQueueNanos(nowNanos), getBacklogNanos(nowNanos));
         return Math.max(roundTripNanos, chain.getNextWitnesses().estimateDelayNanos(nowNanos));
     }
 
