@@ -32,7 +32,8 @@ the file that the gateway wrote, by its inode, so the header of a compressed ori
 | **Merged extents in the ledger** | A restored backup lacks the latest, so `finish-restore` lists the archive once. |
 
 The ledger's entry is not enough to delete a segment. A directory that is not shared looks right to the node that wrote it,
-so each node compares the archive with its own segment first. That is three downloads per upload.
+so each node compares the archive with its own segment first. That is three downloads per upload. They first went
+to a temporary file, with which a full disk could never be freed, and are now streamed.
 
 ## The S3 client
 

@@ -295,6 +295,19 @@ class ReceiptApiTest extends ReceiptApiFixture {
     }
 
     @Test
+    void refusesPruneWhoseScanMissedLateReceipt() {
+        gateway.appendBids(STREAM_ID, 11, 12);
+        writeOffLease();
+        assertWriteOff(19_000, 19_000);
+        // The prune's first command is its rollup, which follows its scan.
+        wallet.afterNextProposal =
+                () -> recoverStream(List.of(new RecoveredReceipt(Kind.CONFIRMED, createReceipt(STREAM_ID, 10))));
+        sendPost("/v1/receipts:prune?before=" + getBidTime(1000), 409);
+        sendPost("/v1/receipts:prune?before=" + getBidTime(1000), 200);
+        assertReconciled(0, 30_000);
+    }
+
+    @Test
     void exportsReceiptWhoseOutcomeIsLostAsPresumed() throws IOException {
         long position = gateway.log.appendReceipt(createReceipt(STREAM_ID, 10));
         gateway.log.requestSync();

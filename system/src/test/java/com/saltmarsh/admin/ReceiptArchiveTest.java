@@ -13,12 +13,10 @@ import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.receipt.TestNode;
 import com.saltmarsh.receipt.archive.ArchiveConfig;
 import com.saltmarsh.receipt.archive.ObjectStore;
-import com.saltmarsh.receipt.storage.Block;
 import com.saltmarsh.receipt.storage.DirectoryObjectStore;
-import com.saltmarsh.receipt.storage.LogRecord;
 import com.saltmarsh.receipt.storage.LogRecovery;
 import com.saltmarsh.receipt.storage.ReceiptStore;
-import com.saltmarsh.wire.WireWriter;
+import com.saltmarsh.receipt.storage.SegmentCompressor;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -237,12 +235,16 @@ class ReceiptArchiveTest extends ReceiptApiFixture {
 
     @Test
     void refusesArchiveOfAnotherCluster() throws Exception {
-        var payload = new WireWriter();
-        LogRecord.writeReceipt(createReceipt(9, 9), payload);
-        ReceiptStore.open(root.resolve("other")).storeBlocks(LEASE_ID, List.of(Block.encode(LEASE_ID, 1, 1, payload)));
-        ReceiptStore.open(root.resolve("other"));
-        File foreign = listFiles("other").getFirst();
-        createArchiveConfig().objects().putObject("lease-1", "0000000000000001_" + foreign.getName(), foreign.toPath());
+        try (var other = new TestNode(root, "other", NodeInfo.Role.GATEWAY)) {
+            other.log.openLog(LEASE_ID);
+            other.appendBids(9, 0, 100);
+        }
+        File foreign = listFiles("other/receipts").getFirst();
+        long plainBytes = foreign.length();
+        try (var _ = SegmentCompressor.start(ReceiptStore.open(root.resolve("other/receipts")))) {
+            waitUntil(() -> foreign.length() < plainBytes);
+        }
+        createArchiveConfig().objects().putObject("lease-1", "0000000000000201_" + foreign.getName(), foreign.toPath());
         appendLargeBids();
         removeBackup();
         runRoundsUntil(() -> getStatus().path("archive_failures").toString().contains("another cluster"));

@@ -91,9 +91,11 @@ public sealed interface AdminCommand extends Command {
      * Replaces the receipts below each stream's bound by their totals, and old adjustments likewise.
      *
      * @param expectedPruneCount the number of earlier prunes that the totals assume
+     * @param expectedAdjustmentCount the number of write-off adjustments, which each late receipt raises
      */
     record PruneReceipts(
             long expectedPruneCount,
+            @Since(2) int expectedAdjustmentCount,
             long beforeMillis,
             List<PrunedReceipts.StreamBound> streams,
             List<PrunedReceipts.LogBound> logs,

@@ -73,6 +73,18 @@ public final class LateReceiptRules {
                 .toList();
     }
 
+    /** Returns the adjustments of written-off leases. The stream id of each is the id of its lease. */
+    public List<Receipt> listAdjustments() {
+        Set<Long> leaseIds = leases.getClosedStreams().stream()
+                .filter(stream -> stream.closer() == ClosedStream.Closer.OPERATOR)
+                .map(ClosedStream::leaseId)
+                .collect(Collectors.toSet());
+        return recoveredReceipts.stream()
+                .map(RecoveredReceipt::receipt)
+                .filter(receipt -> leaseIds.contains(receipt.streamId()))
+                .toList();
+    }
+
     private boolean isWrittenOff(RecoveredReceipt recovered) {
         Receipt receipt = recovered.receipt();
         ClosedStream stream = leases.findClosedStream(receipt.streamId());

@@ -123,7 +123,7 @@ public final class Ledger {
             case AdminCommand.PutCampaigns put ->
                 campaigns.putCampaigns(put, !getPendingRestore().isPending());
             case AdminCommand.PruneReceipts prune ->
-                pruneRules.pruneReceipts(prune, formatVersion >= 2 ? this::keepDailyTotals : _ -> {});
+                formatVersion >= 2 ? pruneReceipts(prune) : pruneRules.pruneReceipts(prune, _ -> {});
             case AdminCommand.StoreDaySegment _ -> dailySpendRules.allocateSegmentId();
             case AdminCommand.CommitRollup rollup -> dailySpendRules.commitRollup(rollup, getPrunedReceipts());
             case AdminCommand.RecordLateReceipts(var receipts) -> lateReceiptRules.recordReceipts(receipts);
@@ -174,6 +174,15 @@ public final class Ledger {
         CommandResult result = recoveryRules.writeOffExactly(lease, campaigns.size(), expectedMicros);
         lateReceiptRules.recordReceipts(stagedReceipts);
         return result;
+    }
+
+    private CommandResult pruneReceipts(AdminCommand.PruneReceipts command) {
+        if (command.expectedAdjustmentCount()
+                != lateReceiptRules.listAdjustments().size()) {
+            return new Refused(
+                    Reason.WRONG_STATE, "the receipts of a written-off lease changed during the prune; repeat it");
+        }
+        return pruneRules.pruneReceipts(command, this::keepDailyTotals);
     }
 
     private void keepDailyTotals(List<RecoveredReceipt> prunedReceipts) {

@@ -52,6 +52,7 @@ public final class PrunePlanner {
                 (summary, _) -> planner.pruneSummary(summary));
         var command = new AdminCommand.PruneReceipts(
                 ledger.getPrunedReceipts().pruneCount(),
+                ledger.getLateReceiptRules().listAdjustments().size(),
                 beforeMillis,
                 planner.prunedSequences.entrySet().stream()
                         .map(entry -> new StreamBound(entry.getKey(), entry.getValue()))

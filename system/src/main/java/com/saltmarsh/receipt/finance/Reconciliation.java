@@ -2,19 +2,15 @@ package com.saltmarsh.receipt.finance;
 
 import com.saltmarsh.protocol.ledger.Accounts.Field;
 import com.saltmarsh.protocol.ledger.CampaignTable;
-import com.saltmarsh.protocol.ledger.ClosedStream;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.PrunedReceipts;
 import com.saltmarsh.protocol.model.Extent;
-import com.saltmarsh.protocol.model.RecoveredReceipt;
 import com.saltmarsh.receipt.storage.ReceiptFilter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 
 /**
  * The comparison of one state of the ledger with its receipts, campaign by campaign.
@@ -92,18 +88,11 @@ public record Reconciliation(
     }
 
     private static List<WriteOff> listWriteOffs(Ledger ledger) {
-        Set<Long> leaseIds = ledger.getLeaseTable().getClosedStreams().stream()
-                .filter(stream -> stream.closer() == ClosedStream.Closer.OPERATOR)
-                .map(ClosedStream::leaseId)
-                .collect(Collectors.toSet());
         Map<Long, Long> microsByLease = new TreeMap<>();
-        for (RecoveredReceipt recovered : ledger.getRecoveredReceipts()) {
-            // The stream id of an adjustment is the id of its lease.
-            if (leaseIds.contains(recovered.receipt().streamId())) {
-                microsByLease.merge(
-                        recovered.receipt().streamId(), recovered.receipt().priceMicros(), Math::addExact);
-            }
-        }
+        ledger.getLateReceiptRules()
+                .listAdjustments()
+                .forEach(adjustment ->
+                        microsByLease.merge(adjustment.streamId(), adjustment.priceMicros(), Math::addExact));
         return microsByLease.entrySet().stream()
                 .filter(entry -> entry.getValue() > 0)
                 .map(entry -> new WriteOff(entry.getKey(), entry.getValue()))

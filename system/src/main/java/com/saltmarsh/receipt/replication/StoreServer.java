@@ -170,13 +170,7 @@ public final class StoreServer implements ConnectionListener {
 
     @Override
     public void onClose(Connection connection) {
-        worker.execute(() -> {
-            try {
-                scanSource.close();
-            } catch (IOException exception) {
-                LOG.warn("Cannot delete a downloaded segment, which the next start deletes: {}", exception.toString());
-            }
-        });
+        worker.execute(scanSource::close);
         worker.shutdown();
     }
 }

@@ -2,25 +2,19 @@ package com.saltmarsh.receipt.storage;
 
 import com.saltmarsh.receipt.archive.ObjectStore;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.function.Predicate;
+import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
 
-/** Reads archived segments for one thread. It keeps one page of names, and one segment in a temporary file. */
+/** Reads archived segments for one thread. It keeps one page of names, and one object open. */
 final class ArchiveReader implements LogSource, AutoCloseable {
-    private final ReceiptStore store;
     private final ObjectStore objects;
     private long listedLeaseId;
     private List<SegmentName> listedNames = List.of();
-    private @Nullable Segment download;
+    private @Nullable FrameStream stream;
 
-    ArchiveReader(ReceiptStore store, ObjectStore objects) {
-        this.store = store;
+    ArchiveReader(ObjectStore objects) {
         this.objects = objects;
     }
 
@@ -66,40 +60,35 @@ final class ArchiveReader implements LogSource, AutoCloseable {
     }
 
     List<Block> readBlocks(long leaseId, SegmentName name, long position) throws IOException {
-        if (download == null
-                || download.leaseId != leaseId
-                || !download.getName().equals(name)) {
-            close();
-            download = downloadSegment(leaseId, name);
+        if (stream != null && stream.leaseId == leaseId && stream.name.equals(name) && stream.canReach(position)) {
+            try {
+                return readStream(stream, position);
+            } catch (IOException _) {
+                // The server can close a download while the scan waits for its client, so it is repeated once.
+            }
         }
-        try {
-            return download.readBlocks(position);
-        } catch (CorruptSegmentException exception) {
-            close();
-            throw new IOException(
-                    "archive object=%s/%s is damaged".formatted(formatDirectory(leaseId), name.formatObjectName()),
-                    exception);
-        }
+        close();
+        stream = new FrameStream(objects.openObject(formatDirectory(leaseId), name.formatObjectName()), leaseId, name);
+        return readStream(stream, position);
     }
 
-    private Segment downloadSegment(long leaseId, SegmentName name) throws IOException {
-        Path file = store.createTemporaryFile();
-        try (InputStream input = objects.openObject(formatDirectory(leaseId), name.formatObjectName());
-                OutputStream output = Files.newOutputStream(file, StandardOpenOption.WRITE)) {
-            input.transferTo(output);
-            return Segment.openSealed(file, leaseId, name);
+    private List<Block> readStream(FrameStream source, long position) throws IOException {
+        try {
+            List<Block> blocks = source.readBlocks(position);
+            if (blocks.isEmpty()) {
+                throw new IOException("archive object=%s/%s is damaged"
+                        .formatted(formatDirectory(source.leaseId), source.name.formatObjectName()));
+            }
+            return blocks;
         } catch (IOException exception) {
-            Files.deleteIfExists(file);
+            close();
             throw exception;
         }
     }
 
     @Override
-    public void close() throws IOException {
-        Segment closed = download;
-        download = null;
-        if (closed != null) {
-            Files.deleteIfExists(closed.getFile());
-        }
+    public void close() {
+        IOUtils.closeQuietly(stream);
+        stream = null;
     }
 }

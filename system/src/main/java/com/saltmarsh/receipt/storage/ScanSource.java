@@ -29,7 +29,7 @@ public final class ScanSource implements LogSource, AutoCloseable {
     }
 
     @Override
-    public void close() throws IOException {
+    public void close() {
         if (archiveReader != null) {
             archiveReader.close();
         }

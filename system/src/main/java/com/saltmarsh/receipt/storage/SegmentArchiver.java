@@ -55,7 +55,7 @@ public final class SegmentArchiver {
     }
 
     ArchiveReader openReader() {
-        return new ArchiveReader(store, objects);
+        return new ArchiveReader(objects);
     }
 
     public Listing listExtents(long leaseId, String afterName) throws IOException {
@@ -67,7 +67,7 @@ public final class SegmentArchiver {
     }
 
     /** Does as much of {@code task} as fits in its duration. A segment that fails does not stop the others. */
-    public Result runTask(Task task) throws IOException {
+    public Result runTask(Task task) {
         if (isBusy.getAndSet(true)) {
             // A hung mount must not collect one thread per round.
             recordFailure("the archive has not answered since an earlier round");

@@ -59,7 +59,10 @@ record SegmentHeader(int version, long leaseId, FileIdentity identity, boolean h
     }
 
     static SegmentHeader read(FileChannel channel, Path file, long leaseId) throws IOException {
-        ByteBuffer bytes = FileAccess.readBytes(channel, 0, BYTE_COUNT);
+        return decode(FileAccess.readBytes(channel, 0, BYTE_COUNT), file, leaseId);
+    }
+
+    static SegmentHeader decode(ByteBuffer bytes, Path file, long leaseId) throws IOException {
         if (bytes.limit() < BYTE_COUNT
                 || bytes.getInt() != MAGIC
                 || bytes.getInt(CHECKSUM_OFFSET) != computeChecksum(bytes)) {

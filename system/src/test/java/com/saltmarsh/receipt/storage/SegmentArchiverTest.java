@@ -1,0 +1,74 @@
+package com.saltmarsh.receipt.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.saltmarsh.protocol.model.Extent;
+import com.saltmarsh.protocol.model.Receipt;
+import com.saltmarsh.receipt.archive.ArchiveConfig;
+import com.saltmarsh.wire.WireWriter;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SegmentArchiverTest {
+    private static final long LEASE_ID = 5;
+    private static final Extent LOG = new Extent(LEASE_ID, 1, 20_000);
+    private static final SegmentArchiver.Task TASK = new SegmentArchiver.Task(
+            List.of(new SegmentArchiver.Upload(LOG, LOG.lastPosition())), List.of(), List.of(), 60_000);
+
+    @TempDir
+    Path directory;
+
+    @TempDir
+    Path archiveDirectory;
+
+    private final List<Block> blocks = new ArrayList<>();
+
+    /** Returns a store with one compressed segment, whose last receipt is two hours old, and with no usable space. */
+    private ReceiptStore createFullStore() throws IOException {
+        long timeMillis = Instant.now().minus(Duration.ofHours(2)).toEpochMilli();
+        for (long position = 1; position <= LOG.lastPosition(); position++) {
+            var payload = new WireWriter();
+            LogRecord.writeReceipt(new Receipt(6, position, 0, 1, timeMillis, "r" + position, "1"), payload);
+            blocks.add(Block.encode(LEASE_ID, position, position, payload));
+        }
+        ReceiptStore.open(directory).storeBlocks(LEASE_ID, blocks);
+        new SegmentCompressor(ReceiptStore.open(directory)).compressSegments();
+        var store = ReceiptStore.open(directory, Long.MAX_VALUE);
+        new SegmentCompressor(store).compressSegments();
+        return store;
+    }
+
+    private SegmentArchiver createArchiver(ReceiptStore store, int minimumAgeHours) {
+        return new SegmentArchiver(
+                store,
+                new ArchiveConfig(new DirectoryObjectStore(archiveDirectory), Duration.ofHours(minimumAgeHours)));
+    }
+
+    @Test
+    void keepsSegmentBelowMinimumAge() throws IOException {
+        assertThat(createArchiver(createFullStore(), 3).runTask(TASK).archivedExtents())
+                .isEmpty();
+        assertThat(archiveDirectory).isEmptyDirectory();
+    }
+
+    @Test
+    void freesFullDiskAndReadsArchiveFromAnyPosition() throws IOException {
+        ReceiptStore store = createFullStore();
+        SegmentArchiver archiver = createArchiver(store, 1);
+        assertThat(archiver.runTask(TASK).archivedExtents()).containsExactly(LOG);
+        archiver.runTask(new SegmentArchiver.Task(List.of(), List.of(LOG), List.of(), 60_000));
+        assertThat(store.listExtents()).isEmpty();
+        try (var source = new ScanSource(store, archiver)) {
+            for (int index : new Random(1).ints(50, 0, blocks.size()).toArray()) {
+                assertThat(source.readBlocks(LEASE_ID, index + 1).getFirst()).isEqualTo(blocks.get(index));
+            }
+        }
+    }
+}
