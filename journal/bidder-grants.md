@@ -32,7 +32,7 @@ request unanswered.
 - The bidder lists candidates only down to the first that the cell can pay for. A longer list drains the wallet's part of
   the runners-up. If that list is refused and the hint was stale, the gateway asks for the rest.
 - The bidder may ask only while the cell has no unanswered request, so a cascade still costs the leader about one batch
-  per cell and round trip. A permission for every batch was not measured.
+  per cell and round trip. Wider permissions made cascades worse, as the last table shows.
 
 ## Results
 
@@ -51,3 +51,11 @@ cascades for 2 s.
 The gain appears where four hops barely fit. At 2 ms the remaining misses have other causes, and cascades are served by
 the gateway either way. A third seed at 3 ms gave no result: with and without the permission, it ended with a failed
 deadline check, which in the one run inspected came from a shed request. The product's gain on real machines is not measured.
+
+Linearized misses of a 2 s `cascade` on `tunneled` with seed 3001, at a later commit:
+
+| The bidder may ask, if the cell has a token | 2 ms round trip | 3 ms |
+|---|---|---|
+| **While no request is unanswered** | 4.0% | 20% |
+| While the oldest unanswered request is younger than a quarter of the deadline | 44% | 34% |
+| Always | 33% | 36% |
