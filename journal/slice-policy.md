@@ -279,6 +279,10 @@ On seed 3, with 80% held, six times the requests and no upper limit took `floors
 the worst campaign on `tunneled` from 16% to 2.9%. Sizing the wallet's part by all spend, instead of grants, was as good on
 `uniform`, and doubled the misses of small campaigns on `tunneled`. Stating every changed balance gained nothing.
 
+Keeping at least two prices per cell at the wallet removed the misses of about 60 short-lived campaigns of 120 to 400 prices on
+`uniform`, and tripled them on `tunneled`. Doing so only while no grant is late still left one campaign at up to 4.7% on
+`uniform`, so it was rejected.
+
 What remains:
 
 - **Cascades under stalls.** Two stalled cells hold 5% of a campaign, and so does a stalled wallet. Holding 73 or 86%
