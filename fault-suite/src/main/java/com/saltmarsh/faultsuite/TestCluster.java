@@ -42,7 +42,7 @@ final class TestCluster implements AutoCloseable {
     static final Duration DEADLINE = Duration.ofMillis(100);
 
     /** The number of replicas, and of gateways. */
-    private static final int NODE_COUNT = 3;
+    private static final int NODES_PER_ROLE = 3;
 
     private static final Duration WAIT_TIMEOUT = Duration.ofMinutes(2);
 
@@ -63,7 +63,7 @@ final class TestCluster implements AutoCloseable {
         this.extraOptions = extraOptions;
         int basePort = LocalCluster.findFreeBasePort();
         for (NodeRole role : NodeRole.values()) {
-            for (int index = 0; index < NODE_COUNT * (role == BIDDER ? setup.biddersPerGateway : 1); index++) {
+            for (int index = 0; index < NODES_PER_ROLE * (role == BIDDER ? setup.biddersPerGateway : 1); index++) {
                 String name = role.getLabel() + "-" + index;
                 String host = hasNamespaces ? Namespaces.formatAddress(nodes.size()) : "127.0.0.1";
                 nodes.add(new Node(name, role, host, basePort + 3 * nodes.size(), directory.resolve("data/" + name)));
