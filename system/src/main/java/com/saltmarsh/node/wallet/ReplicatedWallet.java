@@ -60,6 +60,7 @@ final class ReplicatedWallet implements WalletAccess {
     private final LedgerHistory history;
     private final WalletReplica replica;
     private final RaftLog log;
+    private final AppendBatcher appendBatcher;
     private final ProtocolDriver driver;
     private final WalletMetrics metrics;
 
@@ -80,6 +81,7 @@ final class ReplicatedWallet implements WalletAccess {
         replica = new WalletReplica(timeouts, clock, new CommandLog(), new EventRecorder(registry));
         driver = new ProtocolDriver(loop, replica);
         log = new RaftLog(config, transport, new LedgerStateMachine(), driver, Halt::halt);
+        appendBatcher = new AppendBatcher(log::appendEntry, loop, clock);
         metrics = new WalletMetrics(registry, log);
         startHistoryScrubbing();
         var _ = loop.scheduleWithFixedDelay(
@@ -157,14 +159,15 @@ final class ReplicatedWallet implements WalletAccess {
         });
     }
 
-    private void appendCommand(long term, LeaderCommand command) {
-        log.appendEntry(term, StorageFormat.ENTRY_CODEC.encode(new LogEntry(0, command)));
-    }
-
     private final class CommandLog implements ReplicatedLog {
         @Override
         public void append(long term, LeaderCommand command) {
-            appendCommand(term, command);
+            appendBatcher.addEntry(term, StorageFormat.ENTRY_CODEC.encode(new LogEntry(0, command)));
+        }
+
+        @Override
+        public void flushAppends(boolean isUrgent) {
+            appendBatcher.flushEntries(isUrgent);
         }
 
         @Override

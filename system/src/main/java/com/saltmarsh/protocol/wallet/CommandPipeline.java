@@ -45,7 +45,7 @@ final class CommandPipeline {
                 && deferred.size() < MAX_DEFERRED_COMMANDS) {
             deferredGrantCounts.addTo(batch.leaseId(), batch.grants().size());
         } else {
-            appendDeferredCommands();
+            appendDeferredCommands(/* isUrgent= */ !(command instanceof LeaderCommand.ApplyReport));
         }
     }
 
@@ -53,13 +53,14 @@ final class CommandPipeline {
         return deferredGrantCounts.get(leaseId);
     }
 
-    void appendDeferredCommands() {
+    void appendDeferredCommands(boolean isUrgent) {
         deferredGrantCounts.clear();
         while (!deferred.isEmpty()) {
             DeferredCommand next = deferred.remove();
             uncommitted.add(new Entry(clock.getNanos(), next.continuation()));
             log.append(term, next.command());
         }
+        log.flushAppends(isUrgent);
     }
 
     void onApplied(CommandResult result) {

@@ -92,7 +92,7 @@ final class OnDemandGranter {
         int deferredCount = pipeline.countDeferredGrants(session.leaseId);
         for (Grant grant : answered) {
             if (deferredCount > allocator.allowances.getLimitMicros(grant.campaignIndex()) / grant.priceMicros() / 4) {
-                pipeline.appendDeferredCommands();
+                pipeline.appendDeferredCommands(/* isUrgent= */ true);
                 return;
             }
         }

@@ -10,6 +10,9 @@ public interface ReplicatedLog {
      */
     void append(long term, LeaderCommand command);
 
+    /** Follows each group of appends. Unless it {@code isUrgent}, the group may wait a few milliseconds for others. */
+    default void flushAppends(boolean isUrgent) {}
+
     /** Returns the term of the leader that this replica follows, or 0 if it leads or knows no leader. */
     default long getFollowedTerm() {
         return 0;
