@@ -1,6 +1,5 @@
 package com.saltmarsh.protocol.cell;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.saltmarsh.protocol.Clock;
 import com.saltmarsh.protocol.Connection;
@@ -13,9 +12,9 @@ import java.util.Map;
 /** Measures a gateway's round trip to every wallet replica, and tells each whether it is much faster than the leader. */
 final class ReplicaLatencies {
     /** A grant that takes longer is late in any case, so one long stall weighs no more than this. */
-    private static final long MAX_SAMPLE_NANOS = MILLISECONDS.toNanos(10);
+    private static final long MAX_SAMPLE_NANOS = 10_000_000;
 
-    private static final long MIN_GAIN_NANOS = MILLISECONDS.toNanos(2);
+    private static final long MIN_GAIN_NANOS = 2_000_000;
     private static final int SAMPLE_COUNT = 4;
 
     private final Clock clock;
