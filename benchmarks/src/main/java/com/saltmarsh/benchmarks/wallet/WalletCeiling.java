@@ -136,7 +136,8 @@ public final class WalletCeiling implements Callable<Integer> {
             return "start of the cells";
         });
         measurePhase(replicas, () -> {
-            startBidders(tls, loops, replicas);
+            // Their TLS handshakes would keep the cells from reporting.
+            startBidders(tls, EventLoops.createGroup("synthetic-bidders", threadCount), replicas);
             return "start of the bidders";
         });
 

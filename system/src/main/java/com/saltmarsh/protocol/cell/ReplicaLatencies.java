@@ -1,6 +1,5 @@
 package com.saltmarsh.protocol.cell;
 
-
 import com.saltmarsh.protocol.Clock;
 import com.saltmarsh.protocol.Connection;
 import com.saltmarsh.protocol.WalletLink;
