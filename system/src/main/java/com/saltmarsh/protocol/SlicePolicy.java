@@ -48,8 +48,8 @@ public final class SlicePolicy {
     public static long computeCap(
             long remaining, long leased, long grantDemand, double lateShare, long price, long maxPrice) {
         long available = Math.max(0, remaining);
-        double kept =
-                Math.clamp((double) grantDemand * GRANT_DEMAND_MULTIPLIER, available * MIN_WALLET_SHARE, available);
+        double kept = Math.clamp(
+                (double) grantDemand * GRANT_DEMAND_MULTIPLIER, available * MIN_WALLET_SHARE, (double) available);
         long cap = remaining - Math.max((long) (kept * (1 - lateShare)), maxPrice);
         if (cap >= price) {
             return cap - cap % price;
