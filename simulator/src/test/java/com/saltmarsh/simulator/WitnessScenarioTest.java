@@ -27,6 +27,7 @@ import com.saltmarsh.simulator.cluster.ClusterConfig;
 import com.saltmarsh.simulator.cluster.ClusterObserver;
 import com.saltmarsh.simulator.cluster.GatewayProcess;
 import com.saltmarsh.simulator.cluster.Latencies;
+import com.saltmarsh.simulator.cluster.MessageCounter;
 import com.saltmarsh.simulator.cluster.Scheduler;
 import com.saltmarsh.simulator.cluster.SimulatedCluster;
 import com.saltmarsh.simulator.cluster.SimulatedDisk;
@@ -182,8 +183,10 @@ class WitnessScenarioTest {
         sendRequest();
         scheduler.runFor(Duration.ofMillis(3));
         separateNodes(List.of(bidder), listWitnesses().subList(0, 1));
-        scheduler.runFor(Duration.ofMillis(50));
-        assertThat(answers).containsExactly("bid", "timeout");
+        // This request makes the second witness active.
+        sendRequest();
+        scheduler.runFor(Duration.ofMillis(200));
+        assertThat(answers).containsExactly("bid", "timeout", "timeout");
         destroyGatewayAndBidder();
 
         awaitClose();
@@ -299,6 +302,22 @@ class WitnessScenarioTest {
                 "the gateway bids again",
                 Duration.ofSeconds(12),
                 () -> !gateway.getProcess().isPaused() && gateway.getProcess().isReady());
+    }
+
+    @Test
+    void onlyOneWitnessGetsCopiesUntilItIsLate() {
+        startCluster(WitnessPolicy.DEFAULT, 3);
+        var received = new MessageCounter(Role.BIDDER);
+        cluster.addObserver(received);
+        for (int count = 0; count < 100; count++) {
+            sendBid();
+        }
+        assertThat(received.getCounts().get("OfferCopy")).isEqualTo(100);
+
+        listWitnesses().getFirst().getProcess().pauseFor(Duration.ofMillis(80));
+        scheduler.scheduleEvery(Duration.ofMillis(1), this::sendRequest);
+        scheduler.runFor(Duration.ofMillis(100));
+        assertThat(answers).containsOnly("bid");
     }
 
     @Test

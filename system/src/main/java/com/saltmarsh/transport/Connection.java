@@ -4,6 +4,7 @@ import com.saltmarsh.wire.WireWriter;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
+import io.netty.channel.epoll.EpollChannelOption;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -94,6 +95,11 @@ public final class Connection {
                     target.register(channel).addListener(registration -> isMoved.complete(registration.isSuccess()));
                 }));
         return isMoved;
+    }
+
+    /** Linux answers each small segment with an ACK packet on a connection that only receives. This halves them. */
+    public void delayAcknowledgements() {
+        channel.config().setOption(EpollChannelOption.TCP_QUICKACK, false);
     }
 
     public boolean isClosed() {

@@ -1,14 +1,24 @@
 package com.saltmarsh.protocol.bidder;
 
 import com.saltmarsh.protocol.Connection;
+import com.saltmarsh.protocol.message.WitnessMessage.ActiveWitnesses;
 import com.saltmarsh.protocol.message.WitnessMessage.CopyRequest;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 
-/** Sends the offers and outcomes of a bidder's streams to their witnesses, which may ask before a successor has started. */
+/** Sends the offers and outcomes of a bidder's streams to their witnesses, which may ask before a successor has started.
+ * Packets are the cost of a witness, so only those get them whose acknowledgements the gateway waits for. */
 final class OfferPublisher {
     private final RetainedOffers offers;
     private final Map<Connection, RetainedOffers.Cursor> cursors = new LinkedHashMap<>();
+
+    /** By stream id. */
+    private final Map<Long, Integer> activeMasks = new HashMap<>();
+
+    private boolean hasSentOffersInTick;
 
     OfferPublisher(RetainedOffers offers) {
         this.offers = offers;
@@ -29,22 +39,48 @@ final class OfferPublisher {
         cursors.remove(connection);
     }
 
-    /** Sends one message to each witness that lacks offers or outcomes. Returns whether one still lacks offers. */
-    boolean sendCopies() {
+    void setActiveWitnesses(ActiveWitnesses active) {
+        activeMasks.keySet().removeIf(streamId -> streamId < Collections.min(offers.getStreamIds()));
+        activeMasks.put(active.streamId(), active.indexMask());
+    }
+
+    /** Sends one message to each active witness that lacks offers, and returns whether one still does. */
+    boolean sendOffers() {
         boolean hasBacklog = false;
         for (Map.Entry<Connection, RetainedOffers.Cursor> entry : cursors.entrySet()) {
             RetainedOffers.Cursor cursor = entry.getValue();
-            if (offers.hasOffersAfter(cursor) || offers.hasChangesAfter(cursor)) {
+            if (isActive(cursor) && offers.hasOffersAfter(cursor)) {
                 entry.getKey().send(offers.createCopy(cursor));
                 entry.getKey().flush();
+                hasSentOffersInTick = true;
                 hasBacklog |= offers.hasOffersAfter(cursor);
             }
         }
         return hasBacklog;
     }
 
+    /** No response waits for outcomes and releases, so they travel alone only after a tick without offers. */
+    void onTick() {
+        sendChanges(!hasSentOffersInTick);
+        hasSentOffersInTick = false;
+    }
+
+    private void sendChanges(boolean includeActive) {
+        cursors.forEach((connection, cursor) -> {
+            if (!isActive(cursor)) {
+                Optional.ofNullable(offers.createRelease(cursor)).ifPresent(connection::send);
+            } else if (includeActive && offers.hasChangesAfter(cursor)) {
+                connection.send(offers.createCopy(cursor));
+            }
+        });
+    }
+
+    private boolean isActive(RetainedOffers.Cursor cursor) {
+        return (activeMasks.getOrDefault(cursor.streamId, 0) & (1 << cursor.witnessIndex)) != 0;
+    }
+
     void close() {
-        sendCopies();
+        sendChanges(true);
         cursors.keySet().forEach(Connection::close);
         cursors.clear();
     }

@@ -134,7 +134,10 @@ final class Witness {
         copy.dialNanos = ticker.getRunningNanos();
         byConnection.put(connection, copy);
         connection.send(new CopyRequest(
-                copy.start.streamId(), copy.offers.getNextSequence(), copy.offers.getDecidedSequence()));
+                copy.start.streamId(),
+                copy.start.witnessIndex(),
+                copy.offers.getNextSequence(),
+                copy.offers.getDecidedSequence()));
     }
 
     private void disconnectCopy(ActiveCopy copy) {

@@ -8,10 +8,14 @@ import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 
-/** The witnesses of one stream, which never change, and how far they have acknowledged it. */
+/** The witnesses of one stream, which never change, and how far they have acknowledged it. Only {@code ackCount}
+ * of them are active and get its offers. Another takes over, with the retained offers, when it would be faster. */
 final class StreamWitnesses {
     /** Leaves time for a new connection, and for a witness to dial again. */
     private static final long LAG_TIMEOUT_NANOS = 500_000_000;
+
+    /** A switch resends the retained offers, and wakes a cold process. */
+    private static final long MIN_SWITCH_GAIN_NANOS = 2_000_000;
 
     /** What one witness has acknowledged. Both sequences are -1 until it has reached the bidder. */
     private static final class Copy {
@@ -22,6 +26,24 @@ final class StreamWitnesses {
         long expectedSequence;
 
         long expectedNanos;
+
+        final BidderLatency delay = new BidderLatency();
+
+        /** The delay is measured from {@link #sampleNanos} until {@link #nextSequence} reaches this. */
+        long sampleSequence = -1;
+
+        long sampleNanos;
+
+        void startSample(long sequence, long nowNanos) {
+            if (sampleSequence <= nextSequence) {
+                sampleSequence = sequence;
+                sampleNanos = nowNanos;
+            }
+        }
+
+        long estimateDelayNanos(long nowNanos) {
+            return Math.max(delay.getEstimateNanos(), sampleSequence > nextSequence ? nowNanos - sampleNanos : 0);
+        }
     }
 
     private record WaitingRequest(long sequence, PendingRequest request, long sinceNanos) {}
@@ -29,7 +51,7 @@ final class StreamWitnesses {
     private final List<BidderStream> members;
     private final int ackCount;
     private final Copy[] copies;
-    private final BidderLatency delay = new BidderLatency();
+
     private final PriorityQueue<WaitingRequest> waitingRequests =
             new PriorityQueue<>(Comparator.comparingLong(WaitingRequest::sequence));
     private long receivedSequence;
@@ -37,10 +59,7 @@ final class StreamWitnesses {
     /** Offers below it may be sent. */
     private long witnessedSequence;
 
-    /** The delay is measured from {@link #sampleNanos} until {@link #witnessedSequence} reaches this. */
-    private long sampleSequence;
-
-    private long sampleNanos;
+    private int activeMask;
 
     StreamWitnesses(List<BidderStream> members, int ackCount, long runningNanos) {
         this.members = members;
@@ -86,20 +105,74 @@ final class StreamWitnesses {
 
     /** Returns how long a bid waits for the witnesses after its offer has arrived. */
     long estimateDelayNanos(long nowNanos) {
-        return Math.max(delay.getEstimateNanos(), sampleSequence > witnessedSequence ? nowNanos - sampleNanos : 0);
+        long delayNanos = 0;
+        for (int index = 0; index < copies.length; index++) {
+            delayNanos = Math.max(delayNanos, isActive(index) ? copies[index].estimateDelayNanos(nowNanos) : 0);
+        }
+        return delayNanos;
     }
 
     void onTick() {
-        delay.onTick();
+        for (Copy copy : copies) {
+            copy.delay.onTick();
+        }
     }
 
     /** The gateway has received the offers below {@code endSequence}. */
     void onOffers(long endSequence, long nowNanos) {
         receivedSequence = endSequence;
-        if (sampleSequence <= witnessedSequence) {
-            sampleSequence = endSequence;
-            sampleNanos = nowNanos;
+        for (int index = 0; index < copies.length; index++) {
+            if (isActive(index)) {
+                copies[index].startSample(endSequence, nowNanos);
+            }
         }
+    }
+
+    boolean hasUnwitnessedOffers() {
+        return receivedSequence > witnessedSequence;
+    }
+
+    boolean hasEndedWitness() {
+        return members.stream().anyMatch(member -> member.state == BidderStream.State.ENDED);
+    }
+
+    int getActiveMask() {
+        return activeMask;
+    }
+
+    /** Activates the fastest witnesses, in place of any that are clearly slower. Returns whether that changed the mask. */
+    boolean selectActiveWitnesses(long nowNanos) {
+        int newMask = 0;
+        for (int count = 0; count < ackCount; count++) {
+            int bestIndex = -1;
+            long bestNanos = Long.MAX_VALUE;
+            for (int index = 0; index < copies.length; index++) {
+                long costNanos = estimateCostNanos(index, nowNanos);
+                if ((newMask & (1 << index)) == 0 && costNanos < bestNanos) {
+                    bestIndex = index;
+                    bestNanos = costNanos;
+                }
+            }
+            newMask |= 1 << bestIndex;
+        }
+        if (newMask == activeMask) {
+            return false;
+        }
+        activeMask = newMask;
+        onOffers(receivedSequence, nowNanos);
+        return true;
+    }
+
+    private long estimateCostNanos(int index, long nowNanos) {
+        BidderStream witness = members.get(index);
+        long delayNanos = witness.state == BidderStream.State.ENDED || copies[index].nextSequence < 0
+                ? Long.MAX_VALUE / 2
+                : Math.max(copies[index].estimateDelayNanos(nowNanos), witness.getBacklogNanos(nowNanos));
+        return delayNanos + (isActive(index) ? 0 : MIN_SWITCH_GAIN_NANOS);
+    }
+
+    private boolean isActive(int index) {
+        return (activeMask & (1 << index)) != 0;
     }
 
     /** {@link #onAck} passes {@code request} on once the offer {@code sequence} is witnessed. */
@@ -123,13 +196,13 @@ final class StreamWitnesses {
         if (index < 0) {
             return;
         }
-        copies[index].nextSequence = ack.nextSequence();
-        copies[index].decidedSequence = ack.decidedSequence();
-        long sequence = findQuorumSequence(copy -> copy.nextSequence);
-        if (witnessedSequence < sampleSequence && sequence >= sampleSequence) {
-            delay.recordSample(nowNanos - sampleNanos);
+        Copy acked = copies[index];
+        if (acked.nextSequence < acked.sampleSequence && ack.nextSequence() >= acked.sampleSequence) {
+            acked.delay.recordSample(nowNanos - acked.sampleNanos);
         }
-        witnessedSequence = sequence;
+        acked.nextSequence = ack.nextSequence();
+        acked.decidedSequence = ack.decidedSequence();
+        witnessedSequence = findQuorumSequence(copy -> copy.nextSequence);
         while (!waitingRequests.isEmpty()
                 && isWitnessed(waitingRequests.element().sequence())) {
             continuation.accept(waitingRequests.remove().request());
@@ -141,7 +214,7 @@ final class StreamWitnesses {
         for (int index = 0; index < copies.length; index++) {
             Copy copy = copies[index];
             if (copy.nextSequence >= copy.expectedSequence) {
-                copy.expectedSequence = receivedSequence;
+                copy.expectedSequence = copy.sampleSequence;
                 copy.expectedNanos = runningNanos;
             } else if (Math.min(bidder.lastContactNanos, members.get(index).lastContactNanos) - copy.expectedNanos
                     >= LAG_TIMEOUT_NANOS) {

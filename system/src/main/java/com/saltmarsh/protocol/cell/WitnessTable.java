@@ -4,6 +4,7 @@ import com.saltmarsh.protocol.Clock;
 import com.saltmarsh.protocol.Ticker;
 import com.saltmarsh.protocol.message.CellMessage.SuccessorRequest;
 import com.saltmarsh.protocol.message.StreamMessage.StreamSwitch;
+import com.saltmarsh.protocol.message.WitnessMessage.ActiveWitnesses;
 import com.saltmarsh.protocol.message.WitnessMessage.CopyAck;
 import com.saltmarsh.protocol.message.WitnessMessage.StartCopy;
 import com.saltmarsh.protocol.message.WitnessMessage.StopCopy;
@@ -113,6 +114,25 @@ final class WitnessTable {
         }
     }
 
+    /** Moves on from late witnesses. Streams without an unwitnessed offer are visited only if {@code includeIdle}. */
+    void selectActiveWitnesses(boolean includeIdle, long nowNanos) {
+        for (int index = 0; index < streams.size(); index++) {
+            BidderStream stream = streams.get(index);
+            for (OfferStream offerStream : stream.chain.openStreams) {
+                if (offerStream.witnesses.hasUnwitnessedOffers()
+                        || (includeIdle && offerStream.witnesses.hasEndedWitness())) {
+                    updateActiveWitnesses(stream, offerStream, nowNanos);
+                }
+            }
+        }
+    }
+
+    private static void updateActiveWitnesses(BidderStream stream, OfferStream offerStream, long nowNanos) {
+        if (offerStream.witnesses.selectActiveWitnesses(nowNanos)) {
+            stream.send(new ActiveWitnesses(offerStream.id, offerStream.witnesses.getActiveMask()));
+        }
+    }
+
     /** See {@link StreamWitnesses#removeWaitingRequests}. */
     void removeWaitingRequests(BiPredicate<PendingRequest, Long> remover) {
         for (BidderStream stream : streams) {
@@ -155,8 +175,11 @@ final class WitnessTable {
                         members, policy.shrinkTo(members.size()).ackCount(), ticker.getRunningNanos());
                 stream.chain.addSuccessor(new OfferStream(streamId, log, witnesses));
                 bySuccessorId.put(streamId, stream);
-                members.forEach(witness ->
-                        witness.send(new StartCopy(streamId, stream.getBidder().peerAddress())));
+                for (int index = 0; index < members.size(); index++) {
+                    members.get(index)
+                            .send(new StartCopy(
+                                    streamId, index, stream.getBidder().peerAddress()));
+                }
                 switchIfConnected(stream);
             }
         }
@@ -185,6 +208,7 @@ final class WitnessTable {
         OfferStream successor = stream.chain.successor;
         if (successor != null && !stream.chain.switching && successor.witnesses.isConnected() && stream.isActive()) {
             stream.chain.switching = true;
+            updateActiveWitnesses(stream, successor, clock.getNanos());
             stream.send(new StreamSwitch(successor.id));
         }
     }

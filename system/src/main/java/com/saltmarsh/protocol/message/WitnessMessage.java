@@ -13,13 +13,17 @@ import java.util.List;
  */
 public sealed interface WitnessMessage extends Message {
     /** Gateway to witness: the wallet has committed {@code streamId} with this witness. */
-    record StartCopy(long streamId, String bidderAddress) implements WitnessMessage {}
+    record StartCopy(long streamId, int witnessIndex, String bidderAddress) implements WitnessMessage {}
+
+    /** Gateway to bidder: only the witnesses whose index has a bit in {@code indexMask} get the stream's offers. */
+    record ActiveWitnesses(long streamId, int indexMask) implements WitnessMessage {}
 
     /** Gateway or wallet to witness: the stream's close, or the witness's report, is committed, so it may drop its copy. */
     record StopCopy(long streamId) implements WitnessMessage {}
 
     /** Witness to bidder: asks for the offers from {@code nextSequence} on, and the outcomes from {@code decidedSequence} on. */
-    record CopyRequest(long streamId, long nextSequence, long decidedSequence) implements WitnessMessage {}
+    record CopyRequest(long streamId, int witnessIndex, long nextSequence, long decidedSequence)
+            implements WitnessMessage {}
 
     /**
      * Bidder to witness: the offers and outcomes that follow those which the witness has, or else {@code releasedSequence}.
