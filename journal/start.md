@@ -27,7 +27,7 @@ An [earlier trial](speed.md#cold-start) had rejected the cache, because a warm-u
 | The release archive | No. It fits one build of the JDK, and adds 90 MB. |
 | Maven's build | No. It is invalid once a copy changes a jar's modification time, and most builds start no node. |
 | A running node, in the background | No. Training takes about 15 s of CPU time, just as traffic arrives. |
-| **The launcher, before the first start** | Kept. That start takes 10 to 16 s longer. |
+| **The launcher, before the first start** | Kept. That start takes 10 to 30 s longer. |
 
 The collectors of the two roles use different object layouts, so each role has its own cache. By default JDK 25 can also store
 call adapters, which are machine code for the CPU that trained. That is turned off. Wallets have no cache.
@@ -60,3 +60,14 @@ The duration now covers everything. The warm-up's traffic comes from a small gen
 Loading the catalog took about 50 µs per campaign from a busy gateway, against 20 in a process of its own: the two ends worked in
 turns. A follower now requests the next delta as it starts to apply one. From an idle gateway, one start each with 400,000
 campaigns took 13.6 s before and 11.7 s after.
+
+A training run of 3 s sent only six rounds on a busy machine, so the cache recorded few optimized methods, and a bidder kept
+compiling under traffic. Training now sends 60 rounds. One start each at 1,000 requests/s, in windows of 3 s after readiness:
+
+| variant | event loop, µs per request: first window; last three | optimizing compiler, ms: first window; last three together |
+|---|---|---|
+| Cache of six rounds | 104; 91-104 | 47; 133 |
+| **Cache of a 14 s warm-up** | 117; 84-93 | 403; 41 |
+| Cache of six rounds, and a warm-up of 10 s | 98; 98-102 | 26; 198 |
+| Compile thresholds at a fifth, with 3 s more CPU time before readiness | 123; 86-99 | 492; 83 |
+| No optimizing compiler | 138; 127-148 | |

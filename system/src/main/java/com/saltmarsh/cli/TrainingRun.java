@@ -15,7 +15,10 @@ import picocli.CommandLine;
 
 /** The run from which {@code bin/update-aot-cache} records a role's classes and profiles. It joins no cluster. */
 public final class TrainingRun {
-    private static final Duration WARM_UP_DURATION = Duration.ofSeconds(3);
+    private static final Duration WARM_UP_DURATION = Duration.ofSeconds(1);
+
+    /** Enough for the optimizing compiler, also on a slow machine. A node then compiles the same methods at once. */
+    private static final int ROUND_COUNT = 60;
 
     private TrainingRun() {}
 
@@ -35,7 +38,7 @@ public final class TrainingRun {
         NodeProcess process = NodeProcess.start(options, /* offersHttp2= */ true);
         NodeContext context = NodeContext.create(process, "training", List.of());
         var _ = new HealthEndpoints(process.getRegistry(), () -> true).createResponse("/metrics");
-        var warmUp = new WarmUp(context, WARM_UP_DURATION);
+        var warmUp = new WarmUp(context, WARM_UP_DURATION, ROUND_COUNT);
         if (role.equals("gateway")) {
             warmUp.warmGateway(process, Durability.LOCAL);
         } else {

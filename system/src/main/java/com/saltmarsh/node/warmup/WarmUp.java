@@ -51,10 +51,17 @@ public final class WarmUp {
 
     private final NodeContext context;
     private final Duration duration;
+    private final int minRoundCount;
     private final long startNanos = System.nanoTime();
 
     /** The warm-up ends {@code duration} from now, or later on a busy machine. Zero skips the warm-up. */
     public WarmUp(NodeContext context, Duration duration) {
+        this(context, duration, MIN_ROUND_COUNT);
+    }
+
+    /** A round has about 500 requests. {@code minRoundCount} applies for up to {@link WarmUpCluster#TIMEOUT}. */
+    public WarmUp(NodeContext context, Duration duration, int minRoundCount) {
+        this.minRoundCount = minRoundCount;
         this.context = context;
         this.duration = duration;
     }
@@ -72,7 +79,7 @@ public final class WarmUp {
                 WarmUpCluster.DEADLINE,
                 BIDDER_COUNT,
                 DiscardingReceiptLog::new)) {
-            int roundCount = runRounds(cluster, duration, MIN_ROUND_COUNT, () -> {
+            int roundCount = runRounds(cluster, duration, minRoundCount, () -> {
                 for (byte[] body : traffic.bodies()) {
                     caller.permits().acquire();
                     context.loop().execute(() -> cluster.getCell().submitRequest(body, System.nanoTime(), caller));
@@ -98,7 +105,7 @@ public final class WarmUp {
         Duration quarter = duration.dividedBy(4);
         try {
             int roundCount = runGatewayStage(
-                    process, durability, traffic, new Stage(WarmUpCluster.DEADLINE, quarter, MIN_ROUND_COUNT));
+                    process, durability, traffic, new Stage(WarmUpCluster.DEADLINE, quarter, minRoundCount));
             // Any earlier, this would slow down the recovery of the gateway's money.
             var _ = HeapSizer.startTouching(quarter.multipliedBy(2));
             roundCount += runGatewayStage(
