@@ -2,6 +2,7 @@ package com.saltmarsh.protocol.cell;
 
 import java.util.ArrayDeque;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a request whose bidder is late to a second bidder; the first reply wins. The second bidder must be much faster
@@ -15,13 +16,15 @@ final class RequestHedger {
     private static final int MAX_HEDGED_BYTES = 32 << 10;
 
     private final StreamRouter router;
+    private final InFlightLimit inFlightLimit;
     private final IntSupplier candidateLimit;
     private final long minWaitNanos;
     private final long retryIntervalNanos;
     private final ArrayDeque<PendingRequest> requests = new ArrayDeque<>();
 
-    RequestHedger(StreamRouter router, IntSupplier candidateLimit, long deadlineNanos) {
+    RequestHedger(StreamRouter router, InFlightLimit inFlightLimit, IntSupplier candidateLimit, long deadlineNanos) {
         this.router = router;
+        this.inFlightLimit = inFlightLimit;
         this.candidateLimit = candidateLimit;
         this.minWaitNanos = deadlineNanos * 3 / 10;
         this.retryIntervalNanos = deadlineNanos / 10;
@@ -44,8 +47,8 @@ final class RequestHedger {
             if (waitNanos < minWaitNanos) {
                 return minWaitNanos - waitNanos;
             }
-            BidderStream stream = router.findPreferredStream(request.streamId, nowNanos);
-            if (stream == null || stream.estimateLatencyNanos(nowNanos) * MIN_LATENCY_RATIO > waitNanos) {
+            BidderStream stream = findFasterStream(request.streamId, waitNanos, nowNanos);
+            if (stream == null) {
                 return retryIntervalNanos;
             }
             if (stream.estimateLatencyNanos(nowNanos) < request.cutoffNanos - nowNanos) {
@@ -57,7 +60,13 @@ final class RequestHedger {
 
     /** Returns whether a wait is long, and another bidder would have been much faster. */
     boolean isWorthHedging(long waitNanos, long nowNanos) {
-        BidderStream stream = waitNanos < minWaitNanos ? null : router.findPreferredStream(0, nowNanos);
-        return stream != null && stream.estimateLatencyNanos(nowNanos) * MIN_LATENCY_RATIO <= waitNanos;
+        return waitNanos >= minWaitNanos && findFasterStream(0, waitNanos, nowNanos) != null;
+    }
+
+    /** An idle bidder looks fast even when its host is saturated, so a congested cell does not hedge. */
+    private @Nullable BidderStream findFasterStream(long excludedStreamId, long waitNanos, long nowNanos) {
+        BidderStream stream =
+                inFlightLimit.isCongested() ? null : router.findPreferredStream(excludedStreamId, nowNanos);
+        return stream != null && stream.estimateLatencyNanos(nowNanos) * MIN_LATENCY_RATIO <= waitNanos ? stream : null;
     }
 }
