@@ -10,8 +10,14 @@ class InFlightLimitTest {
 
     @Test
     void fallsToItsMinimumUnderOverloadAndRecovers() {
-        recordAnswers(10_000, 40_000, 9_000_000);
+        recordAnswers(10_000, 40_000, 8_000_000);
         assertThat(limit.getLimit()).isEqualTo(142);
+        assertThat(limit.isCongested()).isTrue();
+
+        recordAnswers(1_000, 40_000, 9_000_000);
+        assertThat(limit.getLimit()).as("after timeouts").isEqualTo(47);
+        recordAnswers(1_000, 40_000, 8_000_000);
+        assertThat(limit.getLimit()).as("late answers do not raise it").isEqualTo(47);
 
         recordAnswers(2_000, 20_000, 3_000_000);
         assertThat(limit.getLimit()).isEqualTo(500);
@@ -23,6 +29,7 @@ class InFlightLimitTest {
         recordAnswers(100, 20_000, 15_000_000);
 
         assertThat(limit.getLimit()).isEqualTo(450);
+        assertThat(limit.isCongested()).isFalse();
     }
 
     @Test
