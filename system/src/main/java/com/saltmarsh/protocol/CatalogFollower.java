@@ -66,9 +66,8 @@ public final class CatalogFollower {
             entryConsumer.accept(entry);
             count += entry.definition().matchingBytes().length / BYTES_PER_COUNT;
         }
-        // The source prepares the next delta while this one is applied. Only the request after the last one waits,
-        // because
-        // it confirms the catalog.
+        // The source prepares the next delta while this one is applied.
+        // The request after the last delta confirms the catalog, so it waits.
         boolean isBulkTransfer = getReceivedVersion() < ledgerVersion;
         if (deltaSource != null && (isBulkTransfer ? version >= deltaStartRevision : pendingEntries.isEmpty())) {
             sendRequest(deltaSource);
