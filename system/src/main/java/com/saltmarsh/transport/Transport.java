@@ -26,9 +26,14 @@ public final class Transport {
     private static final int CONNECT_TIMEOUT_MILLIS = 1000;
     private static final int CLOSE_TIMEOUT_MILLIS = 100;
 
-    /** Resolves names and verifies certificates, which would stall an event loop for milliseconds. */
+    /** Resolves names, which can block. */
     private static final Executor SETUP_EXECUTOR = Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("connection-setup").factory());
+
+    /** Verifies certificates, which takes milliseconds. When a whole fleet connects, the event loops keep half of the cores. */
+    private static final Executor HANDSHAKE_EXECUTOR = Executors.newFixedThreadPool(
+            Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2),
+            Thread.ofPlatform().daemon().name("tls-handshake").factory());
 
     private final EventLoopGroup group;
     private final ClusterTls tls;
@@ -115,7 +120,7 @@ public final class Transport {
     }
 
     private static SslHandler createTlsHandler(SslContext context, Channel channel) {
-        SslHandler handler = context.newHandler(channel.alloc(), SETUP_EXECUTOR);
+        SslHandler handler = context.newHandler(channel.alloc(), HANDSHAKE_EXECUTOR);
         handler.setCloseNotifyFlushTimeoutMillis(CLOSE_TIMEOUT_MILLIS);
         return handler;
     }

@@ -44,7 +44,7 @@ public final class WalletCeiling implements Callable<Integer> {
     private static final long BUDGET_MICROS = 100_000_000_000_000L;
     private static final int IMPORT_BATCH_SIZE = 20_000;
 
-    private static final int MAX_STARTING_BIDDERS = 512;
+    private static final int MAX_STARTING_BIDDERS = 256;
     private static final int START_TIMEOUT_SECONDS = 300;
 
     @Option(names = "--wallets", required = true, split = ",", description = "Peer addresses of an unused wallet.")
