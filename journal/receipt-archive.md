@@ -15,7 +15,8 @@ Speeds are per second of CPU time, on a busy machine.
 | 9 | 1.87 | 33 MB/s | 412 MB/s |
 | 19 | 1.91 | 5 MB/s | 528 MB/s |
 
-Random request ids and block checksums set the limit. A log with UUIDs and large blocks went from 896 MB to 447 MB.
+Random request ids and block checksums set the limit. A log of 14.6 million bids with UUIDs and large blocks went from
+939 MB to 483 MB, for 11.7 s of CPU time with the verification and the syncs.
 A columnar form was not built: blocks must stay identical between copies, so it would have to restore their exact bytes.
 
 A compressed file replaces the plain one under the same name, so a crash leaves one or the other. It is a series of frames of
@@ -46,3 +47,19 @@ sends only byte arrays, and MinIO refuses its presigned URLs. The first version 
 
 One run with MinIO on loopback and all nodes on three shared CPUs. A log of 14.6 million bids became 450 MB of objects,
 and left 17 MB and 45 MB on the two gateways. Reconciling from the archive took 8.0 s, and exporting one day of it 0.4 s.
+A second run killed a gateway and a wallet replica between the uploads and the deletions, and then also reconciled.
+
+Scan pages are at most 96 KiB, for the same reason as the chunks. Every receipt of that log adds a row to its page, which is
+the worst case for this limit. Its cost was not measured by itself.
+
+### The bid path
+
+Alternating runs of 80 s at 8,000 requests/s, with one wallet, two gateways, two bidders and the generator on three shared CPUs.
+"Off" has no rollups, compression or archive. "On" has all three, with a directory on the same disk and no minimum age.
+
+| run | p99 (ms) | p99.9 (ms) | within 10 ms | gateway CPU (µs/request) |
+|---|---|---|---|---|
+| off | 9.98, 7.71, 6.99 | 23.7, 13.5, 18.6 | 99.01%, 99.64%, 99.64% | 100.2, 96.2, 93.5 |
+| on | 8.30, 5.45, 8.68 | 13.0, 10.0, 19.4 | 99.54%, 99.90%, 99.35% | 100.9, 85.1, 96.8 |
+
+The machine's noise is larger than any difference. These runs archived only 4 MB each, so they say little about full segments.
