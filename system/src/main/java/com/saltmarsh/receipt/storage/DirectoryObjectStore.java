@@ -32,8 +32,9 @@ public record DirectoryObjectStore(Path root) implements ObjectStore {
                     FileChannel channel =
                             FileChannel.open(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
                 // The directory can share its disk with a log, whose syncs must not queue behind much data.
-                byte[] chunk;
-                while ((chunk = input.readNBytes(Segment.CHUNK_BYTES)).length > 0) {
+                for (byte[] chunk = input.readNBytes(Segment.CHUNK_BYTES);
+                        chunk.length > 0;
+                        chunk = input.readNBytes(Segment.CHUNK_BYTES)) {
                     FileAccess.writeBytes(channel, channel.size(), ByteBuffer.wrap(chunk));
                     channel.force(false);
                 }
