@@ -71,3 +71,13 @@ compiling under traffic. Training now sends 60 rounds. One start each at 1,000 r
 | Cache of six rounds, and a warm-up of 10 s | 98; 98-102 | 26; 198 |
 | Compile thresholds at a fifth, with 3 s more CPU time before readiness | 123; 86-99 | 492; 83 |
 | No optimizing compiler | 138; 127-148 | |
+
+## Priority
+
+On 2-core machines with four serving bidders each, one more starting bidder cut the share of requests that got a bid from 75% to 30%
+for 7 s. An unprivileged thread cannot regain its priority, so the compilers stay at nice 10 and the warm-up gets a temporary
+event loop. Initialization and the catalog's indexing keep the normal priority.
+
+Nice values act only inside a session, so a bidder that leads its session also lowers that, which can be undone. With both bidders
+on one CPU in different sessions, the serving loop waited for the CPU 3% of the time in two starts with that, 7 and 13% in two
+without, and 4% with no start. A session that another process leads is left alone, because it may be a user's shell.

@@ -11,8 +11,8 @@ import com.saltmarsh.node.bidder.BidderNode;
 import com.saltmarsh.node.bidder.BidderProcesses;
 import com.saltmarsh.node.bidder.HeapCompactor;
 import com.saltmarsh.node.bidder.IncarnationFile;
+import com.saltmarsh.node.bidder.StartPriority;
 import com.saltmarsh.node.warmup.WarmUp;
-import com.saltmarsh.os.CompilerPriority;
 import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.model.NodeInfo.Role;
 import com.saltmarsh.transport.EventLoops;
@@ -71,6 +71,7 @@ final class BidderCommand implements Callable<Integer> {
         if (count != null) {
             return runProcesses(count);
         }
+        StartPriority priority = StartPriority.lowerPriority();
         HeapCompactor.startTouching();
         NodeProcess process = NodeProcess.start(nodeOptions, /* offersHttp2= */ false);
         NodeContext context = NodeContext.create(process, "bidder", memberOptions.getWalletAddresses());
@@ -90,10 +91,12 @@ final class BidderCommand implements Callable<Integer> {
             incarnationFile.deleteFile();
         });
         bidder.joinCluster();
-        new WarmUp(context, warmUpLimit).warmBidder();
+        NodeContext warmUpContext = StartPriority.createWarmUpContext(process, context);
+        new WarmUp(warmUpContext, warmUpLimit).warmBidder();
+        warmUpContext.loop().shutdownGracefully();
         HeapCompactor.startChecks(bidder::isReady);
         bidder.setWarmingUp(false);
-        CompilerPriority.lowerPriority();
+        priority.restoreWhenReady(bidder::isReady);
         process.awaitExit();
         return 0;
     }

@@ -1,7 +1,7 @@
 package com.saltmarsh.os;
 
 /**
- * The priority of the JVM's optimizing compiler, which needs seconds of CPU time after a warm-up. On a host with many
+ * The priority of the JVM's compilers, which need seconds of CPU time at a start. On a host with many
  * bidders, it would otherwise delay bids and Raft heartbeats. A starved compiler can block its own event loop, which hedging
  * covers only for a bidder. See journal/stalls.md.
  */
@@ -12,7 +12,7 @@ public final class CompilerPriority {
     /** Has an effect only on Linux, where each thread has a nice value. */
     public static void lowerPriority() {
         for (NativeThread thread : NativeThread.listThreads()) {
-            if (thread.name().startsWith("C2 Compiler")) {
+            if (thread.name().matches("C[12] Compiler.*")) {
                 BackgroundPriority.lowerThread(thread.id());
             }
         }
