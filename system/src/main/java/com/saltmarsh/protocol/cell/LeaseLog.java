@@ -13,6 +13,7 @@ final class LeaseLog {
     private long appendedPosition = 1;
     private long receiptPosition = 1;
     private long requestedPosition;
+    private long tickRequestedPosition;
     private long syncedPosition;
     private long backedUpPosition;
     private long lastProgressNanos;
@@ -34,9 +35,16 @@ final class LeaseLog {
         return appendedPosition;
     }
 
-    /** No response waits for an outcome, so outcomes share the sync of a later receipt, or of the next tick. */
-    void requestSync(boolean includeOutcomes) {
-        if ((includeOutcomes ? appendedPosition : receiptPosition) > requestedPosition) {
+    /**
+     * No response waits for an outcome, so outcomes share the sync of a later receipt. They get their own only after a
+     * tick without a sync, because the next receipts would have to wait for it.
+     */
+    void requestSync(boolean ticked) {
+        boolean includesOutcomes = ticked && requestedPosition == tickRequestedPosition;
+        if (ticked) {
+            tickRequestedPosition = requestedPosition;
+        }
+        if ((includesOutcomes ? appendedPosition : receiptPosition) > requestedPosition) {
             if (syncedPosition >= requestedPosition) {
                 lastProgressNanos = ticker.getRunningNanos();
             }
