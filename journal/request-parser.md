@@ -69,6 +69,7 @@ Unusual requests found two mistakes in the first version:
 - In `benchmarks/large-inputs`, 28,000 URLs in `badv` or 24,000 non-ASCII `bcat` entries moved other callers' p99 to 9-10 ms.
   Deals times segments had no bound below 16 million index searches. Three limits now bound a request's work: 16,384 list
   values, 4,096 deals, and 65,536 pairs of a segment with an impression or a deal.
+- 16,384 non-ASCII `bcat` entries still gave 8 to 13 ms, so the limit on non-ASCII values covers every list of strings.
 - An unpaired surrogate became `?`, so the response had another id than the request. It now becomes U+FFFF, which ids refuse.
 
 ## Decisions where OpenRTB is silent

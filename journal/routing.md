@@ -1,5 +1,7 @@
 # Routing and hedging
 
+Heartbeats have since replaced the probes, and a fixed order the fastest bidder: see [batching](batching.md).
+
 ## Problem
 
 On rented virtual machines, at 7,800 requests/s per gateway with 10 to 13 bidders each, 12-17% of requests ended as

@@ -73,7 +73,7 @@ public final class BidRequestParser {
                 case CATTAX -> request.categoryTaxonomy = values.readInt();
                 case ACAT -> request.allowedCategories = values.readStrings();
                 case BCAT -> request.blockedCategories = values.readStrings();
-                case BADV -> request.blockedAdvertisers = values.readDomains();
+                case BADV -> request.blockedAdvertisers = values.readStrings();
                 case BAPP -> request.blockedApps = values.readStrings();
                 default -> json.skipValue();
             }

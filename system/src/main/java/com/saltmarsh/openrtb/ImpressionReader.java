@@ -198,7 +198,7 @@ final class ImpressionReader {
                 case ID -> deal.id = json.readString();
                 case AT -> deal.isFixedPrice = values.readInt() == FIXED_PRICE_AUCTION_TYPE;
                 case WSEAT -> deal.allowedSeats = values.readStrings();
-                case WADOMAIN -> deal.allowedAdvertisers = values.readDomains();
+                case WADOMAIN -> deal.allowedAdvertisers = values.readStrings();
                 case BIDFLOOR -> deal.floors.floorMicros = values.readFloorMicros();
                 case BIDFLOORCUR -> currency = json.readString();
                 case MINCPMPERSEC -> deal.floors.nanosPerSecond = values.readFloorNanos();

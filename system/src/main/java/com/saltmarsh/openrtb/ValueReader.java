@@ -11,8 +11,8 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 final class ValueReader {
     private static final int UNLIMITED = Integer.MAX_VALUE;
     private static final long USD_BYTES = 'u' | ('s' << 8) | ('d' << 16);
-    private static final int MAX_NON_ASCII_DOMAINS = 256;
-    private static final int MAX_NON_ASCII_DOMAIN_BYTES = 4096;
+    private static final int MAX_NON_ASCII_STRINGS = 256;
+    private static final int MAX_NON_ASCII_BYTES = 4096;
 
     interface ElementReader {
         long readElement(ValueReader reader) throws InvalidRequestException;
@@ -20,8 +20,8 @@ final class ValueReader {
 
     final JsonCursor json;
     private final LongArrayList elements;
-    private int nonAsciiDomainCount;
-    private int nonAsciiDomainBytes;
+    private int nonAsciiCount;
+    private int nonAsciiBytes;
 
     ValueReader(JsonCursor json, LongArrayList elements) {
         this.json = json;
@@ -29,7 +29,7 @@ final class ValueReader {
     }
 
     void resetLimits() {
-        nonAsciiDomainCount = nonAsciiDomainBytes = 0;
+        nonAsciiCount = nonAsciiBytes = 0;
     }
 
     /** Reads a number, truncates its fraction, and clamps it to 32 bits. */
@@ -112,25 +112,6 @@ final class ValueReader {
         return Spans.createSpan(start, elements.size());
     }
 
-    /** Reads as {@link #readStrings} does, and limits the entries that need the slow conversion to Punycode. */
-    long readDomains() throws InvalidRequestException {
-        long domains = readStrings();
-        for (int index = Spans.getStart(domains); index < Spans.getEnd(domains); index++) {
-            long domain = elements.getLong(index);
-            if (!Words.isAscii(json.getText(), domain)) {
-                nonAsciiDomainCount++;
-                nonAsciiDomainBytes += Spans.getLength(domain);
-            }
-        }
-        if (nonAsciiDomainCount > MAX_NON_ASCII_DOMAINS || nonAsciiDomainBytes > MAX_NON_ASCII_DOMAIN_BYTES) {
-            throw json.createError(
-                    "",
-                    "exceeds the limit of " + MAX_NON_ASCII_DOMAINS + " non-ASCII domains with "
-                            + MAX_NON_ASCII_DOMAIN_BYTES + " bytes in total; send them in Punycode");
-        }
-        return domains;
-    }
-
     /** Reads an array of numbers, or a single number that stands for one. */
     long readInts() throws InvalidRequestException {
         return readOneOrMany(ValueReader::readInt);
@@ -208,6 +189,20 @@ final class ValueReader {
         long value = json.readString();
         if (value != Spans.EMPTY) {
             appendElement(value);
+        }
+        if (!Words.isAscii(json.getText(), value)) {
+            countNonAsciiString(value);
+        }
+    }
+
+    /** Such a string needs a slow conversion, to lower case or to Punycode. */
+    private void countNonAsciiString(long value) throws InvalidRequestException {
+        nonAsciiBytes += Spans.getLength(value);
+        if (++nonAsciiCount > MAX_NON_ASCII_STRINGS || nonAsciiBytes > MAX_NON_ASCII_BYTES) {
+            throw json.createError(
+                    "",
+                    "exceeds the limit of " + MAX_NON_ASCII_STRINGS + " non-ASCII list values with "
+                            + MAX_NON_ASCII_BYTES + " bytes in total; send domains in Punycode");
         }
     }
 

@@ -228,7 +228,9 @@ class BidRequestParserTest {
         assertRefused(
                 createRequest("'imp': [{'video': {'durfloors': [" + "{},".repeat(64) + "{}]}}]"),
                 "imp[0].video.durfloors[64]: exceeds the limit of 64");
-        assertRefused(createRequest("'badv': [" + "'é.fr',".repeat(256) + "'é.fr']"), "badv: exceeds the limit of 256");
+        assertRefused(
+                createRequest("'badv': [" + "'é.fr',".repeat(256) + "'é.fr']"), "badv[256]: exceeds the limit of 256");
+        assertRefused(createRequest("'bcat': [" + "'É',".repeat(256) + "'É']"), "256 non-ASCII list values");
         assertRefused(createRequest("'badv': '" + "é".repeat(2049) + "'"), "4096 bytes in total");
     }
 
