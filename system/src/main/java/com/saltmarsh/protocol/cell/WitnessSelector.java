@@ -14,6 +14,9 @@ final class WitnessSelector {
     /** Counts from an unanswered heartbeat, so a paused witness is known within 200 ms, and replaced within 300 ms. */
     private static final long SILENCE_TIMEOUT_NANOS = Timeouts.HEARTBEAT_NANOS;
 
+    /** Like requests, copies go to the oldest bidders, so that few processes have to be warm. */
+    private static final int STREAMS_PER_WITNESS = 16;
+
     private final List<BidderStream> streams;
     private final int witnessCount;
     private final NodeInfo gateway;
@@ -29,7 +32,7 @@ final class WitnessSelector {
                         candidate -> gateway.rankSharedFailure(candidate.getBidder()))
                 .thenComparing(candidate -> candidate.getSilenceNanos() > Timeouts.TICK_NANOS)
                 .thenComparing(candidate -> candidate.state != BidderStream.State.READY)
-                .thenComparingInt(candidate -> candidate.chain.witnessedStreamCount);
+                .thenComparingInt(candidate -> candidate.chain.witnessedStreamCount / STREAMS_PER_WITNESS);
     }
 
     /** Keeps the present witnesses that are still eligible, and adds others while there are too few. */
