@@ -13,7 +13,7 @@ public final class WitnessOptions {
             names = "--witnesses",
             paramLabel = "W",
             description =
-                    "How many other bidders copy each bidder's offers; 0 turns witnesses off. Default: ${DEFAULT-VALUE}.")
+                    "How many other bidders stand ready to copy each bidder's offers; 0 turns witnesses off. Default: ${DEFAULT-VALUE}.")
     private int witnessCount = WitnessPolicy.DEFAULT.witnessCount();
 
     @Option(
