@@ -35,7 +35,8 @@ public final class CommandCodec {
             AdminCommand.StoreDaySegment.class,
             AdminCommand.CommitRollup.class,
             LeaderCommand.RecoverFromWitness.class,
-            AdminCommand.UpdateArchive.class));
+            AdminCommand.UpdateArchive.class,
+            LeaderCommand.ReadBarrier.class));
 
     private CommandCodec() {}
 }

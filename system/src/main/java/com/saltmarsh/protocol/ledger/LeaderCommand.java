@@ -50,4 +50,7 @@ public sealed interface LeaderCommand extends Command {
 
     /** States that a fenced lease can no longer bid, which permits its write-off. */
     record MarkExpired(long leaseId) implements LeaderCommand {}
+
+    /** Changes nothing. A leader that applies it has applied every entry that was committed before its append. */
+    record ReadBarrier() implements LeaderCommand {}
 }

@@ -116,6 +116,7 @@ public final class Ledger {
             }
             case LeaderCommand.RecoverLog(var report) ->
                 applyToLease(report.leaseId(), RECOVERING, lease -> recoveryRules.recoverLog(lease, report));
+            case LeaderCommand.ReadBarrier _ -> new Applied();
             case LeaderCommand.LowerBudgets(var decreases) -> campaigns.lowerBudgets(decreases);
             case AdminCommand.Conditional write ->
                 writeOrder.applyWrite(write, () -> applyCommand(index, term, formatVersion, write.command()));
