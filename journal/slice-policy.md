@@ -288,6 +288,8 @@ What remains:
 - **Cascades under stalls.** Two stalled cells hold 5% of a campaign, and so does a stalled wallet. Holding 73 or 86%
   instead of 80% did not help, over three seeds. On `stalling`, strict misses and timeouts together are 692,000 of
   1,250,000 requests, against 476,000 in release 0.1.0, although timeouts fell from 134,000 to about 55,000.
+  Linearized misses and timeouts together were 222,000 and 321,000 on two later seeds. The simulator of 0.1.0 counts no
+  linearized misses.
 - **Budgets of a few hundred prices that last under 300 ms.** The wallet's part ends while cells still hold 8%, and a recall
   takes 50 ms. A skew between gateways has the same effect: with weights of `1/k`, one such campaign missed 48%, and none
   did while cells held 5%.
