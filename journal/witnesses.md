@@ -25,7 +25,7 @@ closes the stream, or else any `W - A + 1` witnesses do.
 Two races are not in the model. A bidder learns of a successor from its gateway, so a deposed leader can see a stream id
 that it never committed, and must not release it. And a bidder can report a successor as empty before the switch arrives,
 so it must refuse that switch. `WitnessScenarioTest` has both, and the model's six counterexamples. Of the 14 mutations,
-random seeds catch 8 within 1,000 seeds, and those scenarios the other 6.
+random seeds catch 8 within 1,200 seeds, and those scenarios the other 6.
 
 ### Rejected: changing the witnesses of a running stream
 

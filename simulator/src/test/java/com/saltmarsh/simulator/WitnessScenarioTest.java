@@ -61,12 +61,13 @@ class WitnessScenarioTest {
     private CellLease lease;
 
     @ParameterizedTest
-    @CsvSource({"1, 1", "2, 1", "2, 2", "3, 2"})
-    void witnessesChargeAnOfferOnceWhenItsGatewayAndBidderAreDestroyed(int witnessCount, int ackCount) {
+    @CsvSource({"1, 1, 0", "2, 1, 0", "2, 2, 1", "3, 2, 0", "3, 2, 1"})
+    void witnessesChargeAnOfferOnceWhenItsGatewayAndBidderAreDestroyed(
+            int witnessCount, int ackCount, int lostWitnessCount) {
         startCluster(new WitnessPolicy(witnessCount, ackCount), 4);
         sendBid();
         listWitnesses()
-                .subList(0, ackCount - 1)
+                .subList(0, lostWitnessCount)
                 .forEach(witness -> witness.getProcess().cutPower());
         destroyGatewayAndBidder();
 
