@@ -24,8 +24,11 @@ closes the stream, or else any `W - A + 1` witnesses do.
 
 Two races are not in the model. A bidder learns of a successor from its gateway, so a deposed leader can see a stream id
 that it never committed, and must not release it. And a bidder can report a successor as empty before the switch arrives,
-so it must refuse that switch. `WitnessScenarioTest` has both, and the model's six counterexamples. Of the 14 mutations,
-random seeds catch 8 within 1,200 seeds, and those scenarios the other 6.
+so it must refuse that switch. `WitnessScenarioTest` has both, and the model's six counterexamples. Of the 15 mutations,
+random seeds catch 8 within 1,200 seeds, and those scenarios the other 7.
+
+One of 100,000 seeds found an uncharged bid. A witness dialed its dead bidder again and reached the next incarnation, which
+emptied the copy with a release of its own, unrelated stream. Every message to a witness is now bounded by the stream that it named.
 
 ### Rejected: changing the witnesses of a running stream
 
@@ -45,6 +48,7 @@ about 50 µs of tunnel CPU at each end.
 | `W = 0` | 76% | 920 |
 | `W = 2, A = 1`, every batch to both witnesses | 38% | 4,100 |
 | `W = 3, A = 2`, every batch to all three | 26% | |
+| `W = 2, A = 1`, after the changes below, in a later run | 53% | 2,000 |
 
 The probe's 2 points were a wrong guess for the product. Each batch cost two copies, two acknowledgements, and a TCP ACK for
 nearly each of those, because Linux does not delay ACKs on a connection that only receives. Three changes were made together:
@@ -77,6 +81,8 @@ Not built: a copy from the gateway, which needs no ACK packets but adds a round 
 | None | 707 |
 | `W = 2, A = 1` | 106 |
 | `W = 3, A = 2`, one limit of bidders per host for all cells | 31 |
+| `W = 2, A = 1`, a limit for each cell | 99 |
+| `W = 3, A = 2`, a limit for each cell | 21 |
 
 About 7 in 1,000 cut off a majority of the replicas, which no witness helps. With one limit, most cells of `W = 3` spanned 5 to 7 hosts. A
 limit from each cell's own size puts over half on 4, and lowered the computed share from 1.6% to 1.2%, without the replicas'.

@@ -33,6 +33,7 @@ import com.saltmarsh.simulator.cluster.SimulatedCluster;
 import com.saltmarsh.simulator.cluster.SimulatedDisk;
 import com.saltmarsh.simulator.cluster.SimulatedNode;
 import com.saltmarsh.simulator.cluster.SimulatedProcess;
+import com.saltmarsh.simulator.fault.IgnoringCaller;
 import com.saltmarsh.simulator.fault.SyntheticMatcher;
 import com.saltmarsh.simulator.fleet.Fleet;
 import java.time.Duration;
@@ -241,6 +242,25 @@ class WitnessScenarioTest {
 
         scheduler.runFor(Duration.ofSeconds(1));
         assertThat(answers).containsOnly("unavailable");
+    }
+
+    @Test
+    void restartedBidderDoesNotReleaseTheCopyOfItsPredecessorsStream() {
+        startCluster(new WitnessPolicy(1, 1), 2);
+        SimulatedNode witness = listWitnesses().getFirst();
+        Runnable heal = separateNodes(List.of(gateway, witness), cluster.listNodes(Role.WALLET));
+        sendBid();
+        bidder.getProcess().kill();
+        SimulatedNode otherGateway = cluster.addNode(Role.GATEWAY, "other-gateway-host");
+        cluster.startNode(bidder);
+        scheduler.runUntil("the other cell is ready", TIMEOUT, otherGateway.getProcess()::isReady);
+        cluster.sendRequest(otherGateway, SyntheticMatcher.createRequest(1, 0, 1, 0), new IgnoringCaller());
+        scheduler.runFor(Duration.ofSeconds(1));
+        gateway.getProcess().cutPower();
+        heal.run();
+
+        awaitClose();
+        assertThat(getSpend().spentMicros()).isEqualTo(2 * PRICE);
     }
 
     @Test
