@@ -22,6 +22,11 @@ Only the last was built. One run, with one wallet on three shared CPUs, 40,000 c
 Reading one campaign's 366 entries took 0.7 s. The case above stays at 58 to 59 MB of heap and a 7 MB snapshot.
 The cost: a replica with an empty disk copies the whole archive before it is ready.
 
+**Repeated on idle CPUs**, with three restarts each: ready after 3.8 to 4.6 s at first, and 4.0 to 4.6 s after the year. The live
+heap went from 49 to 45 MB, and the snapshot from 5.5 to 4.7 MB. An earlier repetition that shared its CPUs with a build took 8.8 to
+9.6 s after the year. A backup of 4.5 GB (3,000 campaigns of 1 MB) took 195 s, and its restore 149 s. With 600 MB of creatives the
+snapshot stayed at 152 MB through two price edits of every campaign, and an empty replica was ready after 16 s.
+
 **Damage.** Verifying every file at the start would make the restart time grow with the archive, so a background pass reads
 one file a second and raises an alert. A read or a backup that meets a damaged file fails and names it. The repair is
 manual, because a file has the same name and rows on every replica and `cp` suffices.
