@@ -23,13 +23,14 @@ failed, at 2,000 requests/s. No cell was fenced.
 ## Bidders
 
 A leader that only the bidders could not reach stayed, and told the gateways to end every stream. Bidders now probe too,
-once the leader's ping is 0.5 s overdue. A follower counts them only if every gateway with a lease is connected to it:
+once the leader's ping is 0.25 s overdue. A follower counts them only if every gateway with a lease is connected to it:
 otherwise a partition between gateways and bidders would move the leadership back and forth. The leader ends a bidder's
-stream when its ping is 1.5 s overdue, which leaves time for the transfer. In the simulator no stream ends, unless the
+stream when its ping is 1.25 s overdue, which leaves time for the transfer. In the simulator no stream ends, unless the
 partition drops only the bidders' packets: they then notice it after 2.5 s, and are bidding again within 4 s.
 
 Waiting for the connection to close (2.5 s) was simpler, but a bidder that had lost every replica then kept its stream for
-4.5 s, and an existing scenario requires 2 s.
+4.5 s, and an existing scenario requires 2 s. A limit of 1.5 s overdue passed that scenario, but left no time for the reply
+to the gateway: one simulator seed had a bid after 2,001 ms.
 
 ## A slow leader
 

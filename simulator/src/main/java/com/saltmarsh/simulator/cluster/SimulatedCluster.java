@@ -39,7 +39,7 @@ public final class SimulatedCluster {
         }
         consensus.electLeader();
         listNodes().forEach(node -> consensus.proposeCommand(new RegisterNode(node.getProcess().info)));
-        scheduler.scheduleEvery(SimulatedConnection.PING_INTERVAL, this::checkPings);
+        scheduler.scheduleEvery(SimulatedConnection.LIVENESS_CHECK_INTERVAL, this::checkPings);
     }
 
     public Scheduler getScheduler() {

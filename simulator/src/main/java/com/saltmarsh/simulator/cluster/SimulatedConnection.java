@@ -10,8 +10,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One end of a TCP connection. Packets arrive in order, wait out a partition, and are lost only as a suffix. */
 public final class SimulatedConnection implements Connection {
-    static final Duration PING_INTERVAL = Duration.ofMillis(500);
-    private static final int MAX_MISSED_PINGS = 4;
+    /** As in the real transport, whose pings are two checks apart. A partition starts just after one, the slowest case. */
+    static final Duration LIVENESS_CHECK_INTERVAL = Duration.ofMillis(250);
+
+    private static final int MAX_SILENT_CHECKS = 9;
     private static final long MAX_RETRANSMISSION_DELAY_NANOS = 400_000_000;
 
     private final SimulatedCluster cluster;
@@ -28,7 +30,7 @@ public final class SimulatedConnection implements Connection {
 
     private long lastArrivalNanos;
     private int blockedPacketCount;
-    private int missedPingCount;
+    private int silentCheckCount;
 
     private SimulatedConnection(SimulatedProcess client, SimulatedNode server) {
         cluster = client.cluster;
@@ -70,7 +72,7 @@ public final class SimulatedConnection implements Connection {
 
     @Override
     public long getOverdueNanos() {
-        return Math.max(0, missedPingCount - 1) * PING_INTERVAL.toNanos();
+        return Math.max(0, silentCheckCount - 2) * LIVENESS_CHECK_INTERVAL.toNanos();
     }
 
     @Override
@@ -106,8 +108,8 @@ public final class SimulatedConnection implements Connection {
             boolean received = peer.owner != null
                     && !peer.owner.isPaused()
                     && cluster.getNetwork().isReachable(peer.localNode, localNode);
-            missedPingCount = received ? 0 : missedPingCount + 1;
-            if (missedPingCount > MAX_MISSED_PINGS) {
+            silentCheckCount = received ? 0 : silentCheckCount + 1;
+            if (silentCheckCount > MAX_SILENT_CHECKS) {
                 abandon(true);
             }
         }

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class BidderService {
     private static final Duration REBALANCE_INTERVAL = Duration.ofMillis(50);
 
-    private static final Duration LEADER_TRANSFER_TIMEOUT = Duration.ofMillis(500);
+    private static final Duration LEADER_TRANSFER_TIMEOUT = Duration.ofMillis(250);
     /** Each compares every cell, and appends an entry. */
     private static final int MAX_ASSIGNMENTS_PER_ROUND = 256;
 
