@@ -22,7 +22,14 @@ unless it is a list. Steps that share a row were not measured apart.
 | 11 | On real machines, each report had its own round of Raft | Reports wait up to 5 ms for each other | See below |
 | 12 | One thread for each concurrent TLS handshake | Half of the cores | Not timed |
 
-@@AB@@
+**Before row 2 and after row 12**, alternating, with 63 busy bidders per cell. The machine's load average rose to
+over 150 after the first pair, so the later pairs show mostly that. The third run before lost a lease while its bidders joined.
+
+| | first slices, s | their loop time, s | grants answered at 1,000,000 bids/s | report p50, ms | loop |
+|---|---|---|---|---|---|
+| Before | 24, 32, 48 | 20, 26, 28 | 1%, 0%, - | 124, 281, - | 80%, 90%, - |
+| After | 18, 27, 25 | 16, 20, 17 | 89%, 7%, 6% | 12, 110, 103 | 70%, 83%, 55% |
+
 **Groups of reports** (32 cells, three replicas, 250,000 bids/s, alternating runs):
 
 | | Raft packets/s | leader's cores | a follower's cores | report p50, ms |
@@ -46,6 +53,6 @@ little to give up ZGC's pauses.
 
 ## The next bottleneck
 
-The loop's profile is now flat, and about 40% of it is the two checks of each report, before the append and at the commit.
+The loop's profile is now flat, and over 40% of it is the two checks of each report, before the append and at the commit.
 One group does not carry twice this load on these CPUs. Every table that misses the cache grows with cells times campaigns, so
 at ten times the cells and campaigns (82 GB) only sharding by campaign helps: it divides the entries and the tables, and multiplies the reports.

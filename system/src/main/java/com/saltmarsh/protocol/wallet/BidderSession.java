@@ -59,7 +59,8 @@ final class BidderSession {
     }
 
     long getSilenceNanos(long nowNanos) {
-        return isSteady && connection != null ? connection.getOverdueNanos() : nowNanos - lastContactNanos;
+        return Math.max(
+                connection == null ? 0 : connection.getOverdueNanos(), isSteady ? 0 : nowNanos - lastContactNanos);
     }
 
     /** From now on, only messages end the bidder's silence. */
