@@ -36,7 +36,7 @@ import picocli.CommandLine.Parameters;
 final class FaultSuite implements Callable<Integer> {
     private static final int CORES_PER_SCENARIO = 4;
     private static final int CORES_PER_SAFETY_SCENARIO = 2;
-    private static final long BYTES_PER_SCENARIO = 7L << 30;
+    private static final long BYTES_PER_SCENARIO = 8L << 30;
 
     @Parameters(
             paramLabel = "PATTERN",
@@ -50,7 +50,7 @@ final class FaultSuite implements Callable<Integer> {
     @Option(
             names = "--jobs",
             paramLabel = "N",
-            description = "Scenarios at a time. Default: one per 4 cores (2 with --safety-only) and 7 GiB of memory.")
+            description = "Scenarios at a time. Default: one per 4 cores (2 with --safety-only) and 8 GiB of memory.")
     private @Nullable Integer requestedJobCount;
 
     @Option(
