@@ -24,7 +24,10 @@ only backpressure helps: a refusal that waits keeps its connection from bringing
 
 - One refusal for two admitted answers, and at least two per poll. A loop with spare time polls often, so it refuses at once
   when the bidders or the disk are the limit. A cluster's peak goodput is below its loops' capacity, which favors the higher ratio.
-- Expired requests wait in the same queue.
+- Expired requests share that rate.
+- For the first 100 ms of a backlog, an `overload` answer is sent at its cutoff at the latest. Without that, the simulator's burst
+  after a stall drained at two per poll, and its last answers missed the deadline. The rule is not applied to longer backlogs,
+  because it would remove the backpressure. That is reasoning; its effect on a saturated gateway was not timed.
 - Above 14,000 requests/s, a request is refused if its wait in the socket has left it less time than auctions currently take.
 - The in-flight limit is unchanged. Its latencies now start at the kernel's arrival time.
 

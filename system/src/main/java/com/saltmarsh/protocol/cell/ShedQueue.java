@@ -6,7 +6,8 @@ import java.util.ArrayDeque;
 /**
  * The no-bids of requests that get no auction. One costs over half as much as a bid, and frees its connection for the
  * next request. So a saturated event loop sends at most one for two other answers, which leaves it to the admitted
- * requests, and slows callers that have a bounded number of connections. See journal/admission.md.
+ * requests, and slows callers that have a bounded number of connections. During a burst, an {@code overload}
+ * answer does not wait past its cutoff. See journal/admission.md.
  */
 final class ShedQueue {
     static final int MAX_SIZE = 65_536;
@@ -16,42 +17,61 @@ final class ShedQueue {
 
     private static final int ANSWERS_PER_NO_BID = 2;
 
-    private final ArrayDeque<Runnable> noBids = new ArrayDeque<>();
+    /** A queue that has not been empty for this long is due to saturation, not to a burst after a stall. */
+    static final long MAX_BURST_NANOS = 100_000_000;
+
+    private record NoBid(long cutoffNanos, Caller caller) {}
+
+    private final ArrayDeque<NoBid> overloaded = new ArrayDeque<>();
+    private final ArrayDeque<NoBid> expired = new ArrayDeque<>();
+    private long lastEmptyNanos;
 
     int size() {
-        return noBids.size();
+        return overloaded.size() + expired.size();
     }
 
     boolean isEmpty() {
-        return noBids.isEmpty();
+        return size() == 0;
     }
 
-    void addOverloaded(Caller caller) {
-        addNoBid(() -> caller.sendNoBid(NoBidReason.OVERLOAD));
-    }
-
-    /** Takes a request whose deadline passed before it was read. */
-    void addExpired(Caller caller) {
-        addNoBid(() -> caller.sendTimeout(RequestStage.READ));
+    /** If {@code cutoffNanos} has passed, the answer is a timeout. */
+    void addRequest(Caller caller, long cutoffNanos, long nowNanos) {
+        if (isEmpty()) {
+            lastEmptyNanos = nowNanos;
+        }
+        (nowNanos - cutoffNanos >= 0 ? expired : overloaded).add(new NoBid(cutoffNanos, caller));
+        sendNoBids(size() - MAX_SIZE);
     }
 
     /** {@code answerCount} is the number of admitted requests that this poll has answered. */
-    void sendNextNoBids(int answerCount) {
+    void sendNextNoBids(int answerCount, long nowNanos) {
         sendNoBids(Math.max(MIN_NO_BIDS_PER_POLL, answerCount / ANSWERS_PER_NO_BID));
+        while (nowNanos - lastEmptyNanos < MAX_BURST_NANOS
+                && !overloaded.isEmpty()
+                && nowNanos - overloaded.element().cutoffNanos() >= 0) {
+            overloaded.remove().caller().sendNoBid(NoBidReason.OVERLOAD);
+        }
     }
 
     void sendAllNoBids() {
-        sendNoBids(noBids.size());
-    }
-
-    private void addNoBid(Runnable noBid) {
-        noBids.add(noBid);
-        sendNoBids(noBids.size() - MAX_SIZE);
+        sendNoBids(size());
     }
 
     private void sendNoBids(int maxCount) {
-        for (int count = Math.min(maxCount, noBids.size()); count > 0; count--) {
-            noBids.remove().run();
+        for (int count = Math.min(maxCount, size()); count > 0; count--) {
+            if (isOldestExpired()) {
+                expired.remove().caller().sendTimeout(RequestStage.READ);
+            } else {
+                overloaded.remove().caller().sendNoBid(NoBidReason.OVERLOAD);
+            }
         }
+    }
+
+    private boolean isOldestExpired() {
+        return overloaded.isEmpty()
+                || (!expired.isEmpty()
+                        && expired.element().cutoffNanos()
+                                        - overloaded.element().cutoffNanos()
+                                <= 0);
     }
 }

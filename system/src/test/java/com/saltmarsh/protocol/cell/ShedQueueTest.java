@@ -8,6 +8,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ShedQueueTest {
+    private static final long CUTOFF_NANOS = 9_000_000;
+
     private final ShedQueue queue = new ShedQueue();
     private final List<Integer> answeredIndexes = new ArrayList<>();
 
@@ -16,7 +18,7 @@ class ShedQueueTest {
         addCallers(5);
         assertThat(answeredIndexes).isEmpty();
 
-        queue.sendNextNoBids(0);
+        queue.sendNextNoBids(0, 0);
         assertThat(answeredIndexes).containsExactly(0, 1);
 
         queue.sendAllNoBids();
@@ -27,7 +29,7 @@ class ShedQueueTest {
     void answersOneCallerForTwoAdmittedRequests() {
         addCallers(100);
 
-        queue.sendNextNoBids(32);
+        queue.sendNextNoBids(32, 0);
 
         assertThat(answeredIndexes).hasSize(16);
     }
@@ -40,17 +42,64 @@ class ShedQueueTest {
         assertThat(queue.size()).isEqualTo(ShedQueue.MAX_SIZE);
     }
 
+    @Test
+    void answersEveryOverloadedCallerOfABurstAtItsCutoff() {
+        addCallers(100);
+        queue.addRequest(new RecordingCaller(100, answeredIndexes), CUTOFF_NANOS + 1, 1);
+
+        queue.sendNextNoBids(0, CUTOFF_NANOS);
+
+        assertThat(answeredIndexes).hasSize(100).isSorted();
+        assertThat(queue.size()).isEqualTo(1);
+    }
+
+    @Test
+    void keepsTheRateLimitPastTheCutoffUntilASaturatedQueueIsEmpty() {
+        addCallers(100);
+        long nowNanos = ShedQueue.MAX_BURST_NANOS;
+        queue.sendNextNoBids(0, nowNanos);
+        assertThat(answeredIndexes).hasSize(2);
+
+        queue.sendAllNoBids();
+        for (int index = 0; index < 100; index++) {
+            queue.addRequest(new RecordingCaller(index, answeredIndexes), nowNanos + CUTOFF_NANOS, nowNanos);
+        }
+        queue.sendNextNoBids(0, nowNanos + CUTOFF_NANOS);
+        assertThat(queue.isEmpty()).isTrue();
+    }
+
+    @Test
+    void expiredRequestsKeepTheRateLimitAndDelayNoOverloadedCaller() {
+        List<Integer> timedOutIndexes = new ArrayList<>();
+        for (int index = 0; index < 100; index++) {
+            queue.addRequest(new RecordingCaller(index, timedOutIndexes), 0, 0);
+        }
+        addCallers(3);
+
+        queue.sendNextNoBids(0, CUTOFF_NANOS);
+
+        assertThat(timedOutIndexes).containsExactly(-1, -2);
+        assertThat(answeredIndexes).containsExactly(0, 1, 2);
+    }
+
     private void addCallers(int count) {
         for (int index = 0; index < count; index++) {
-            queue.addOverloaded(new RecordingCaller(index, answeredIndexes));
+            queue.addRequest(new RecordingCaller(index, answeredIndexes), CUTOFF_NANOS, 0);
         }
     }
 
+    /** Records {@code index} for an overload, and {@code -index - 1} for a timeout. */
     private record RecordingCaller(int index, List<Integer> answeredIndexes) implements Caller {
         @Override
         public void sendNoBid(NoBidReason reason) {
             assertThat(reason).isEqualTo(NoBidReason.OVERLOAD);
             answeredIndexes.add(index);
+        }
+
+        @Override
+        public void sendTimeout(RequestStage stage) {
+            assertThat(stage).isEqualTo(RequestStage.READ);
+            answeredIndexes.add(-index - 1);
         }
 
         @Override
