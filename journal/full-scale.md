@@ -1,6 +1,6 @@
 # Full scale on real machines
 
-103 shared virtual machines, in the layout of [the performance page](../docs/performance.md), which has the tables
+103 shared virtual machines, in the layout of [the earlier figures](earlier-figures.md), which has the tables
 of the second fleet. [restarts.md](restarts.md) has the later runs on a tenth of it.
 
 ## The first fleet

@@ -44,7 +44,7 @@ final class SaltmarshSystem implements SystemUnderTest {
                 "--data-dir=" + processes.directory,
                 "--base-port=" + basePort,
                 "--gateways=" + gatewayCount,
-                "--bidders=" + (spec.bidderCount > 0 ? spec.bidderCount : gatewayCount)));
+                "--bidders=" + (spec.bidderCount > 0 ? spec.bidderCount : 3 * gatewayCount)));
         command.addAll(spec.clusterOptions);
         // Release 0.1.0 lacks the option.
         boolean hasPinOption = processes

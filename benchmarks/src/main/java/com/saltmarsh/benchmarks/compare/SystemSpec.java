@@ -29,7 +29,7 @@ final class SystemSpec {
     /** The number of gateways or other event loops that serve HTTP, or 0 for the default. */
     int loopCount;
 
-    /** The number of Saltmarsh's bidders, or 0 for one for each gateway. */
+    /** The number of Saltmarsh's bidders, or 0 for three for each gateway, which the default witnesses need. */
     int bidderCount;
 
     SystemSpec(String text) {
