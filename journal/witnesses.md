@@ -30,6 +30,10 @@ random seeds catch 8 within 1,200 seeds, and those scenarios the other 7.
 One of 100,000 seeds found an uncharged bid. A witness dialed its dead bidder again and reached the next incarnation, which
 emptied the copy with a release of its own, unrelated stream. Every message to a witness is now bounded by the stream that it named.
 
+One of 204,000 seeds found a copy that was never released. The bidder's end of the connection had closed without a reset, and
+the stream got no further offer, so the gateway saw no lag. A witness that holds offers now dials again after 2 s without a
+message, and keeps its copy. Pings would also detect this, but would add packets to every idle witness connection.
+
 ### Rejected: changing the witnesses of a running stream
 
 The first version kept the stream id. New witnesses copied the retained offers, and the gateway required acknowledgements

@@ -23,6 +23,7 @@ import com.saltmarsh.protocol.model.WitnessPolicy;
 import com.saltmarsh.simulator.check.LeaseChecker;
 import com.saltmarsh.simulator.check.MoneyChecker;
 import com.saltmarsh.simulator.check.ReceiptChecker;
+import com.saltmarsh.simulator.cluster.BidderProcess;
 import com.saltmarsh.simulator.cluster.ClusterConfig;
 import com.saltmarsh.simulator.cluster.ClusterObserver;
 import com.saltmarsh.simulator.cluster.GatewayProcess;
@@ -264,6 +265,38 @@ class WitnessScenarioTest {
     }
 
     @Test
+    void witnessReleasesItsCopyAfterItsConnectionBecomesHalfOpen() {
+        startCluster(new WitnessPolicy(1, 1), 2);
+        SimulatedNode witness = listWitnesses().getFirst();
+        sendBid();
+        scheduler.runFor(Duration.ofMillis(1));
+        Runnable heal = separateNodes(List.of(gateway), cluster.listNodes(Role.WALLET));
+        scheduler.runFor(Duration.ofMillis(150));
+        assertThat(countWitnessedOffers(witness)).isOne();
+        abandonConnections(bidder, witness);
+        heal.run();
+
+        scheduler.runUntil("the witness has released its copy", TIMEOUT, () -> countWitnessedOffers(witness) == 0);
+        assertThat(getSpend().spentMicros()).isEqualTo(PRICE);
+    }
+
+    @Test
+    void witnessKeepsAnUnreleasedOfferWhenItRedialsASilentBidder() {
+        startCluster(new WitnessPolicy(1, 1), 2);
+        SimulatedNode witness = listWitnesses().getFirst();
+        sendBidWithoutBackup();
+        var received = new MessageCounter(Role.BIDDER);
+        cluster.addObserver(received);
+        scheduler.runFor(Duration.ofSeconds(3));
+        assertThat(received.getCounts().get("CopyRequest")).isEqualTo(1);
+        assertThat(countWitnessedOffers(witness)).isOne();
+        destroyGatewayAndBidder();
+
+        awaitClose();
+        assertThat(getSpend().spentMicros()).isEqualTo(PRICE);
+    }
+
+    @Test
     void cellBidsWithoutWitnessesWhileItsBiddersCannotReachEachOther() {
         startCluster(WitnessPolicy.DEFAULT, 5);
         List<SimulatedNode> bidders = cluster.listNodes(Role.BIDDER);
@@ -407,6 +440,17 @@ class WitnessScenarioTest {
 
     private Runnable separateNodes(List<SimulatedNode> side, List<SimulatedNode> otherSide) {
         return cluster.getNetwork().separateNodes(side, otherSide);
+    }
+
+    /** Closes the ends at {@code localNode} without notifying {@code remoteNode}. */
+    private static void abandonConnections(SimulatedNode localNode, SimulatedNode remoteNode) {
+        localNode.getProcess().listConnections().stream()
+                .filter(connection -> connection.getRemoteNode().equals(remoteNode))
+                .forEach(connection -> connection.abandon(false));
+    }
+
+    private static int countWitnessedOffers(SimulatedNode witness) {
+        return ((BidderProcess) witness.getProcess()).getProtocol().getWitnessedOfferCount();
     }
 
     /** With one gateway, a replica holds the backup. Its first write hangs, and so do all that follow. */

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 final class Witness {
     private static final Duration REDIAL_INTERVAL = Duration.ofMillis(200);
 
+    /** A witness sends only its request, so it detects a half-open connection only by the absence of a release. */
+    private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(2);
+
     private static final class ActiveCopy {
         final StartCopy start;
         final Connection gateway;
@@ -32,6 +35,7 @@ final class Witness {
         Connection bidder;
 
         long dialNanos;
+        long lastContactNanos;
 
         @Nullable
         CopyAck lastAck;
@@ -71,6 +75,7 @@ final class Witness {
     void onOfferCopy(Connection connection, OfferCopy message, long timeMillis) {
         ActiveCopy copy = byConnection.get(connection);
         if (copy != null) {
+            copy.lastContactNanos = ticker.getRunningNanos();
             copy.offers.applyCopy(message, timeMillis);
             var ack =
                     new CopyAck(copy.start.streamId(), copy.offers.getNextSequence(), copy.offers.getDecidedSequence());
@@ -90,6 +95,9 @@ final class Witness {
 
     void redialBidders() {
         for (ActiveCopy copy : activeCopies.values()) {
+            if (copy.offers.size() > 0 && ticker.hasElapsed(copy.lastContactNanos, SILENCE_TIMEOUT)) {
+                disconnectCopy(copy);
+            }
             if (copy.bidder == null && ticker.hasElapsed(copy.dialNanos, REDIAL_INTERVAL)) {
                 dialBidder(copy);
             }
@@ -132,6 +140,7 @@ final class Witness {
         Connection connection = dialer.apply(copy.start.bidderAddress());
         copy.bidder = connection;
         copy.dialNanos = ticker.getRunningNanos();
+        copy.lastContactNanos = copy.dialNanos;
         byConnection.put(connection, copy);
         connection.send(new CopyRequest(
                 copy.start.streamId(),
