@@ -32,6 +32,12 @@ Waiting for the connection to close (2.5 s) was simpler, but a bidder that had l
 4.5 s, and an existing scenario requires 2 s. A limit of 1.5 s overdue passed that scenario, but left no time for the reply
 to the gateway: one simulator seed had a bid after 2,001 ms.
 
+Three of 204,000 seeds still had a bid after 2,073 to 2,267 ms. The gateway had stopped routing to the bidder in time, but
+let its offers in flight finish. With a deadline of 1 s, one waited 750 ms for a grant that the bidder could not request.
+A shorter timeout would only cover some deadlines, so the gateway now voids such an offer instead of sending it, and repeats
+the auction if there is time. The last bid thus precedes the wallet's notice, whatever the deadline: one ping interval
+(0.5 s up to 512 connections), plus 1.25 s, plus the wait for the next reply that lists isolated streams.
+
 ## A slow leader
 
 On shared machines one replica is often several milliseconds further from the gateways than another, and a grant has only

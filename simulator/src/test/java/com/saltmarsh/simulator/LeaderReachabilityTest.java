@@ -35,6 +35,7 @@ class LeaderReachabilityTest implements Caller {
     private final Scheduler scheduler = new Scheduler(1);
     private final List<String> answers = new ArrayList<>();
     private Duration commitDelay = Duration.ofMillis(1);
+    private Duration deadline = Duration.ofMillis(100);
     private SimulatedCluster cluster;
     private List<SimulatedNode> gateways;
     private List<SimulatedNode> cellNodes;
@@ -171,6 +172,29 @@ class LeaderReachabilityTest implements Caller {
         assertThat(countTransfers()).isEqualTo(6);
     }
 
+    /** The offer waits 750 ms for a grant whose request is dropped. The isolation is reported within 1,500 to 1,800 ms. */
+    @ParameterizedTest
+    @CsvSource({"500, bid", "1400, unavailable"})
+    void offerInFlightIsVoidedOnceItsBidderIsReportedAsIsolated(long requestDelayMillis, String expectedAnswer) {
+        deadline = Duration.ofSeconds(1);
+        startCluster(Durability.LOCAL, 1);
+        // The best campaign is too small for a slice, so its bids need a grant.
+        cluster.putCampaigns(List.of(SyntheticMatcher.createCampaign(1, 2 * PRICE, 2 * PRICE, 2 * PRICE)));
+        scheduler.runFor(Duration.ofMillis(500));
+        dropPackets(cluster.listNodes(Role.BIDDER), cluster.listNodes(Role.WALLET));
+        dropPackets(cluster.listNodes(Role.WALLET), cluster.listNodes(Role.BIDDER));
+        scheduler.runFor(Duration.ofMillis(requestDelayMillis));
+
+        cluster.sendRequest(gateways.getFirst(), SyntheticMatcher.createRequest(0b11, 0, 1, 0), this);
+        scheduler.runFor(deadline.dividedBy(2));
+        assertThat(answers).isEmpty();
+        scheduler.runFor(deadline.dividedBy(2));
+
+        assertThat(answers).containsExactly(expectedAnswer);
+        scheduler.runFor(Duration.ofSeconds(1));
+        assertThat(cluster.getLedger().getLeaseTable().getOpenStreamCount()).isZero();
+    }
+
     @Test
     void keepsALeaderWhoseCommitsAreSlow() {
         startCluster(Durability.LOCAL, 3);
@@ -227,7 +251,7 @@ class LeaderReachabilityTest implements Caller {
                         3,
                         durability,
                         GrantMode.MEMORY,
-                        Duration.ofMillis(100),
+                        deadline,
                         Timeouts.DEFAULT,
                         latencies,
                         _ -> new SyntheticMatcher(),

@@ -56,6 +56,9 @@ final class BidderStream {
     final StreamChain chain;
     State state = State.ASSIGNED;
 
+    /** The wallet has reported that the bidder lost it. No offer becomes a bid after that, even one in flight. */
+    boolean isIsolated;
+
     /** Null until the bidder has connected. */
     @Nullable
     NodeInfo bidder;
