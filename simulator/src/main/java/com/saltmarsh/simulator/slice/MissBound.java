@@ -18,7 +18,8 @@ record MissBound(int cellCount, double lateShare) {
         double missCount = 0;
         for (long prices = lastPrices; prices <= Math.min(budgetPrices, cellCount); prices++) {
             // Either the cells hold every price, or the wallet keeps one for grants.
-            double probability = Math.min(cellCount - prices, lateShare * (cellCount - prices + 1)) / cellCount;
+            double probability =
+                    Math.min((double) (cellCount - prices), lateShare * (cellCount - prices + 1)) / cellCount;
             missCount += probability / (1 - probability);
         }
         return missCount / (missCount + Math.max(1, budgetPrices - lastPrices + 1));
