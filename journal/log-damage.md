@@ -19,6 +19,13 @@ the two leaves an open file without a marker, which counts as truncated. The ren
 A damaged file's valid blocks are copied out. Discarding whole files would lose a segment whose two copies are damaged
 at different offsets.
 
+## A gap that reports cover
+
+A valid block after a damaged one that no backup had left a permanent gap, and exports failed although the bidders'
+reports held those receipts. A gap is now ignored if reports or a quorum fence closed the lease, it starts after the
+ledger's backup position, and every store answers. That position lags by one report, so if both copies of a record in that
+interval are destroyed, only reconciliation shows the loss, as a mismatch. The same holds for a missing end of a log.
+
 ## Restoring without a gateway
 
 A copy cannot show that the original was no longer, so a closed log now ends with a closing record. Appending one at a

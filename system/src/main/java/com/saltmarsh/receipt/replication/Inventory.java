@@ -41,7 +41,7 @@ public record Inventory(Map<NodeInfo, StoreMessage.Extents> extentsByStore) {
 
     /**
      * Splits all unpruned records into parts, ordered by lease and position. A part without holders is a gap in a log,
-     * or a missing end that {@code ledger} relies on. The ledger must have been read before this inventory.
+     * or a missing end, that {@code ledger} relies on. The ledger must have been read before this inventory.
      */
     public List<Part> listParts(Ledger ledger) {
         Map<Long, List<StoredExtent>> storedByLease = new HashMap<>();
@@ -52,7 +52,7 @@ public record Inventory(Map<NodeInfo, StoreMessage.Extents> extentsByStore) {
                         .add(new StoredExtent(extent, List.of(store), false));
             }
         });
-        Map<Long, Long> lastPositions = findLastPositions();
+        Map<Long, Long> lastPositions = new TreeMap<>();
         List<NodeInfo> archiveStores = listArchiveStores();
         for (Extent extent : ledger.getArchivedExtents()) {
             storedByLease
@@ -83,13 +83,39 @@ public record Inventory(Map<NodeInfo, StoreMessage.Extents> extentsByStore) {
                 .flatMap(extents -> extents.damagedLogs().stream())
                 .filter(log -> neededLeaseIds.contains(log.leaseId()))
                 .forEach(log -> lastPositions.merge(log.leaseId(), log.lastPosition(), Math::max));
+        Map<Long, Long> requiredPositions = new HashMap<>(lastPositions);
+        requiredPositions.keySet().retainAll(findRecoveredLeaseIds(ledger));
+        findLastPositions().forEach((leaseId, position) -> lastPositions.merge(leaseId, position, Math::max));
         Map<Long, Long> prunedPositions = ledger.getPrunedReceipts().mapPositionsByLease();
         List<Part> parts = new ArrayList<>();
         lastPositions.forEach((leaseId, lastPosition) -> {
             var log = new Extent(leaseId, prunedPositions.getOrDefault(leaseId, 0L) + 1, lastPosition);
             splitLog(log, storedByLease.getOrDefault(leaseId, List.of()), parts);
         });
+        // The ledger's backupPosition lags, so an unreachable store can hold later records that bidders have released.
+        if (extentsByStore.keySet().containsAll(ledger.getNodes())) {
+            parts.removeIf(part -> part.holders().isEmpty()
+                    && part.extent().firstPosition()
+                            > requiredPositions.getOrDefault(part.extent().leaseId(), Long.MAX_VALUE));
+        }
         return parts;
+    }
+
+    /** Returns the closed leases for which the ledger received every receipt that the backup had not acknowledged. */
+    private static Set<Long> findRecoveredLeaseIds(Ledger ledger) {
+        Set<Long> recoveredIds = new HashSet<>();
+        Set<Long> excludedIds = new HashSet<>();
+        for (ClosedStream stream : ledger.getLeaseTable().getClosedStreams()) {
+            switch (stream.closer()) {
+                case BIDDER, WITNESSES, QUORUM_FENCE -> recoveredIds.add(stream.leaseId());
+                case LOG, OPERATOR -> excludedIds.add(stream.leaseId());
+                case GATEWAY, UNUSED -> {}
+            }
+        }
+        ledger.getLeaseTable().getLeases().forEach(lease -> excludedIds.add(lease.getId()));
+        ledger.getPendingRestore().leases().forEach(lease -> excludedIds.add(lease.id()));
+        recoveredIds.removeAll(excludedIds);
+        return recoveredIds;
     }
 
     private static void splitLog(Extent log, List<StoredExtent> storedExtents, List<Part> parts) {
