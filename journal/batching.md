@@ -91,3 +91,18 @@ With restricted traffic, parsing is 22% of a busy bidder's loop, matching 45% an
 | None in any list's first chunk | 3.43 | 2.02 |
 
 The evaluator then takes most of the same misses. The gain is under 1% of the system's time, so none was kept.
+
+## Results against the targets
+
+Commit `76f79bc` with two witnesses, on a 32-core virtual machine with no other work. One run each, and every exercised check of
+`verify` passed.
+
+| run | goodput | p50, ms | CPU µs: gateways, bidders, wallets |
+|---|---|---|---|
+| 12 bidders at 7,500 requests/s, release 0.1.0 | 7,500 | 2.1 | 102, 86, 66 |
+| The same, this version | 7,500 | 3.2 | 74, 69, 76 |
+| 250,000 deal requests/s for 45 s, 8 gateways and 24 bidders | 157,916 | 6.4 | 37, 25, 5 |
+| The same with one winner, for 15 s | 197,032 | 4.5 | 36, 18, 4 |
+
+The cell takes 76% of the time of 0.1.0, and the target is 50%. Both runs at 250,000 requests/s miss 99.9% by far. Their generator
+had 11 CPUs, and was itself 370 to 500 ms late at the 99th percentile. No other layout was tried.
