@@ -25,10 +25,18 @@ answers within 10 ms, and p50.
 | First fleet | Every witness gets every batch | 91%, 6.1 ms | 76%, 7.9 | 38%, 10.9 | 26%, 11.6 | 57%, 9.3 |
 | Second fleet, round 1 | Only `A` witnesses get a batch | 76% (47 of 50 generators) | 26%, 11.5 | 31%, 11.0 | | 39%, 11.0 |
 | Second fleet, round 2 | The same | 73%, 8.0 | 37%, 10.7 | 31%, 11.1 | | 22%, 13.1 |
-QUARTER
+| A quarter of the fleet, round 1 | Also the oldest bidders as witnesses | 89%, 5.9 | 85%, 7.2 | 69%, 8.5 | 58%, 9.4 | 79%, 7.7 |
+| A quarter, round 2 | The same | 94%, 5.9 | 71%, 8.4 | 66%, 8.9 | 58%, 9.3 | 50%, 10.0 |
+| A quarter, round 3 | The same | 44% (12 of 13 generators) | 40%, 10.1 | 40%, 10.0 | 4%, 13.9 | 19%, 13.4 |
 
 The second fleet's hosts were contended: a quarter of the gateways had over 10% steal time, and their mean sync took 1.4 to
 2.1 ms, against 0.7 to 0.9 on the quietest. Its runs rank nothing, so the third round was dropped for the smaller fleet.
+That one had 8 gateways, 100 bidders, 3 replicas and 62,500 requests/s. Its gateways' steal time was 3 to 4% until the last run of
+round 2, and 8 to 14% from then on. In the first two rounds `W = 2` cost 17 and 5 points, against a target of 3, and `W = 3` cost
+27 and 13. The default stays at the minimum, `W = 2`.
+
+One of those runs violated P4 with `--clock-skew-ms 30`. The leader's clock was then measured to be 54 ms ahead of one
+generator's, and the run passes with 70.
 
 ## Where the time goes
 

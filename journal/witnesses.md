@@ -128,3 +128,5 @@ a series until 10 s after the last, unless that would stop most cells. The price
 |---|---|---|---|---|
 | Pauses | 277 | 263 | 31 | 6.3%, 0% |
 | Lost inbound packets | 6,460 | 13,016 | 1,277 | 46%, 0.2% |
+
+The cost on real machines is in [fleet.md](fleet.md#comparisons).
