@@ -143,7 +143,7 @@ final class FaultInjector {
         runCommand("cp", "-a", copy.resolve("raft"), node.dataDirectory());
     }
 
-    /** Drains and restarts a node. This records no event, so the verifier judges the cluster as healthy. */
+    /** Drains and restarts a node. This records no event, so the verifier treats the cluster as healthy. */
     void restartGracefully(Node node) throws Exception {
         sendSignal("TERM", List.of(node));
         waitUntil(node.name() + " exits", () -> !cluster.getProcess(node).isAlive());

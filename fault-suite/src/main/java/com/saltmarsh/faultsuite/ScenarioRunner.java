@@ -96,13 +96,13 @@ final class ScenarioRunner implements Callable<Integer> {
         try (Writer writer = Files.newBufferedWriter(directory.resolve("timeline.csv"))) {
             report.timeline().writeCsv(writer);
         }
-        var judge = new ScenarioJudge(scenario, History.readRecords(List.of(recordFile)), events, report);
-        judge.checkSafety(reconciliation);
+        var checker = new ScenarioChecker(scenario, History.readRecords(List.of(recordFile)), events, report);
+        checker.checkSafety(reconciliation);
         if (!isSafetyOnly) {
-            judge.checkRecovery(receiptsFile);
+            checker.checkRecovery(receiptsFile);
         }
-        System.out.println(judge.formatSummary());
-        return judge.hasPassed() ? 0 : VIOLATION_STATUS;
+        System.out.println(checker.formatSummary());
+        return checker.hasPassed() ? 0 : VIOLATION_STATUS;
     }
 
     private List<FaultEvent> runLoad(Scenario scenario, TestCluster cluster, Path recordFile) throws Exception {

@@ -2,7 +2,6 @@ package com.saltmarsh.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.saltmarsh.load.record.Bid;
 import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.cell.Caller;
 import com.saltmarsh.protocol.ledger.CellLease;

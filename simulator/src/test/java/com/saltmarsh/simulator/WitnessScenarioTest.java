@@ -2,7 +2,6 @@ package com.saltmarsh.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.saltmarsh.load.record.Bid;
 import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.cell.Caller;
 import com.saltmarsh.protocol.ledger.CellLease;
@@ -20,9 +19,9 @@ import com.saltmarsh.protocol.model.NodeInfo.Role;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;
 import com.saltmarsh.protocol.model.WitnessPolicy;
+import com.saltmarsh.simulator.check.DurabilityChecker;
 import com.saltmarsh.simulator.check.LeaseChecker;
 import com.saltmarsh.simulator.check.MoneyChecker;
-import com.saltmarsh.simulator.check.ReceiptChecker;
 import com.saltmarsh.simulator.cluster.BidderProcess;
 import com.saltmarsh.simulator.cluster.ClusterConfig;
 import com.saltmarsh.simulator.cluster.ClusterObserver;
@@ -57,7 +56,7 @@ class WitnessScenarioTest {
     private final List<String> answers = new ArrayList<>();
     private Timeouts timeouts = Timeouts.DEFAULT;
     private SimulatedCluster cluster;
-    private ReceiptChecker receiptChecker;
+    private DurabilityChecker receiptChecker;
     private SimulatedNode gateway;
     private SimulatedNode bidder;
     private CellLease lease;
@@ -411,7 +410,7 @@ class WitnessScenarioTest {
                         _ -> new SyntheticMatcher(),
                         true,
                         policy));
-        receiptChecker = new ReceiptChecker(cluster);
+        receiptChecker = new DurabilityChecker(cluster);
         List.of(new MoneyChecker(cluster), new LeaseChecker(Timeouts.DEFAULT), receiptChecker)
                 .forEach(cluster::addObserver);
         cluster.putCampaigns(List.of(SyntheticMatcher.createCampaign(0, 1_000_000 * PRICE, PRICE, PRICE)));

@@ -2,8 +2,8 @@ package com.saltmarsh.admin;
 
 import com.saltmarsh.protocol.model.TokenTable;
 import com.saltmarsh.transport.Address;
-import com.saltmarsh.transport.Connection;
 import com.saltmarsh.transport.ConnectionListener;
+import com.saltmarsh.transport.FramedConnection;
 import com.saltmarsh.transport.Service;
 import com.saltmarsh.transport.Transport;
 import com.saltmarsh.wire.Codec;
@@ -37,14 +37,14 @@ public final class TokenService implements ConnectionListener {
     /** Asks the node at {@code peerAddress}. A failure completes the result with an error reply. */
     static CompletableFuture<Reply> requestTokens(Transport transport, String peerAddress) {
         var reply = new CompletableFuture<Reply>();
-        Connection connection = transport.connect(Address.parse(peerAddress), SERVICE, new ConnectionListener() {
+        FramedConnection connection = transport.connect(Address.parse(peerAddress), SERVICE, new ConnectionListener() {
             @Override
-            public void onFrame(Connection source, byte[] bytes, int offset, int length) {
+            public void onFrame(FramedConnection source, byte[] bytes, int offset, int length) {
                 reply.complete(new Reply(CODEC.read(new WireReader(bytes, offset, length)), ""));
             }
 
             @Override
-            public void onClose(Connection source) {
+            public void onClose(FramedConnection source) {
                 reply.complete(Reply.createFailure("no connection to " + peerAddress));
             }
         });
@@ -56,12 +56,12 @@ public final class TokenService implements ConnectionListener {
     }
 
     @Override
-    public void onOpen(Connection connection) {
+    public void onOpen(FramedConnection connection) {
         connection.send(CODEC.encode(tokens.getTable()));
     }
 
     @Override
-    public void onFrame(Connection connection, byte[] bytes, int offset, int length) {
+    public void onFrame(FramedConnection connection, byte[] bytes, int offset, int length) {
         throw new WireFormatException("service=tokens takes no request");
     }
 }

@@ -3,7 +3,7 @@ package com.saltmarsh.node;
 import com.saltmarsh.protocol.message.Message;
 import com.saltmarsh.protocol.model.TokenTable;
 import com.saltmarsh.transport.Address;
-import com.saltmarsh.transport.Connection;
+import com.saltmarsh.transport.FramedConnection;
 import com.saltmarsh.transport.Transport;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -26,7 +26,7 @@ public final class WalletDialer implements AutoCloseable {
     private final ProtocolDriver driver;
     private final Consumer<TokenTable> tokenListener;
     private final List<Address> configuredAddresses;
-    private final Map<Address, Connection> sockets = new HashMap<>();
+    private final Map<Address, FramedConnection> sockets = new HashMap<>();
     private final Set<Address> connectedAddresses = new HashSet<>();
     private final Set<Address> failedAddresses = new HashSet<>();
     private final Map<Address, List<Address>> announcementsBySender = new HashMap<>();
@@ -58,7 +58,7 @@ public final class WalletDialer implements AutoCloseable {
         driver.getLoop()
                 .submit(() -> {
                     isClosed = true;
-                    sockets.values().forEach(Connection::close);
+                    sockets.values().forEach(FramedConnection::close);
                 })
                 .syncUninterruptibly();
     }

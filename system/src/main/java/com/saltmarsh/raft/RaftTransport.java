@@ -3,9 +3,9 @@ package com.saltmarsh.raft;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.saltmarsh.security.ClusterTls;
 import com.saltmarsh.transport.Address;
-import com.saltmarsh.transport.Connection;
 import com.saltmarsh.transport.ConnectionListener;
 import com.saltmarsh.transport.EventLoops;
+import com.saltmarsh.transport.FramedConnection;
 import com.saltmarsh.transport.Service;
 import com.saltmarsh.transport.Transport;
 import com.saltmarsh.wire.WireReader;
@@ -114,7 +114,7 @@ public final class RaftTransport implements AutoCloseable {
         }
     }
 
-    private static void serveRequest(Connection connection, WireReader request, RequestHandler handler) {
+    private static void serveRequest(FramedConnection connection, WireReader request, RequestHandler handler) {
         long requestId = request.readLong();
         RequestType type = request.readEnum(REQUEST_TYPES);
         long clusterId = request.readFixedLong();
@@ -137,7 +137,7 @@ public final class RaftTransport implements AutoCloseable {
 
     private final class PeerConnection implements ConnectionListener {
         private final String address;
-        private final Connection connection;
+        private final FramedConnection connection;
         private final Map<Long, PendingRequest> pendingRequests = new LinkedHashMap<>();
         private long nextRequestId;
         private boolean isOpen;
@@ -171,13 +171,13 @@ public final class RaftTransport implements AutoCloseable {
 
         /** Requests wait until here, so that those of a connection that never opens are known to have had no effect. */
         @Override
-        public void onOpen(Connection opened) {
+        public void onOpen(FramedConnection opened) {
             isOpen = true;
             pendingRequests.values().forEach(request -> opened.send(request.frame()));
         }
 
         @Override
-        public void onFrame(Connection source, byte[] bytes, int offset, int length) {
+        public void onFrame(FramedConnection source, byte[] bytes, int offset, int length) {
             isSilent = false;
             var response = new WireReader(bytes, offset, length);
             long requestId = response.readLong();
@@ -198,7 +198,7 @@ public final class RaftTransport implements AutoCloseable {
         }
 
         @Override
-        public void onClose(Connection closed) {
+        public void onClose(FramedConnection closed) {
             discardConnections();
             var failure = isOpen
                     ? new RaftRequestException(RaftError.ECANCELED, "lost the connection to replica=" + address)

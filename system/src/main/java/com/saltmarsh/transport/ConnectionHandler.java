@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 final class ConnectionHandler extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(ConnectionHandler.class);
 
-    private final Connection connection;
+    private final FramedConnection connection;
     private final Function<WireReader, ConnectionListener> handshake;
     private final FrameDecoder decoder = new FrameDecoder(this::deliverFrame);
     private @Nullable ConnectionListener listener;
@@ -30,7 +30,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
      * @param handshake checks the first frame and returns the listener, or throws {@link WireFormatException}
      */
     ConnectionHandler(
-            Connection connection,
+            FramedConnection connection,
             @Nullable ConnectionListener listener,
             Function<WireReader, ConnectionListener> handshake) {
         this.connection = connection;

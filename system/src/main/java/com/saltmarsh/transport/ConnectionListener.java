@@ -6,14 +6,14 @@ package com.saltmarsh.transport;
  */
 public interface ConnectionListener {
     /** Both ends are authenticated and have the same protocol version. */
-    default void onOpen(Connection connection) {}
+    default void onOpen(FramedConnection connection) {}
 
     /** Delivers one frame. {@code bytes} is reused once this returns. */
-    void onFrame(Connection connection, byte[] bytes, int offset, int length);
+    void onFrame(FramedConnection connection, byte[] bytes, int offset, int length);
 
     /** All frames of the current read have been delivered. */
-    default void onReadComplete(Connection connection) {}
+    default void onReadComplete(FramedConnection connection) {}
 
     /** Called exactly once, also for a connection that never opened, and never from inside a call to it. */
-    default void onClose(Connection connection) {}
+    default void onClose(FramedConnection connection) {}
 }

@@ -52,9 +52,9 @@ final class FrameDecoder {
             }
             frameLength = (frameLength << Byte.SIZE) | input.readUnsignedByte();
         }
-        if (frameLength < 0 || frameLength > Connection.MAX_FRAME_BYTES) {
+        if (frameLength < 0 || frameLength > FramedConnection.MAX_FRAME_BYTES) {
             throw new WireFormatException("frameLength=%d exceeds MAX_FRAME_BYTES=%d"
-                    .formatted(Integer.toUnsignedLong(frameLength), Connection.MAX_FRAME_BYTES));
+                    .formatted(Integer.toUnsignedLong(frameLength), FramedConnection.MAX_FRAME_BYTES));
         }
         return true;
     }

@@ -7,6 +7,6 @@ package com.saltmarsh.transport;
  */
 public record Service(String name, int version, int maxPendingBytes) {
     public Service(String name, int version) {
-        this(name, version, Connection.MAX_FRAME_BYTES * 3 / 2);
+        this(name, version, FramedConnection.MAX_FRAME_BYTES * 3 / 2);
     }
 }

@@ -58,7 +58,8 @@ public final class Transport {
     public ServerSocket listen(Address address, Map<Service, Supplier<ConnectionListener>> services)
             throws IOException {
         return ServerSocket.bind(group, address, channel -> {
-            var connection = new Connection(channel, channel.eventLoop(), String.valueOf(channel.remoteAddress()));
+            var connection =
+                    new FramedConnection(channel, channel.eventLoop(), String.valueOf(channel.remoteAddress()));
             channel.pipeline()
                     .addLast(
                             createTlsHandler(tls.serverContext(), channel),
@@ -68,11 +69,11 @@ public final class Transport {
     }
 
     /** Starts to connect. Frames may be sent at once, and a failure is reported as {@code onClose}. */
-    public Connection connect(Address address, Service service, ConnectionListener listener) {
+    public FramedConnection connect(Address address, Service service, ConnectionListener listener) {
         EventLoop loop = group.next();
         SocketChannel channel = EventLoops.createClientChannel();
         channel.config().setKeepAlive(true).setConnectTimeoutMillis(CONNECT_TIMEOUT_MILLIS);
-        var connection = new Connection(channel, loop, address.toString());
+        var connection = new FramedConnection(channel, loop, address.toString());
         connection.setService(service);
         var handler = new ConnectionHandler(connection, listener, reply -> {
             String refusal = reply.readString();
@@ -94,7 +95,7 @@ public final class Transport {
     }
 
     private ConnectionListener acceptService(
-            Connection connection, WireReader hello, Map<Service, Supplier<ConnectionListener>> services) {
+            FramedConnection connection, WireReader hello, Map<Service, Supplier<ConnectionListener>> services) {
         String name = hello.readString();
         int version = hello.readInt();
         var reply = new WireWriter();

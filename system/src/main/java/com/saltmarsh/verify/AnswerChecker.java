@@ -6,7 +6,7 @@ import com.saltmarsh.load.record.Exchange;
 import com.saltmarsh.load.record.RequestOutcome;
 import com.saltmarsh.load.workload.Workload;
 import com.saltmarsh.verify.CandidateIndex.Candidate;
-import com.saltmarsh.verify.MissJudge.Entitlements;
+import com.saltmarsh.verify.MissDetector.Entitlements;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -17,19 +17,19 @@ final class AnswerChecker {
     private final Workload workload;
     private final List<CampaignHistory> campaigns;
     private final CandidateIndex allCampaigns;
-    private final MissJudge missJudge;
+    private final MissDetector missDetector;
 
     AnswerChecker(Workload workload, List<CampaignHistory> campaigns, long clockSkewMicros) {
         this.workload = workload;
         this.campaigns = campaigns;
         allCampaigns = new CandidateIndex(campaigns);
-        missJudge = new MissJudge(campaigns, clockSkewMicros);
+        missDetector = new MissDetector(campaigns, clockSkewMicros);
     }
 
     /** Must be called for one second after another. */
-    List<Judgement> judgeSecond(List<Exchange> exchanges, int second) {
-        missJudge.advanceTime(second * 1_000_000L);
-        return exchanges.parallelStream().map(this::judgeExchange).toList();
+    List<CheckedAnswer> checkSecond(List<Exchange> exchanges, int second) {
+        missDetector.advanceTime(second * 1_000_000L);
+        return exchanges.parallelStream().map(this::checkExchange).toList();
     }
 
     Set<Candidate> findCandidates(Exchange exchange) {
@@ -38,17 +38,17 @@ final class AnswerChecker {
         return candidates;
     }
 
-    private Judgement judgeExchange(Exchange exchange) {
+    private CheckedAnswer checkExchange(Exchange exchange) {
         Bid bid = exchange.answer().bid();
         int winnerIndex = workload.findCampaignIndex(exchange.answer().getWinnerId());
         String error = bid == null ? findNoBidError(exchange) : findBidError(exchange, bid, winnerIndex);
         if (error != null || (bid == null && exchange.answer().outcome() != RequestOutcome.BUDGET)) {
-            return new Judgement(exchange, error, Entitlements.NONE, null);
+            return new CheckedAnswer(exchange, error, Entitlements.NONE, null);
         }
-        Entitlements entitlements = missJudge.findEntitlements(exchange, winnerIndex);
+        Entitlements entitlements = missDetector.findEntitlements(exchange, winnerIndex);
         boolean isOutranked = entitlements.isMissed(MissDefinition.STRICT_AT_ANY_REMAINDER);
-        return new Judgement(
-                exchange, null, entitlements, isOutranked ? missJudge.findRefusedCampaign(exchange) : null);
+        return new CheckedAnswer(
+                exchange, null, entitlements, isOutranked ? missDetector.findRefusedCampaign(exchange) : null);
     }
 
     private @Nullable String findNoBidError(Exchange exchange) {

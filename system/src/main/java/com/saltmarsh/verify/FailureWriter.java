@@ -18,27 +18,27 @@ final class FailureWriter {
                 "sent_micros,received_micros,gateway_index,outcome,missed_campaign_index,budget_micros,remaining_micros\n");
     }
 
-    void writeIfIncorrect(Judgement judgement) {
-        if (judgement.isCorrect()) {
+    void writeIfIncorrect(CheckedAnswer checked) {
+        if (checked.isCorrect()) {
             return;
         }
-        Exchange exchange = judgement.exchange();
+        Exchange exchange = checked.exchange();
         try {
             writer.write(exchange.sentMicros() + "," + exchange.receivedMicros() + ","
-                    + exchange.answer().gatewayIndex() + "," + exchange.answer().outcome() + "," + formatMiss(judgement)
+                    + exchange.answer().gatewayIndex() + "," + exchange.answer().outcome() + "," + formatMiss(checked)
                     + "\n");
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
     }
 
-    private String formatMiss(Judgement judgement) {
-        Entitlement entitlement = judgement.entitlements().get(MissDefinition.LINEARIZED);
+    private String formatMiss(CheckedAnswer checked) {
+        Entitlement entitlement = checked.entitlements().get(MissDefinition.LINEARIZED);
         if (entitlement == null || !entitlement.isMissed()) {
             return ",,";
         }
         CampaignHistory missed = campaigns.get(entitlement.campaignIndex());
-        Exchange exchange = judgement.exchange();
+        Exchange exchange = checked.exchange();
         long budgetMicros = missed.getCertainBudgetMicros(exchange.sentMicros(), exchange.receivedMicros());
         return missed.index + "," + budgetMicros + ","
                 + (budgetMicros - missed.getChargedMicros(exchange.receivedMicros()));

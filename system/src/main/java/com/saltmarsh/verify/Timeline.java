@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVPrinter;
 
-/** Judged answers over time, by when their requests were due. */
+/** Checked answers over time, by when their requests were due. */
 public final class Timeline {
     private static final long SECOND_MICROS = 1_000_000;
     private static final long BIN_MICROS = 100_000;
@@ -85,14 +85,14 @@ public final class Timeline {
         }
     }
 
-    void addJudgement(Judgement judgement) {
-        Answer answer = judgement.exchange().answer();
-        Counts bin = bins.get((int) (judgement.exchange().sentMicros() / BIN_MICROS));
+    void addAnswer(CheckedAnswer checked) {
+        Answer answer = checked.exchange().answer();
+        Counts bin = bins.get((int) (checked.exchange().sentMicros() / BIN_MICROS));
         bin.requestCount++;
         bin.byOutcome[answer.outcome().ordinal()]++;
-        bin.goodCount += judgement.isCorrect() && answer.latencyMicros() <= latencyLimitMicros ? 1 : 0;
-        bin.failedCount += judgement.isCorrect() ? 0 : 1;
-        bin.missCount += judgement.isMiss() ? 1 : 0;
+        bin.goodCount += checked.isCorrect() && answer.latencyMicros() <= latencyLimitMicros ? 1 : 0;
+        bin.failedCount += checked.isCorrect() ? 0 : 1;
+        bin.missCount += checked.isMiss() ? 1 : 0;
         bin.spendMicros += answer.getSpentMicros();
     }
 

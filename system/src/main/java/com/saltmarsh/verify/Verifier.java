@@ -21,8 +21,8 @@ import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Judges a run from what its callers saw: their answers and the spend reports that they polled. A first pass over the
- * history builds each campaign's spend over time, and a second judges every answer against it.
+ * Checks a run from what its callers saw: their answers and the spend reports that they polled. A first pass over the
+ * history builds each campaign's spend over time, and a second checks every answer against it.
  */
 public final class Verifier {
     private final History history;
@@ -61,7 +61,7 @@ public final class Verifier {
         receipts = new ReceiptChecker(history.getWorkload());
     }
 
-    /** Judges the records of all generators of one run. */
+    /** Checks the records of all generators of one run. */
     public static VerificationReport verifyRecords(List<Path> recordFiles, VerifyOptions options) throws IOException {
         return verifyRecords(recordFiles, options, null);
     }
@@ -73,12 +73,12 @@ public final class Verifier {
         if (options.receiptsFile() != null) {
             verifier.receipts.readExport(options.receiptsFile());
         }
-        verifier.history.forEachSecond(verifier::judgeSecond);
+        verifier.history.forEachSecond(verifier::checkSecond);
         return verifier.createReport();
     }
 
-    private void judgeSecond(List<Exchange> exchanges, int second) {
-        answerChecker.judgeSecond(exchanges, second).forEach(this::addJudgement);
+    private void checkSecond(List<Exchange> exchanges, int second) {
+        answerChecker.checkSecond(exchanges, second).forEach(this::addAnswer);
         for (long hash : history.decodeBidIdHashes(second)) {
             if (!bidIdHashes.add(hash)) {
                 wrongAnswers.addViolation("a bid id in second=%d was used before".formatted(second));
@@ -86,31 +86,31 @@ public final class Verifier {
         }
     }
 
-    private void addJudgement(Judgement judgement) {
-        Exchange exchange = judgement.exchange();
-        timeline.addJudgement(judgement);
+    private void addAnswer(CheckedAnswer checked) {
+        Exchange exchange = checked.exchange();
+        timeline.addAnswer(checked);
         if (failures != null) {
-            failures.writeIfIncorrect(judgement);
+            failures.writeIfIncorrect(checked);
         }
         cutOffs.checkExchange(exchange);
         receipts.checkExchange(exchange);
-        if (judgement.error() != null) {
-            wrongAnswers.addViolation(judgement.error() + ": " + exchange);
+        if (checked.error() != null) {
+            wrongAnswers.addViolation(checked.error() + ": " + exchange);
         }
         if (exchange.answer().outcome() == RequestOutcome.LOST) {
             Set<CandidateIndex.Candidate> candidates = answerChecker.findCandidates(exchange);
             accounting.addLostAnswer(candidates);
             receipts.addLostAnswer(exchange, candidates);
         }
-        if (judgement.refusedCampaign() != null) {
-            stalls.addRefusal(judgement.refusedCampaign(), exchange);
+        if (checked.refusedCampaign() != null) {
+            stalls.addRefusal(checked.refusedCampaign(), exchange);
         }
         if (schedule.isHealthy(exchange.sentMicros(), exchange.receivedMicros())) {
             boolean hasBid = exchange.answer().bid() != null;
-            missesAtFivePercent.countImpression(judgement.entitlements().get(MissDefinition.LINEARIZED), hasBid);
-            strictMisses.countImpression(judgement.entitlements().get(MissDefinition.STRICT), hasBid);
+            missesAtFivePercent.countImpression(checked.entitlements().get(MissDefinition.LINEARIZED), hasBid);
+            strictMisses.countImpression(checked.entitlements().get(MissDefinition.STRICT), hasBid);
             missesAtOnePercent.countImpression(
-                    judgement.entitlements().get(MissDefinition.LINEARIZED_AT_ONE_PERCENT), hasBid);
+                    checked.entitlements().get(MissDefinition.LINEARIZED_AT_ONE_PERCENT), hasBid);
         }
     }
 

@@ -39,7 +39,7 @@ class TransportTest {
     void startServer() throws Exception {
         SecretsDirectory.initialize(directory);
         transport = new Transport(group, ClusterTls.load(directory));
-        server = transport.listen(new Address("127.0.0.1", 0), Map.of(ECHO, () -> Connection::send));
+        server = transport.listen(new Address("127.0.0.1", 0), Map.of(ECHO, () -> FramedConnection::send));
         address = new Address("127.0.0.1", server.getPort());
     }
 
@@ -56,7 +56,7 @@ class TransportTest {
                 .mapToObj(byte[]::new)
                 .toList();
         frames.forEach(random::nextBytes);
-        Connection connection = transport.connect(address, ECHO, client);
+        FramedConnection connection = transport.connect(address, ECHO, client);
         frames.forEach(connection::send);
         for (byte[] frame : frames) {
             assertThat(client.frames.take()).isEqualTo(frame);
@@ -101,7 +101,7 @@ class TransportTest {
 
     @Test
     void closesWhenPendingBytesExceedLimit() throws Exception {
-        Connection connection = transport.connect(address, new Service("echo", 1, 1000), client);
+        FramedConnection connection = transport.connect(address, new Service("echo", 1, 1000), client);
         connection.getEventLoop().execute(() -> IntStream.range(0, 3).forEach(_ -> connection.send(new byte[600])));
         assertThat(client.closed.get().isClosed()).isTrue();
     }
@@ -114,21 +114,21 @@ class TransportTest {
 
     private static final class RecordingListener implements ConnectionListener {
         final BlockingQueue<byte[]> frames = new LinkedBlockingQueue<>();
-        final CompletableFuture<Connection> closed = new CompletableFuture<>();
+        final CompletableFuture<FramedConnection> closed = new CompletableFuture<>();
         volatile boolean wasOpened;
 
         @Override
-        public void onOpen(Connection connection) {
+        public void onOpen(FramedConnection connection) {
             wasOpened = true;
         }
 
         @Override
-        public void onFrame(Connection connection, byte[] bytes, int offset, int length) {
+        public void onFrame(FramedConnection connection, byte[] bytes, int offset, int length) {
             frames.add(Arrays.copyOfRange(bytes, offset, offset + length));
         }
 
         @Override
-        public void onClose(Connection connection) {
+        public void onClose(FramedConnection connection) {
             closed.complete(connection);
         }
     }

@@ -12,10 +12,10 @@ import com.saltmarsh.protocol.ledger.LedgerStream;
 import com.saltmarsh.protocol.ledger.SpendReport;
 import com.saltmarsh.protocol.message.Message;
 import com.saltmarsh.protocol.model.LeaseState;
+import com.saltmarsh.protocol.model.OfferId;
 import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;
-import com.saltmarsh.simulator.cluster.BidId;
 import com.saltmarsh.simulator.cluster.CheckFailure;
 import com.saltmarsh.simulator.cluster.ClusterObserver;
 import com.saltmarsh.simulator.cluster.GatewayProcess;
@@ -53,10 +53,10 @@ public final class MoneyChecker implements ClusterObserver {
     private final Ledger ledger;
     private final LeaseTable leases;
     private final List<History> histories = new ArrayList<>();
-    private final Map<BidId, Receipt> sentBids = new HashMap<>();
+    private final Map<OfferId, Receipt> sentBids = new HashMap<>();
     private final List<SentBid> unsettledBids = new ArrayList<>();
-    private final Set<BidId> confirmedBids = new HashSet<>();
-    private final Map<BidId, List<Receipt>> recoveredReceipts = new HashMap<>();
+    private final Set<OfferId> confirmedBids = new HashSet<>();
+    private final Map<OfferId, List<Receipt>> recoveredReceipts = new HashMap<>();
     private int recoveredCount;
 
     /** How far any leader's clock has been ahead of the true time. {@code as_of} is in the leader's time. */
@@ -89,7 +89,7 @@ public final class MoneyChecker implements ClusterObserver {
     @Override
     public void onBid(GatewayProcess gateway, Caller.Bid bid) {
         Receipt receipt = bid.receipt();
-        if (sentBids.put(BidId.of(receipt), receipt) != null) {
+        if (sentBids.put(new OfferId(receipt), receipt) != null) {
             throw new CheckFailure("invariant 4: two bids have the id of %s", receipt);
         }
         History history = getHistory(receipt.campaignIndex());
@@ -126,12 +126,12 @@ public final class MoneyChecker implements ClusterObserver {
         Receipt receipt = recovered.receipt();
         if (recovered.kind() != Kind.ADJUSTMENT) {
             recoveredReceipts
-                    .computeIfAbsent(BidId.of(receipt), _ -> new ArrayList<>())
+                    .computeIfAbsent(new OfferId(receipt), _ -> new ArrayList<>())
                     .add(receipt);
         }
         if (recovered.kind() != Kind.CONFIRMED) {
             getHistory(receipt.campaignIndex()).presumedMicros += receipt.priceMicros();
-        } else if (receipt.equals(sentBids.get(BidId.of(receipt)))) {
+        } else if (receipt.equals(sentBids.get(new OfferId(receipt)))) {
             confirmBid(receipt);
         } else {
             throw new CheckFailure("invariant 4: %s is confirmed, but no such bid was sent", receipt);
@@ -139,7 +139,7 @@ public final class MoneyChecker implements ClusterObserver {
     }
 
     private void confirmBid(Receipt receipt) {
-        if (confirmedBids.add(BidId.of(receipt))) {
+        if (confirmedBids.add(new OfferId(receipt))) {
             getHistory(receipt.campaignIndex()).confirmedMicros += receipt.priceMicros();
         }
     }
@@ -177,7 +177,7 @@ public final class MoneyChecker implements ClusterObserver {
     }
 
     private boolean isRecovered(Receipt sent) {
-        return recoveredReceipts.getOrDefault(BidId.of(sent), List.of()).stream()
+        return recoveredReceipts.getOrDefault(new OfferId(sent), List.of()).stream()
                 .anyMatch(receipt ->
                         receipt.campaignIndex() == sent.campaignIndex() && receipt.priceMicros() == sent.priceMicros());
     }

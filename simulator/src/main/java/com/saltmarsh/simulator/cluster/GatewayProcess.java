@@ -1,6 +1,5 @@
 package com.saltmarsh.simulator.cluster;
 
-import com.saltmarsh.load.record.Bid;
 import com.saltmarsh.protocol.cell.Caller;
 import com.saltmarsh.protocol.cell.Cell;
 import com.saltmarsh.protocol.cell.CellConfig;

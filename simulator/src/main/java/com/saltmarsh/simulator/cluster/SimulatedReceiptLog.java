@@ -4,6 +4,7 @@ import com.saltmarsh.protocol.cell.ReceiptLog;
 import com.saltmarsh.protocol.message.CellMessage.LogOrigin;
 import com.saltmarsh.protocol.message.CellMessage.LogReport;
 import com.saltmarsh.protocol.model.NodeInfo;
+import com.saltmarsh.protocol.model.OfferId;
 import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;
@@ -23,7 +24,7 @@ final class SimulatedReceiptLog implements ReceiptLog {
     private static final class Writer {
         final long leaseId;
         final List<LogFile.Entry> records = new ArrayList<>();
-        final Map<BidId, Receipt> undecidedReceipts = new HashMap<>();
+        final Map<OfferId, Receipt> undecidedReceipts = new HashMap<>();
         long requestedPosition;
         long syncedPosition;
         long backedUpPosition;
@@ -65,7 +66,7 @@ final class SimulatedReceiptLog implements ReceiptLog {
     @Override
     public long appendReceipt(Receipt receipt) {
         Writer writer = writers.getLast();
-        writer.undecidedReceipts.put(BidId.of(receipt), receipt);
+        writer.undecidedReceipts.put(new OfferId(receipt), receipt);
         writer.records.add(new LogFile.Entry(LogFile.EntryType.RECEIPT, receipt));
         return writer.getAppendedPosition();
     }
@@ -73,7 +74,7 @@ final class SimulatedReceiptLog implements ReceiptLog {
     @Override
     public long appendOutcome(long streamId, long sequence, boolean sent) {
         Writer writer = writers.getLast();
-        Receipt receipt = Objects.requireNonNull(writer.undecidedReceipts.remove(new BidId(streamId, sequence)));
+        Receipt receipt = Objects.requireNonNull(writer.undecidedReceipts.remove(new OfferId(streamId, sequence)));
         writer.records.add(new LogFile.Entry(sent ? LogFile.EntryType.SENT : LogFile.EntryType.VOID, receipt));
         return writer.getAppendedPosition();
     }
@@ -100,9 +101,9 @@ final class SimulatedReceiptLog implements ReceiptLog {
     @Override
     public void readLog(long leaseId, long replayPosition) {
         LogFile log = disk.getLog(leaseId);
-        Map<BidId, RecoveredReceipt> receipts = new LinkedHashMap<>();
+        Map<OfferId, RecoveredReceipt> receipts = new LinkedHashMap<>();
         for (LogFile.Entry entry : log.listRecordsAfter(replayPosition)) {
-            BidId id = BidId.of(entry.receipt());
+            OfferId id = new OfferId(entry.receipt());
             switch (entry.type()) {
                 case RECEIPT -> receipts.put(id, new RecoveredReceipt(Kind.PRESUMED, entry.receipt()));
                 case SENT -> receipts.replace(id, new RecoveredReceipt(Kind.CONFIRMED, entry.receipt()));

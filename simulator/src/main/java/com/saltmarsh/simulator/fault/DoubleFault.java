@@ -33,7 +33,7 @@ final class DoubleFault {
         lease = scheduler.pickElement(List.copyOf(ledger.getLeaseTable().getLeases()));
     }
 
-    void runFault(FaultInjector injector) {
+    void runFault(FaultScheduler injector) {
         SimulatedNode gateway = cluster.getNode(lease.getTerms().gateway().name());
         List<SimulatedNode> others = selectOtherNodes();
         if (scheduler.getRandom().nextBoolean()) {

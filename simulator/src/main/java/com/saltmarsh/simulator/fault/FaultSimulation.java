@@ -13,9 +13,9 @@ import com.saltmarsh.protocol.model.LeaseTerms.Durability;
 import com.saltmarsh.protocol.model.LeaseTerms.GrantMode;
 import com.saltmarsh.protocol.model.NodeInfo.Role;
 import com.saltmarsh.protocol.model.WitnessPolicy;
+import com.saltmarsh.simulator.check.DurabilityChecker;
 import com.saltmarsh.simulator.check.LeaseChecker;
 import com.saltmarsh.simulator.check.MoneyChecker;
-import com.saltmarsh.simulator.check.ReceiptChecker;
 import com.saltmarsh.simulator.cluster.BidderProcess;
 import com.saltmarsh.simulator.cluster.CheckFailure;
 import com.saltmarsh.simulator.cluster.ClusterConfig;
@@ -59,9 +59,9 @@ public final class FaultSimulation {
     private final RandomGenerator random;
     private final SimulatedCluster cluster;
     private final MoneyChecker moneyChecker;
-    private final ReceiptChecker receiptChecker;
+    private final DurabilityChecker receiptChecker;
     private final RandomWorkload workload;
-    private final FaultInjector injector;
+    private final FaultScheduler injector;
 
     /** Prepares the run of {@code seed}. Each line of its trace goes to {@code traceOutput}, if there is one. */
     public FaultSimulation(long seed, @Nullable Consumer<String> traceOutput) {
@@ -91,11 +91,11 @@ public final class FaultSimulation {
             cluster.addObserver(new Tracer(trace));
         }
         moneyChecker = new MoneyChecker(cluster);
-        receiptChecker = new ReceiptChecker(cluster);
+        receiptChecker = new DurabilityChecker(cluster);
         List.of(moneyChecker, receiptChecker, new LeaseChecker(config.timeouts()))
                 .forEach(cluster::addObserver);
         workload = new RandomWorkload(cluster);
-        injector = new FaultInjector(cluster, trace);
+        injector = new FaultScheduler(cluster, trace);
     }
 
     /** Runs the seed, and returns counts that show what it exercised. It throws if a check fails. */

@@ -1,6 +1,5 @@
 package com.saltmarsh.simulator.fault;
 
-import com.saltmarsh.load.record.Bid;
 import com.saltmarsh.protocol.cell.Caller;
 import com.saltmarsh.protocol.model.NoBidReason;
 import java.util.List;

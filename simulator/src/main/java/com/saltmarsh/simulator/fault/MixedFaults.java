@@ -68,7 +68,7 @@ final class MixedFaults implements ClusterObserver {
     private final SimulatedCluster cluster;
     private final Scheduler scheduler;
     private final RandomGenerator random;
-    private final FaultInjector injector;
+    private final FaultScheduler injector;
     private final RandomWorkload workload;
 
     /** Each seed enables a random subset, which makes the combinations of those faults frequent. */
@@ -76,7 +76,7 @@ final class MixedFaults implements ClusterObserver {
 
     private final List<Class<?>> armedTriggers = new ArrayList<>();
 
-    MixedFaults(SimulatedCluster cluster, FaultInjector injector, RandomWorkload workload) {
+    MixedFaults(SimulatedCluster cluster, FaultScheduler injector, RandomWorkload workload) {
         this.cluster = cluster;
         this.scheduler = cluster.getScheduler();
         this.random = scheduler.getRandom();

@@ -50,7 +50,7 @@ final class SingleFault implements ClusterObserver {
         startMillis = scheduler.getEpochMillis();
     }
 
-    void runFault(FaultInjector injector) {
+    void runFault(FaultScheduler injector) {
         cluster.addObserver(this);
         if (node.getRole() == Role.BIDDER && scheduler.getRandom().nextInt(4) == 0) {
             injector.separateFromRole(node, Role.WALLET, FAULT_DURATION);

@@ -1,7 +1,6 @@
 package com.saltmarsh.node.warmup;
 
 import com.saltmarsh.http.HttpBinding;
-import com.saltmarsh.load.record.Bid;
 import com.saltmarsh.node.HeapSizer;
 import com.saltmarsh.node.NodeContext;
 import com.saltmarsh.node.NodeProcess;

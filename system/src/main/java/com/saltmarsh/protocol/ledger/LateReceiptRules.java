@@ -1,6 +1,7 @@
 package com.saltmarsh.protocol.ledger;
 
 import com.saltmarsh.protocol.ledger.Accounts.Field;
+import com.saltmarsh.protocol.model.OfferId;
 import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;
@@ -17,12 +18,6 @@ import java.util.stream.Collectors;
  * negative adjustment, so a confirmed one converts presumed spend.
  */
 public final class LateReceiptRules {
-    private record OfferId(long streamId, long sequence) {
-        OfferId(Receipt receipt) {
-            this(receipt.streamId(), receipt.sequence());
-        }
-    }
-
     private record CandidateId(OfferId offerId, int campaignIndex) {
         CandidateId(Receipt receipt) {
             this(new OfferId(receipt), receipt.campaignIndex());

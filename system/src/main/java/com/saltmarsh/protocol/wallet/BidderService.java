@@ -219,7 +219,7 @@ final class BidderService {
     }
 
     /** Returns whether the stream's bidder has crashed, has a successor, or has been silent for a whole lease. */
-    boolean isGone(LedgerStream stream) {
+    boolean isBidderPresumedDead(LedgerStream stream) {
         NodeInfo bidder = stream.getBidder();
         BidderSession session = byIncarnation.get(bidder.incarnation());
         boolean isDisconnected = session == null || session.connection == null;

@@ -96,7 +96,7 @@ final class FailureDetector {
         // The log is the weaker evidence, so it is used only when no remaining bidder, and no quorum of witnesses, can
         // report.
         if (ticker.getRunningNanos() < session.nextLogRequestNanos
-                || !lease.getStreams().stream().allMatch(bidders::isGone)
+                || !lease.getStreams().stream().allMatch(bidders::isBidderPresumedDead)
                 || lease.getStreams().stream().anyMatch(bidders::hasReachableWitnesses)) {
             return;
         }

@@ -3,8 +3,8 @@ package com.saltmarsh.receipt.replication;
 import com.saltmarsh.receipt.storage.Block;
 import com.saltmarsh.receipt.storage.LogScanner;
 import com.saltmarsh.transport.Address;
-import com.saltmarsh.transport.Connection;
 import com.saltmarsh.transport.ConnectionListener;
+import com.saltmarsh.transport.FramedConnection;
 import com.saltmarsh.transport.Transport;
 import com.saltmarsh.wire.WireReader;
 import java.io.IOException;
@@ -21,7 +21,7 @@ public final class StoreClient implements AutoCloseable {
     private final String address;
     private @Nullable Session session;
 
-    private record Session(Connection connection, BlockingQueue<StoreMessage> replies) {}
+    private record Session(FramedConnection connection, BlockingQueue<StoreMessage> replies) {}
 
     public StoreClient(Transport transport, String address) {
         this.transport = transport;
@@ -68,15 +68,15 @@ public final class StoreClient implements AutoCloseable {
 
     private Session openSession() {
         BlockingQueue<StoreMessage> replies = new LinkedBlockingQueue<>(2);
-        Connection connection =
+        FramedConnection connection =
                 transport.connect(Address.parse(address), StoreMessage.SERVICE, new ConnectionListener() {
                     @Override
-                    public void onFrame(Connection source, byte[] bytes, int offset, int length) {
+                    public void onFrame(FramedConnection source, byte[] bytes, int offset, int length) {
                         replies.offer(StoreMessage.CODEC.read(new WireReader(bytes, offset, length)));
                     }
 
                     @Override
-                    public void onClose(Connection source) {
+                    public void onClose(FramedConnection source) {
                         replies.offer(new StoreMessage.Failure("the connection was refused or closed"));
                     }
                 });

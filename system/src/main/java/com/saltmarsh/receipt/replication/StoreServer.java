@@ -9,8 +9,8 @@ import com.saltmarsh.receipt.storage.LogScanner;
 import com.saltmarsh.receipt.storage.ReceiptStore;
 import com.saltmarsh.receipt.storage.ScanSource;
 import com.saltmarsh.receipt.storage.SegmentArchiver;
-import com.saltmarsh.transport.Connection;
 import com.saltmarsh.transport.ConnectionListener;
+import com.saltmarsh.transport.FramedConnection;
 import com.saltmarsh.transport.Transport;
 import com.saltmarsh.wire.WireFormatException;
 import com.saltmarsh.wire.WireReader;
@@ -56,12 +56,12 @@ public final class StoreServer implements ConnectionListener {
     }
 
     @Override
-    public void onOpen(Connection connection) {
+    public void onOpen(FramedConnection connection) {
         worker.execute(connection.moveToLoop(loop)::join);
     }
 
     @Override
-    public void onFrame(Connection connection, byte[] bytes, int offset, int length) {
+    public void onFrame(FramedConnection connection, byte[] bytes, int offset, int length) {
         if (isBusy.getAndSet(true)) {
             throw new WireFormatException("a request arrived before the reply to the previous one");
         }
@@ -169,7 +169,7 @@ public final class StoreServer implements ConnectionListener {
     }
 
     @Override
-    public void onClose(Connection connection) {
+    public void onClose(FramedConnection connection) {
         worker.execute(scanSource::close);
         worker.shutdown();
     }

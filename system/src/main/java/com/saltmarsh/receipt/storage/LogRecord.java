@@ -1,5 +1,6 @@
 package com.saltmarsh.receipt.storage;
 
+import com.saltmarsh.protocol.model.OfferId;
 import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.wire.WireReader;
 import com.saltmarsh.wire.WireWriter;
@@ -22,7 +23,7 @@ public final class LogRecord {
     public interface Visitor {
         void onReceipt(long position, Receipt receipt) throws IOException;
 
-        default void onOutcome(BidId bidId, boolean sent) throws IOException {}
+        default void onOutcome(OfferId bidId, boolean sent) throws IOException {}
 
         /** The log has no later record. */
         default void onClosing() {}
@@ -73,7 +74,7 @@ public final class LogRecord {
                     long streamId = input.readLong();
                     long sequence = input.readLong();
                     if (position >= fromPosition) {
-                        visitor.onOutcome(new BidId(streamId, sequence), type == Type.SENT);
+                        visitor.onOutcome(new OfferId(streamId, sequence), type == Type.SENT);
                     }
                 }
             }

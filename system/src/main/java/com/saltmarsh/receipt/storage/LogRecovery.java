@@ -3,6 +3,7 @@ package com.saltmarsh.receipt.storage;
 import com.saltmarsh.protocol.message.CellMessage.LogOrigin;
 import com.saltmarsh.protocol.message.CellMessage.LogReport;
 import com.saltmarsh.protocol.model.Extent;
+import com.saltmarsh.protocol.model.OfferId;
 import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;
@@ -19,7 +20,7 @@ import org.slf4j.LoggerFactory;
 public final class LogRecovery implements LogRecord.Visitor {
     private static final Logger LOG = LoggerFactory.getLogger(LogRecovery.class);
 
-    private final Map<BidId, RecoveredReceipt> receipts = new LinkedHashMap<>();
+    private final Map<OfferId, RecoveredReceipt> receipts = new LinkedHashMap<>();
     private boolean isClosed;
 
     private LogRecovery() {}
@@ -91,11 +92,11 @@ public final class LogRecovery implements LogRecord.Visitor {
 
     @Override
     public void onReceipt(long position, Receipt receipt) {
-        receipts.put(new BidId(receipt), new RecoveredReceipt(Kind.PRESUMED, receipt));
+        receipts.put(new OfferId(receipt), new RecoveredReceipt(Kind.PRESUMED, receipt));
     }
 
     @Override
-    public void onOutcome(BidId bidId, boolean sent) {
+    public void onOutcome(OfferId bidId, boolean sent) {
         if (sent) {
             receipts.computeIfPresent(bidId, (_, presumed) -> new RecoveredReceipt(Kind.CONFIRMED, presumed.receipt()));
         } else {

@@ -2,6 +2,7 @@ package com.saltmarsh.receipt.storage;
 
 import com.saltmarsh.protocol.model.DailyTotals;
 import com.saltmarsh.protocol.model.Extent;
+import com.saltmarsh.protocol.model.OfferId;
 import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
 import com.saltmarsh.receipt.storage.LoggedReceipt.Delivery;
@@ -123,7 +124,7 @@ public final class LogScanner implements LogRecord.Visitor {
     }
 
     @Override
-    public void onOutcome(BidId bidId, boolean sent) {
+    public void onOutcome(OfferId bidId, boolean sent) {
         StreamState stream = getStream(bidId.streamId());
         LoggedReceipt undecided = stream.undecidedBySequence.remove(bidId.sequence());
         if (undecided == null) {

@@ -1,6 +1,5 @@
 package com.saltmarsh.protocol.cell;
 
-import com.saltmarsh.load.record.Bid;
 import com.saltmarsh.protocol.message.AuctionReply.Offers;
 import com.saltmarsh.protocol.message.CellMessage.CellPhase;
 import com.saltmarsh.protocol.message.CellMessage.ReportReply;

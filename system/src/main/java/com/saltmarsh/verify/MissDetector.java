@@ -7,7 +7,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the campaign that should have won an impression, for the verifier and the simulator. Queries may run concurrently. */
-public final class MissJudge {
+public final class MissDetector {
     private static final MissDefinition[] DEFINITIONS = MissDefinition.values();
 
     /** The entitlement of one impression under each {@link MissDefinition}. */
@@ -32,7 +32,7 @@ public final class MissJudge {
     private final CandidateIndex undepletedCampaigns;
 
     /** Each of {@code campaigns} must be {@linkplain CampaignHistory#finishRecording finished}. */
-    public MissJudge(List<CampaignHistory> campaigns, long clockSkewMicros) {
+    public MissDetector(List<CampaignHistory> campaigns, long clockSkewMicros) {
         this.campaigns = campaigns;
         this.clockSkewMicros = clockSkewMicros;
         undepletedCampaigns = new CandidateIndex(campaigns);

@@ -15,9 +15,9 @@ import org.slf4j.LoggerFactory;
  * One end of an ordered stream of frames, each a 32-bit length and that many bytes. The frames sent during one event
  * loop iteration leave in one TLS write. Any thread may call any method, and none blocks.
  */
-public final class Connection {
+public final class FramedConnection {
     public static final int MAX_FRAME_BYTES = 128 << 20;
-    private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+    private static final Logger LOG = LoggerFactory.getLogger(FramedConnection.class);
     private static final int BATCH_BYTES = 16 << 10;
 
     private final Channel channel;
@@ -30,7 +30,7 @@ public final class Connection {
     private volatile EventLoop loop;
     private volatile boolean isClosed;
 
-    Connection(Channel channel, EventLoop loop, String peerDescription) {
+    FramedConnection(Channel channel, EventLoop loop, String peerDescription) {
         this.channel = channel;
         this.loop = loop;
         this.peerDescription = peerDescription;

@@ -18,7 +18,7 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /** Applies faults to nodes, and ends each fault after its duration. */
-final class FaultInjector {
+final class FaultScheduler {
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(5);
 
     private final SimulatedCluster cluster;
@@ -28,7 +28,7 @@ final class FaultInjector {
     private final Consumer<String> trace;
     private int activeFaultCount;
 
-    FaultInjector(SimulatedCluster cluster, Consumer<String> trace) {
+    FaultScheduler(SimulatedCluster cluster, Consumer<String> trace) {
         this.cluster = cluster;
         this.scheduler = cluster.getScheduler();
         this.random = scheduler.getRandom();

@@ -10,10 +10,10 @@ import org.jspecify.annotations.Nullable;
  * @param error why the interface forbids the answer
  * @param refusedCampaign the campaign with more than one price left that should have won, and did not
  */
-record Judgement(
+record CheckedAnswer(
         Exchange exchange,
         @Nullable String error,
-        MissJudge.Entitlements entitlements,
+        MissDetector.Entitlements entitlements,
         @Nullable CampaignHistory refusedCampaign) {
 
     boolean isMiss() {

@@ -13,13 +13,13 @@ import com.saltmarsh.load.record.RequestOutcome;
 import com.saltmarsh.load.workload.Phase;
 import com.saltmarsh.load.workload.Workload;
 import com.saltmarsh.load.workload.WorkloadSpec;
-import com.saltmarsh.verify.MissJudge.Entitlements;
+import com.saltmarsh.verify.MissDetector.Entitlements;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
-class MissJudgeTest {
+class MissDetectorTest {
     private final Workload workload =
             new Workload(WorkloadSpec.createZipf(1, 2, 1_000, 1).withPhases(Phase.createCascade(0, 1, 50)));
     private final int firstIndex = workload.findCampaignIndex("w-phase0-c0");
@@ -38,10 +38,10 @@ class MissJudgeTest {
             expectedWinCount += (campaign.budgetMicros() - Math.ceilDiv(campaign.budgetMicros(), 100) * 5)
                     / campaign.bidPriceMicros();
         }
-        MissJudge judge = createJudge();
+        MissDetector detector = createDetector();
 
         List<Entitlements> results = exchanges.stream()
-                .map(exchange -> judge.findEntitlements(
+                .map(exchange -> detector.findEntitlements(
                         exchange, workload.findCampaignIndex(exchange.answer().getWinnerId())))
                 .toList();
 
@@ -63,7 +63,7 @@ class MissJudgeTest {
         }
         Exchange early = addBid(firstIndex + 45, 0, 2_000);
 
-        Entitlements entitlements = createJudge().findEntitlements(early, firstIndex + 45);
+        Entitlements entitlements = createDetector().findEntitlements(early, firstIndex + 45);
 
         assertThat(entitlements.get(STRICT)).isEqualTo(createMiss(firstIndex));
         assertThat(entitlements.get(LINEARIZED)).isEqualTo(createMiss(firstIndex + 40));
@@ -74,9 +74,9 @@ class MissJudgeTest {
                 campaignIndex, workload.getCampaigns().get(campaignIndex).bidPriceMicros(), true);
     }
 
-    private MissJudge createJudge() {
+    private MissDetector createDetector() {
         histories.forEach(CampaignHistory::finishRecording);
-        return new MissJudge(histories, 0);
+        return new MissDetector(histories, 0);
     }
 
     private Exchange addBid(int campaignIndex, long sentMicros, int latencyMicros) {

@@ -26,7 +26,7 @@ import java.util.Map;
 import java.util.Set;
 
 /** Checks that a bid is durable before it is sent, and that the surviving receipts reconcile with the ledger. */
-public final class ReceiptChecker implements ClusterObserver {
+public final class DurabilityChecker implements ClusterObserver {
     private record SentBid(Receipt receipt, long leaseId, SimulatedNode gateway) {}
 
     private final SimulatedCluster cluster;
@@ -35,7 +35,7 @@ public final class ReceiptChecker implements ClusterObserver {
     private final Map<Long, SimulatedProcess> biddersByStreamId = new HashMap<>();
     private final Set<SimulatedProcess> crashedProcesses = new HashSet<>();
 
-    public ReceiptChecker(SimulatedCluster cluster) {
+    public DurabilityChecker(SimulatedCluster cluster) {
         this.cluster = cluster;
         this.leases = cluster.getLedger().getLeaseTable();
     }

@@ -24,10 +24,10 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Judges a scenario more strictly than the verifier does: each check must have been exercised, and recovery must meet
+ * Checks a scenario more strictly than the verifier does: each check must have been exercised, and recovery must meet
  * the scenario's limits. Times are in microseconds from the start of the run.
  */
-final class ScenarioJudge {
+final class ScenarioChecker {
     private static final Set<Check.Name> SAFETY_CHECKS =
             EnumSet.of(Check.Name.P1, Check.Name.ANSWERS, Check.Name.ACCOUNTING, Check.Name.RECEIPTS);
     /** A request is in flight until its outcome reaches the bidder or the wallet, with their next messages. */
@@ -43,7 +43,7 @@ final class ScenarioJudge {
     private final List<String> figures = new ArrayList<>();
     private final List<String> failures = new ArrayList<>();
 
-    ScenarioJudge(Scenario scenario, History history, List<FaultEvent> events, VerificationReport report) {
+    ScenarioChecker(Scenario scenario, History history, List<FaultEvent> events, VerificationReport report) {
         this.scenario = scenario;
         this.history = history;
         this.events = events;
@@ -136,7 +136,7 @@ final class ScenarioJudge {
     /** Drains lose no request. Neither does an election, unless each bid needs a commit. */
     private void checkFailedRequests() {
         List<Exchange> failed =
-                exchanges.stream().filter(ScenarioJudge::hasFailed).toList();
+                exchanges.stream().filter(ScenarioChecker::hasFailed).toList();
         boolean hasQuorumElection =
                 !mayFailRequests() && scenario.setup().durability == Durability.QUORUM && !events.isEmpty();
         checkFigure("failed_requests", failed.size(), mayFailRequests() || hasQuorumElection ? Long.MAX_VALUE : 0);
