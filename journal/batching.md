@@ -83,7 +83,7 @@ later ones had slightly warmer code.
 With restricted traffic, parsing is 22% of a busy bidder's loop, matching 45% and the kernel 14%. Matching waits for cache misses,
 18% of the loop in the creative filters. Builds alternated in one JVM, with µs per match:
 
-| cumulative change (`experiments/creative-filter-cache-misses.patch`) | deals | open |
+| cumulative change (`experiments/creative-filter-cache-misses.patch`, for commit `16e7cab`) | deals | open |
 |---|---|---|
 | None | 3.82 | 2.30 |
 | A Bloom filter of the `badv` and `bcat` terms in each creative class | 3.52 | 2.18 |

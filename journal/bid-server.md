@@ -13,7 +13,7 @@ One gateway at 40,000 requests/s, three alternating rounds of 5 s on a shared ma
 | server | CPU µs per request | p99, ms |
 |---|---|---|
 | Netty's channels and decoder | 29.1; 28.8; 25.4 | 272; 619; 11 |
-| Netty's channels, our decoder (`experiments/netty-channel-sockets.patch`) | 27.6; 21.3; 25.4 | 108; 8; 38 |
+| Netty's channels, our decoder (`experiments/netty-channel-sockets.patch`, for commit `aa8c9e7`) | 27.6; 21.3; 25.4 | 108; 8; 38 |
 | Our sockets and decoder | 24.2; 23.1; 22.4 | 10; 8; 27 |
 
 That was too noisy to decide the last step, so both ran alternately with four gateways on 8 CPUs, beside a second cluster.

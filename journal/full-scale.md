@@ -25,7 +25,7 @@ The smallest deadline at which P5 holds at full scale therefore stayed unknown.
 Almost every grant is late, its offer is void, and its money returns, so the top campaign never runs out: it missed
 1,059,073 of 1,060,749 impressions. Bidding recovers in the second after the cascade ends.
 
-The guess was a queue at the leader. `experiments/grant-window.patch` limits a cell to three unanswered batches. The
+The guess was a queue at the leader. `experiments/grant-window.patch`, for commit `e049524`, limits a cell to three unanswered batches. The
 leader then received 9,000 batches a second with its event loop at 61%, and the bid share stayed at 2%. 9,000 a second is
 the rate at which the window times out, so replies still took 10 ms or more. The next suspect is the leader's tunnel,
 which used half a core at 2,600 messages a second. The patch is not applied. [late-grants.md](late-grants.md) has the fix.

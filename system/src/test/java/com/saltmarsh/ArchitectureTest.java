@@ -91,6 +91,7 @@ class ArchitectureTest {
             protocol.bidder,  protocol.model protocol.message protocol campaign openrtb auction
             security,         security
             os,               os
+            process,          security
             transport,        wire security os
             socket,           os transport
             http,             security transport
@@ -115,6 +116,17 @@ class ArchitectureTest {
                 .should()
                 .dependOnClassesThat()
                 .resideInAnyPackage(expandPackages("load.. verify cluster cli"))
+                .check(CLASSES);
+    }
+
+    @Test
+    void toolsUseNoNode() {
+        noClasses()
+                .that()
+                .resideInAnyPackage(expandPackages("load.. verify cluster admin.client"))
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage(expandPackages("node.. admin admin.format raft receipt.. protocol.. cli"))
                 .check(CLASSES);
     }
 

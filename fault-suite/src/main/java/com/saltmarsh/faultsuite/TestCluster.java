@@ -7,9 +7,9 @@ import static com.saltmarsh.faultsuite.Commands.runCommand;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.saltmarsh.admin.client.AdminClient;
-import com.saltmarsh.cluster.LocalCluster;
 import com.saltmarsh.cluster.NodeRole;
-import com.saltmarsh.node.JvmCommand;
+import com.saltmarsh.process.JvmCommand;
+import com.saltmarsh.process.LoopbackPorts;
 import com.saltmarsh.security.Scope;
 import com.saltmarsh.security.SecretsDirectory;
 import com.saltmarsh.security.TokenFile;
@@ -61,7 +61,7 @@ final class TestCluster implements AutoCloseable {
         this.setup = setup;
         this.hasNamespaces = hasNamespaces;
         this.extraOptions = extraOptions;
-        int basePort = LocalCluster.findFreeBasePort();
+        int basePort = LoopbackPorts.reserveRange();
         for (NodeRole role : NodeRole.values()) {
             for (int index = 0; index < NODES_PER_ROLE * (role == BIDDER ? setup.biddersPerGateway : 1); index++) {
                 String name = role.getLabel() + "-" + index;

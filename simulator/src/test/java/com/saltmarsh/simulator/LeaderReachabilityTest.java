@@ -3,11 +3,9 @@ package com.saltmarsh.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.saltmarsh.protocol.Timeouts;
-import com.saltmarsh.protocol.cell.Caller;
 import com.saltmarsh.protocol.ledger.CellLease;
 import com.saltmarsh.protocol.model.LeaseTerms.Durability;
 import com.saltmarsh.protocol.model.LeaseTerms.GrantMode;
-import com.saltmarsh.protocol.model.NoBidReason;
 import com.saltmarsh.protocol.model.NodeInfo.Role;
 import com.saltmarsh.simulator.check.LeaseChecker;
 import com.saltmarsh.simulator.check.MoneyChecker;
@@ -26,7 +24,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Partitions between cells and wallet replicas, while the replicas reach each other. */
-class LeaderReachabilityTest implements Caller {
+class LeaderReachabilityTest {
     private static final long PRICE = 1000;
     private static final Duration PARTITION_DURATION =
             Timeouts.DEFAULT.leaseTtl().multipliedBy(2);
@@ -184,7 +182,8 @@ class LeaderReachabilityTest implements Caller {
         dropPackets(cluster.listNodes(Role.WALLET), cluster.listNodes(Role.BIDDER));
         scheduler.runFor(Duration.ofMillis(requestDelayMillis));
 
-        cluster.sendRequest(gateways.getFirst(), SyntheticMatcher.createRequest(0b11, 0, 1, 0), this);
+        cluster.sendRequest(
+                gateways.getFirst(), SyntheticMatcher.createRequest(0b11, 0, 1, 0), new RecordingCaller(answers));
         scheduler.runFor(deadline.dividedBy(2));
         assertThat(answers).isEmpty();
         scheduler.runFor(deadline.dividedBy(2));
@@ -227,21 +226,6 @@ class LeaderReachabilityTest implements Caller {
         assertThat(countTransfers()).isPositive();
     }
 
-    @Override
-    public void sendBids(String requestId, List<Bid> bids) {
-        answers.add("bid");
-    }
-
-    @Override
-    public void sendNoBid(NoBidReason reason) {
-        answers.add(reason.getHeaderValue());
-    }
-
-    @Override
-    public void sendRejection(String error) {
-        answers.add(error);
-    }
-
     private void startCluster(Durability durability, int cellCount) {
         var latencies = new Latencies(_ -> 200_000, _ -> 1_000_000, _ -> commitDelay.toNanos(), _ -> 0);
         cluster = new SimulatedCluster(
@@ -279,7 +263,8 @@ class LeaderReachabilityTest implements Caller {
 
     /** Sends one request to each gateway, and returns the answers. */
     private List<String> sendRequests() {
-        gateways.forEach(gateway -> cluster.sendRequest(gateway, SyntheticMatcher.createRequest(0b1, 0, 1, 0), this));
+        gateways.forEach(gateway -> cluster.sendRequest(
+                gateway, SyntheticMatcher.createRequest(0b1, 0, 1, 0), new RecordingCaller(answers)));
         scheduler.runFor(Duration.ofMillis(200));
         return answers;
     }

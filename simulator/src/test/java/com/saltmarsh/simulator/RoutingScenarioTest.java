@@ -8,7 +8,6 @@ import com.saltmarsh.protocol.message.Message;
 import com.saltmarsh.protocol.message.StreamMessage.AuctionBatch;
 import com.saltmarsh.protocol.model.LeaseTerms.Durability;
 import com.saltmarsh.protocol.model.LeaseTerms.GrantMode;
-import com.saltmarsh.protocol.model.NoBidReason;
 import com.saltmarsh.protocol.model.NodeInfo.Role;
 import com.saltmarsh.simulator.cluster.ClusterConfig;
 import com.saltmarsh.simulator.cluster.ClusterObserver;
@@ -48,22 +47,7 @@ class RoutingScenarioTest {
                     _ -> new SyntheticMatcher(),
                     true));
     private final List<String> answers = new ArrayList<>();
-    private final Caller caller = new Caller() {
-        @Override
-        public void sendBids(String requestId, List<Bid> bids) {
-            answers.add("bid");
-        }
-
-        @Override
-        public void sendNoBid(NoBidReason reason) {
-            answers.add(reason.getHeaderValue());
-        }
-
-        @Override
-        public void sendRejection(String error) {
-            answers.add(error);
-        }
-    };
+    private final Caller caller = new RecordingCaller(answers);
 
     /** The sync is too slow for a hedge to save a request. */
     @Test

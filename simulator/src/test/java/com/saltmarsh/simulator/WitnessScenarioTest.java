@@ -3,7 +3,6 @@ package com.saltmarsh.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.saltmarsh.protocol.Timeouts;
-import com.saltmarsh.protocol.cell.Caller;
 import com.saltmarsh.protocol.ledger.CellLease;
 import com.saltmarsh.protocol.ledger.ClosedStream.Closer;
 import com.saltmarsh.protocol.ledger.LedgerStream;
@@ -14,7 +13,6 @@ import com.saltmarsh.protocol.message.StreamMessage.StreamSwitch;
 import com.saltmarsh.protocol.model.LeaseState;
 import com.saltmarsh.protocol.model.LeaseTerms.Durability;
 import com.saltmarsh.protocol.model.LeaseTerms.GrantMode;
-import com.saltmarsh.protocol.model.NoBidReason;
 import com.saltmarsh.protocol.model.NodeInfo.Role;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;
@@ -480,22 +478,7 @@ class WitnessScenarioTest {
     }
 
     private void sendRequest() {
-        cluster.sendRequest(gateway, SyntheticMatcher.createRequest(1, 0, 1, 0), new Caller() {
-            @Override
-            public void sendBids(String requestId, List<Bid> bids) {
-                answers.add("bid");
-            }
-
-            @Override
-            public void sendNoBid(NoBidReason reason) {
-                answers.add(reason.getHeaderValue());
-            }
-
-            @Override
-            public void sendRejection(String error) {
-                answers.add(error);
-            }
-        });
+        cluster.sendRequest(gateway, SyntheticMatcher.createRequest(1, 0, 1, 0), new RecordingCaller(answers));
     }
 
     private long countBids() {

@@ -11,6 +11,7 @@ import com.saltmarsh.load.LoadTarget;
 import com.saltmarsh.load.workload.Phase;
 import com.saltmarsh.load.workload.Workload;
 import com.saltmarsh.load.workload.WorkloadSpec;
+import com.saltmarsh.process.LoopbackPorts;
 import com.saltmarsh.verify.FaultEvent;
 import com.saltmarsh.verify.VerificationReport;
 import com.saltmarsh.verify.Verifier;
@@ -89,7 +90,7 @@ final class DemoCommand implements Callable<Integer> {
         System.err.printf(
                 "Starting 3 wallet replicas, 2 gateways with a %d ms deadline and 4 bidders in %s%n",
                 deadlineMillis, directory);
-        int firstPort = basePort == null ? LocalCluster.findFreeBasePort() : basePort;
+        int firstPort = basePort == null ? LoopbackPorts.reserveRange() : basePort;
         LocalCluster cluster = LocalCluster.create(directory, 3, 2, 4, firstPort, System.err::println);
         VerificationReport report;
         try {

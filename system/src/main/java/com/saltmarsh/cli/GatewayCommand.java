@@ -6,6 +6,7 @@ import com.saltmarsh.node.NodeOptions;
 import com.saltmarsh.node.NodeProcess;
 import com.saltmarsh.node.StreamConnection;
 import com.saltmarsh.node.TimeoutOptions;
+import com.saltmarsh.node.WitnessOptions;
 import com.saltmarsh.node.gateway.CellNode;
 import com.saltmarsh.node.gateway.GatewayNode;
 import com.saltmarsh.node.warmup.WarmUp;

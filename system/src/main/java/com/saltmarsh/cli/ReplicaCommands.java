@@ -5,7 +5,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.saltmarsh.admin.ReplicaAdministrator;
 import com.saltmarsh.admin.ReplicaAdministrator.MemberChange;
 import com.saltmarsh.admin.client.AdminClient;
-import com.saltmarsh.node.DataDirectory;
+import com.saltmarsh.process.DataDirectory;
 import com.saltmarsh.raft.ClusterIdentity;
 import com.saltmarsh.raft.RaftTransport;
 import com.saltmarsh.security.ClusterTls;

@@ -1,11 +1,11 @@
 package com.saltmarsh.cluster;
 
-import static com.saltmarsh.cluster.NodeProcesses.HOST;
+import static com.saltmarsh.process.LoopbackPorts.HOST;
 import static java.util.stream.Collectors.toSet;
 
 import com.saltmarsh.admin.client.AdminClient;
-import com.saltmarsh.node.JvmCommand;
 import com.saltmarsh.os.CpuSet;
+import com.saltmarsh.process.JvmCommand;
 import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;

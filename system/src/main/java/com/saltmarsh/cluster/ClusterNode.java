@@ -1,6 +1,6 @@
 package com.saltmarsh.cluster;
 
-import com.saltmarsh.node.DataDirectory;
+import com.saltmarsh.process.DataDirectory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;

@@ -2,6 +2,7 @@ package com.saltmarsh.cluster;
 
 import com.saltmarsh.admin.client.AdminClient;
 import com.saltmarsh.os.CpuSet;
+import com.saltmarsh.process.LoopbackPorts;
 import com.saltmarsh.security.SecretsDirectory;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -13,9 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,15 +71,6 @@ public final class LocalCluster {
     public static LocalCluster open(Path directory, Consumer<String> progress) throws IOException {
         var _ = ClusterManifest.readWithStoredTokens(directory);
         return new LocalCluster(directory.toRealPath(), progress);
-    }
-
-    /** Returns the first of 64 free ports, at a random position below the range of ephemeral ports. */
-    public static int findFreeBasePort() throws IOException {
-        return ThreadLocalRandom.current()
-                .ints(100, 24_000, 32_000)
-                .filter(port -> IntStream.range(port, port + 64).allMatch(NodeProcesses::isPortFree))
-                .findFirst()
-                .orElseThrow(() -> new IOException("found no 64 consecutive free ports; give --base-port"));
     }
 
     public Path getDirectory() {
@@ -186,7 +176,7 @@ public final class LocalCluster {
             removeSurplusNodes(layout, role, nodeCount);
         }
         int basePort = layout.getNodes().getFirst().getHttpPort();
-        layout.addNodes(role, nodeCount - layout.getNodes(role).size(), basePort, NodeProcesses::isPortFree);
+        layout.addNodes(role, nodeCount - layout.getNodes(role).size(), basePort, LoopbackPorts::isPortFree);
         return selectStoppedNodes(layout.getNodes(role));
     }
 

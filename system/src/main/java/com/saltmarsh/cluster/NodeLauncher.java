@@ -1,6 +1,7 @@
 package com.saltmarsh.cluster;
 
 import com.saltmarsh.admin.client.AdminClient;
+import com.saltmarsh.process.LoopbackPorts;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -33,7 +34,7 @@ final class NodeLauncher {
 
     static void requireFreePorts(ClusterNode node, String advice) throws IOException {
         for (int port : node.getPorts().toArray()) {
-            if (!NodeProcesses.isPortFree(port)) {
+            if (!LoopbackPorts.isPortFree(port)) {
                 throw new IOException("port %d, which %s needs, is in use; %s".formatted(port, node.name(), advice));
             }
         }

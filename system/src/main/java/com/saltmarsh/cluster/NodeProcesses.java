@@ -1,14 +1,11 @@
 package com.saltmarsh.cluster;
 
-import com.saltmarsh.node.JvmCommand;
+import com.saltmarsh.process.JvmCommand;
 import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.net.HttpURLConnection;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.Proxy;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -20,7 +17,6 @@ import org.apache.commons.io.input.ReversedLinesFileReader;
 
 /** Starts, probes and stops the operating system processes of nodes on this machine. */
 final class NodeProcesses {
-    static final String HOST = "127.0.0.1";
     static final Duration POLL_INTERVAL = Duration.ofMillis(50);
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(20);
     private static final int PROBE_TIMEOUT_MILLIS = 1000;
@@ -90,16 +86,6 @@ final class NodeProcesses {
             } finally {
                 connection.disconnect();
             }
-        } catch (IOException _) {
-            return false;
-        }
-    }
-
-    static boolean isPortFree(int port) {
-        try (var socket = new ServerSocket()) {
-            socket.setReuseAddress(true);
-            socket.bind(new InetSocketAddress(InetAddress.ofLiteral(HOST), port));
-            return true;
         } catch (IOException _) {
             return false;
         }

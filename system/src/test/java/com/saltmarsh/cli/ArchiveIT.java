@@ -8,12 +8,12 @@ import com.saltmarsh.admin.DailySpendAssertions;
 import com.saltmarsh.cluster.ClusterManifest;
 import com.saltmarsh.cluster.LocalCluster;
 import com.saltmarsh.cluster.NodeRole;
+import com.saltmarsh.process.LoopbackPorts;
 import com.saltmarsh.receipt.archive.MinioServer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -27,8 +27,8 @@ class ArchiveIT {
     @Test
     void reconcilesReceiptsThatOnlyTheArchiveHolds() throws Exception {
         try (var server = new MinioServer(directory)) {
-            var cluster = LocalCluster.create(
-                    directory.resolve("cluster"), 1, 1, 1, LocalCluster.findFreeBasePort(), _ -> {});
+            var cluster =
+                    LocalCluster.create(directory.resolve("cluster"), 1, 1, 1, LoopbackPorts.reserveRange(), _ -> {});
             try {
                 cluster.start(Map.of(
                         NodeRole.GATEWAY,
@@ -87,11 +87,7 @@ class ArchiveIT {
         return new ApiCaller(manifest.getHttpUrls(NodeRole.WALLET).getFirst(), manifest.adminToken());
     }
 
-    private static String runCommand(LocalCluster cluster, Object... arguments) throws IOException {
-        return CommandRun.runProcess(
-                        Map.of("SALTMARSH_DATA_DIR", cluster.getDirectory().toString()),
-                        Stream.concat(Stream.of("../bin/saltmarsh"), Stream.of(arguments))
-                                .toArray())
-                .expectSuccess();
+    private static String runCommand(LocalCluster cluster, String words, Object... arguments) throws IOException {
+        return CommandRun.runSaltmarsh(cluster.getDirectory(), words, arguments).expectSuccess();
     }
 }

@@ -12,6 +12,7 @@ import com.saltmarsh.cluster.ClusterManifest;
 import com.saltmarsh.cluster.ClusterNode;
 import com.saltmarsh.cluster.LocalCluster;
 import com.saltmarsh.cluster.NodeRole;
+import com.saltmarsh.process.LoopbackPorts;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -50,7 +51,7 @@ class ClusterIT {
 
     @BeforeAll
     static void startCluster() throws IOException {
-        basePort = LocalCluster.findFreeBasePort();
+        basePort = LoopbackPorts.reserveRange();
         runCommand(
                         "cluster up --deadline-ms 2000",
                         "--base-port=" + basePort,
@@ -373,12 +374,10 @@ class ClusterIT {
     }
 
     private static CommandRun runCommand(String words, Object... arguments) throws IOException {
-        Object[] command = Stream.concat(Stream.of(("../bin/saltmarsh " + words).split(" ", -1)), Stream.of(arguments))
-                .toArray();
         // No process here runs long enough to repay the optimizing compiler.
         return CommandRun.runProcess(
                 Map.of("SALTMARSH_DATA_DIR", directory.toString(), "JDK_JAVA_OPTIONS", "-XX:TieredStopAtLevel=1"),
-                command);
+                CommandRun.createCommand(words, arguments).toArray());
     }
 
     private static ClusterManifest readManifest() throws IOException {

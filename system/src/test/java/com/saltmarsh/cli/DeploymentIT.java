@@ -1,12 +1,13 @@
 package com.saltmarsh.cli;
 
+import static com.saltmarsh.cli.CommandRun.createCommand;
 import static com.saltmarsh.receipt.TestNode.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.contentOf;
 
 import com.saltmarsh.admin.ApiCaller;
-import com.saltmarsh.cluster.LocalCluster;
 import com.saltmarsh.node.bidder.IncarnationFile;
+import com.saltmarsh.process.LoopbackPorts;
 import com.saltmarsh.security.Token;
 import com.saltmarsh.security.TokenFile;
 import io.netty.pkitesting.CertificateBuilder;
@@ -46,7 +47,7 @@ class DeploymentIT {
     void startNodes(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path temporaryDirectory) throws Exception {
         directory = temporaryDirectory;
         createCertificate();
-        int port = LocalCluster.findFreeBasePort();
+        int port = LoopbackPorts.reserveRange();
         environment.put("SALTMARSH_SECRETS_DIR", directory + "/secrets");
         environment.put("SALTMARSH_CA_CERTIFICATE", directory + "/https.pem");
         environment.put("SALTMARSH_WALLET_URL", "https://127.0.0.1:" + port);
@@ -105,7 +106,7 @@ class DeploymentIT {
                 directory.resolve("haproxy.pem"),
                 Files.readString(directory.resolve("https.pem"))
                         + Files.readString(directory.resolve("https-key.pem")));
-        int port = LocalCluster.findFreeBasePort();
+        int port = LoopbackPorts.reserveRange();
         try (var _ = Haproxy.start(
                 directory,
                 Map.of(
@@ -237,14 +238,8 @@ class DeploymentIT {
                 .join();
     }
 
-    private CommandRun runCommand(String words, String... arguments) throws IOException {
+    private CommandRun runCommand(String words, Object... arguments) throws IOException {
         return CommandRun.runProcess(
                 environment, createCommand(words, arguments).toArray());
-    }
-
-    private static List<String> createCommand(String words, String... arguments) {
-        List<String> command = new ArrayList<>(List.of(("../bin/saltmarsh " + words).split(" ")));
-        command.addAll(List.of(arguments));
-        return command;
     }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.saltmarsh.admin.ApiCaller;
 import com.saltmarsh.cluster.ClusterNode;
 import com.saltmarsh.cluster.LocalCluster;
+import com.saltmarsh.process.LoopbackPorts;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -39,7 +40,7 @@ class LoadBalancerIT {
 
     @Test
     void avoidsPausedGatewayAndLosesNoRequestToDrain() throws Exception {
-        int basePort = LocalCluster.findFreeBasePort();
+        int basePort = LoopbackPorts.reserveRange();
         runCommand("cluster up --wallets 1 --bidders 4 --deadline-ms 2000 --node-option=gateway:--drain-grace-ms=2000"
                 + " --node-option=gateway:--warm-up-ms=0 --node-option=bidder:--warm-up-ms=0 --base-port=" + basePort);
         runCommand("campaign create sale --advertiser acme --budget 500 --bid-cpm 1 --size 300x250 --markup x");
@@ -47,7 +48,7 @@ class LoadBalancerIT {
         List<ClusterNode> gateways = manifest.nodes().stream()
                 .filter(node -> node.name().startsWith("gateway"))
                 .toList();
-        int port = LocalCluster.findFreeBasePort();
+        int port = LoopbackPorts.reserveRange();
         bidRequest = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/openrtb2/bid"))
                 .header("Authorization", "Bearer " + manifest.bidToken())
                 .POST(BodyPublishers.ofString(ApiCaller.formatBidRequest("news.example", "0")))
@@ -100,8 +101,10 @@ class LoadBalancerIT {
     }
 
     private void runCommand(String words) throws IOException {
-        List<String> command = new ArrayList<>(List.of(("../bin/saltmarsh " + words).split(" ")));
-        command.add("--data-dir=" + directory);
-        CommandRun.runProcess(Map.of(), command.toArray()).expectSuccess();
+        CommandRun.runProcess(
+                        Map.of(),
+                        CommandRun.createCommand(words, "--data-dir=" + directory)
+                                .toArray())
+                .expectSuccess();
     }
 }

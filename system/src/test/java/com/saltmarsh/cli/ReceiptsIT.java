@@ -12,6 +12,7 @@ import com.saltmarsh.cluster.ClusterManifest;
 import com.saltmarsh.cluster.ClusterNode;
 import com.saltmarsh.cluster.LocalCluster;
 import com.saltmarsh.cluster.NodeRole;
+import com.saltmarsh.process.LoopbackPorts;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -50,7 +51,7 @@ class ReceiptsIT {
 
     @BeforeEach
     void startCluster() throws Exception {
-        cluster = LocalCluster.create(directory, 3, 2, 2, LocalCluster.findFreeBasePort(), _ -> {});
+        cluster = LocalCluster.create(directory, 3, 2, 2, LoopbackPorts.reserveRange(), _ -> {});
         cluster.start(Map.of(
                 NodeRole.GATEWAY,
                 List.of("--deadline-ms=2000", "--warm-up-ms=0"),
@@ -286,8 +287,6 @@ class ReceiptsIT {
     }
 
     private CommandRun runCommand(String words, Object... arguments) throws IOException {
-        Stream<Object> command =
-                Stream.concat(Stream.of(("../bin/saltmarsh " + words).split(" ")), Stream.of(arguments));
-        return CommandRun.runProcess(Map.of("SALTMARSH_DATA_DIR", directory.toString()), command.toArray());
+        return CommandRun.runSaltmarsh(directory, words, arguments);
     }
 }

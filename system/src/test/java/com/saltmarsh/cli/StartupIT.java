@@ -3,8 +3,8 @@ package com.saltmarsh.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import com.saltmarsh.cluster.LocalCluster;
-import com.saltmarsh.node.JvmCommand;
+import com.saltmarsh.process.JvmCommand;
+import com.saltmarsh.process.LoopbackPorts;
 import com.saltmarsh.raft.ClusterIdentity;
 import com.saltmarsh.security.SecretsDirectory;
 import java.io.IOException;
@@ -80,7 +80,7 @@ class StartupIT {
         Path secretsDirectory = directory.resolve("secrets");
         Path dataDirectory = directory.resolve("data");
         SecretsDirectory.initialize(secretsDirectory);
-        int port = LocalCluster.findFreeBasePort();
+        int port = LoopbackPorts.reserveRange();
         List<String> command = new ArrayList<>(JvmCommand.createCommand(role));
         command.add(command.indexOf("-cp"), jvmOption);
         command.addAll(List.of(

@@ -13,6 +13,7 @@ import com.saltmarsh.cluster.ClusterManifest;
 import com.saltmarsh.cluster.ClusterNode;
 import com.saltmarsh.cluster.LocalCluster;
 import com.saltmarsh.cluster.NodeRole;
+import com.saltmarsh.process.LoopbackPorts;
 import com.saltmarsh.receipt.storage.ExtractedSegments;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -22,7 +23,6 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -105,7 +105,7 @@ class UpgradeIT {
 
     @Test
     void restoresOldBackup() throws Exception {
-        extractFixture(LocalCluster.findFreeBasePort());
+        extractFixture(LoopbackPorts.reserveRange());
         restoreBackup(directory.resolve("wallet.backup"));
         assertDataIsComplete();
         receiveBid();
@@ -178,11 +178,7 @@ class UpgradeIT {
                 == 200);
     }
 
-    private void runCommand(Object... arguments) throws IOException {
-        CommandRun.runProcess(
-                        Map.of("SALTMARSH_DATA_DIR", directory.toString()),
-                        Stream.concat(Stream.of("../bin/saltmarsh"), Stream.of(arguments))
-                                .toArray())
-                .expectSuccess();
+    private void runCommand(String words, Object... arguments) throws IOException {
+        CommandRun.runSaltmarsh(directory, words, arguments).expectSuccess();
     }
 }

@@ -4,13 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.saltmarsh.process.LoopbackPorts;
 import com.saltmarsh.security.ClusterTls;
 import com.saltmarsh.security.SecretsDirectory;
 import com.saltmarsh.transport.Address;
 import com.saltmarsh.wire.WireReader;
 import com.saltmarsh.wire.WireWriter;
 import java.io.IOException;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -31,6 +31,9 @@ final class TestGroup implements AutoCloseable {
     static final String UNDECODABLE_ENTRY = "undecodable";
     static final Duration TIMEOUT = Duration.ofSeconds(30);
     static final int ELECTION_TIMEOUT_MILLIS = 500;
+
+    private static int basePort;
+    private static int memberCount;
 
     final List<Member> members = new ArrayList<>();
     final RaftClient client;
@@ -99,6 +102,13 @@ final class TestGroup implements AutoCloseable {
         FileUtils.deleteQuietly(runtimeDirectory.toFile());
     }
 
+    private static synchronized int selectPort() throws IOException {
+        if (basePort == 0) {
+            basePort = LoopbackPorts.reserveRange();
+        }
+        return basePort + memberCount++ % LoopbackPorts.RANGE_SIZE;
+    }
+
     final class Member implements StateMachine<String, List<String>> {
         final String name;
         final String address;
@@ -110,14 +120,13 @@ final class TestGroup implements AutoCloseable {
         volatile boolean hasRestoredSnapshot;
         int electionTimeoutMillis = ELECTION_TIMEOUT_MILLIS;
         RaftLog log;
-        private final ServerSocket portReservation = new ServerSocket(0);
         private final Map<String, CompletableFuture<Void>> proposals = new ConcurrentHashMap<>();
         private RaftTransport transport;
         private ExecutorService executor;
 
         Member(String name) throws IOException {
             this.name = name;
-            address = new Address(host, portReservation.getLocalPort()).toString();
+            address = new Address(host, selectPort()).toString();
             dataDirectory = Files.createDirectories(directory.resolve(name));
         }
 
@@ -135,7 +144,6 @@ final class TestGroup implements AutoCloseable {
                     1,
                     runtimeDirectory);
             log = new RaftLog(config, transport, this, executor, failure::complete);
-            portReservation.close();
             log.start(Address.parse(address));
         }
 

@@ -1,6 +1,6 @@
 package com.saltmarsh.simulator.fleet;
 
-import com.saltmarsh.cli.WitnessOptions;
+import com.saltmarsh.node.WitnessOptions;
 import com.saltmarsh.protocol.model.WitnessPolicy;
 import com.saltmarsh.simulator.cluster.SimulatedProcess;
 import java.time.Duration;

@@ -1,10 +1,10 @@
 package com.saltmarsh.node.bidder;
 
-import com.saltmarsh.node.JvmCommand;
 import com.saltmarsh.node.NodeContext;
 import com.saltmarsh.node.NodeOptions;
 import com.saltmarsh.node.ProtocolDriver;
 import com.saltmarsh.node.WalletDialer;
+import com.saltmarsh.process.JvmCommand;
 import com.saltmarsh.protocol.bidder.CrashReporter;
 import com.saltmarsh.security.ClusterTls;
 import com.saltmarsh.security.PrivateFiles;

@@ -2,7 +2,7 @@ package com.saltmarsh.protocol.wallet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.saltmarsh.node.SystemClock;
+import com.saltmarsh.protocol.ManualClock;
 import com.saltmarsh.protocol.ledger.LeaderCommand;
 import com.saltmarsh.protocol.ledger.LeaderCommand.FenceLease;
 import com.saltmarsh.protocol.ledger.LeaderCommand.RecordGrants;
@@ -21,7 +21,7 @@ class CommandPipelineTest {
     @MethodSource("listAwaitedCommands")
     void awaitedCommandIsAppendedAtOnceAfterTheDeferredGrants(LeaderCommand awaitedCommand) {
         List<LeaderCommand> appended = new ArrayList<>();
-        var pipeline = new CommandPipeline(1, (_, command) -> appended.add(command), new SystemClock());
+        var pipeline = new CommandPipeline(1, (_, command) -> appended.add(command), new ManualClock());
         LeaderCommand first = createGrants(0, /* answered= */ true);
         LeaderCommand second = createGrants(1, /* answered= */ true);
 

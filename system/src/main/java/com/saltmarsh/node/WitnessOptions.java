@@ -1,4 +1,4 @@
-package com.saltmarsh.cli;
+package com.saltmarsh.node;
 
 import com.saltmarsh.protocol.model.WitnessPolicy;
 import java.util.Objects;

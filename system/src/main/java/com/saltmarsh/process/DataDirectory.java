@@ -1,4 +1,4 @@
-package com.saltmarsh.node;
+package com.saltmarsh.process;
 
 import com.saltmarsh.security.PrivateFiles;
 import java.io.IOException;

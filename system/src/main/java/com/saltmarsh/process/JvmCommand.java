@@ -1,4 +1,4 @@
-package com.saltmarsh.node;
+package com.saltmarsh.process;
 
 import java.net.URI;
 import java.nio.file.Files;
