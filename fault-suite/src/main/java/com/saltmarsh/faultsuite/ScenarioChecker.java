@@ -75,10 +75,10 @@ final class ScenarioChecker {
         long startMicros = limits == RecoveryLimits.AFTER_REPAIR
                 ? toRunMicros(events.getLast())
                 : Scenario.FAULT_SECOND * 1_000_000L;
-        checkFigure("money_ms", Math.max(0, findProbeExhaustionMicros() - startMicros) / 1_000, limits.moneyMillis);
-        checkFigure("reports_ms", computeLongestRefusalMicros(startMicros) / 1_000, limits.reportMillis);
+        checkMetric("money_ms", Math.max(0, findProbeExhaustionMicros() - startMicros) / 1_000, limits.moneyMillis);
+        checkMetric("reports_ms", computeLongestRefusalMicros(startMicros) / 1_000, limits.reportMillis);
         if (limits == RecoveryLimits.WITNESSED) {
-            checkFigure(
+            checkMetric(
                     "in_doubt_micros",
                     history.getPolls().stream()
                             .mapToLong(SpendPoll::sumInDoubtMicros)
@@ -139,11 +139,11 @@ final class ScenarioChecker {
                 exchanges.stream().filter(ScenarioChecker::hasFailed).toList();
         boolean hasQuorumElection =
                 !mayFailRequests() && scenario.setup().durability == Durability.QUORUM && !events.isEmpty();
-        checkFigure("failed_requests", failed.size(), mayFailRequests() || hasQuorumElection ? Long.MAX_VALUE : 0);
+        checkMetric("failed_requests", failed.size(), mayFailRequests() || hasQuorumElection ? Long.MAX_VALUE : 0);
         if (hasQuorumElection) {
             long startMicros = Scenario.FAULT_SECOND * 1_000_000L - TestCluster.DEADLINE.toMillis() * 1_000;
             long endMicros = toRunMicros(events.getFirst()) + scenario.limits().reportMillis * 1_000L;
-            checkFigure(
+            checkMetric(
                     "failed_outside_election",
                     failed.stream()
                             .filter(exchange ->
@@ -216,7 +216,7 @@ final class ScenarioChecker {
         }
     }
 
-    private void checkFigure(String name, long value, long limit) {
+    private void checkMetric(String name, long value, long limit) {
         figures.add(name + "=" + value);
         if (value > limit) {
             failures.add("%s exceeds %d".formatted(name, limit));

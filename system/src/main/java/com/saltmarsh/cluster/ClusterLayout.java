@@ -170,7 +170,7 @@ final class ClusterLayout {
                 getNodes(NodeRole.BIDDER).size());
         for (NodeRole role : NodeRole.values()) {
             List<String> jvmCommand = new ArrayList<>(JvmCommand.createCommand(role.getLabel()));
-            if (role != NodeRole.BIDDER && isMemoryScarce()) {
+            if (role != NodeRole.BIDDER && isMemoryLow()) {
                 jvmCommand.add(jvmCommand.indexOf("-cp"), SMALL_HEAP_OPTION);
             }
             int index = 0;
@@ -198,7 +198,7 @@ final class ClusterLayout {
         }
     }
 
-    private boolean isMemoryScarce() {
+    private boolean isMemoryLow() {
         int nodeCount =
                 getNodes(NodeRole.WALLET).size() + getNodes(NodeRole.GATEWAY).size();
         return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()

@@ -34,7 +34,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 
-/** Writes the records of a flawless system. Each hook takes the run's second, and injects one kind of defect. */
+/** Writes the records of a correct system. Each hook takes the run's second, and injects one kind of defect. */
 final class SimulatedRun {
     static final Instant START_TIME = Instant.parse("2027-01-01T00:00:00Z");
     static final List<String> GATEWAY_URLS = List.of("http://gateway-0", "http://gateway-1");

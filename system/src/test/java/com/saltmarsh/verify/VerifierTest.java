@@ -36,7 +36,7 @@ class VerifierTest {
     private VerificationReport report;
 
     @Test
-    void flawlessRunPassesWhatItExercises() throws Exception {
+    void correctRunPassesWhatItExercises() throws Exception {
         assertValid();
         assertThat(report.checks())
                 .allSatisfy(check -> assertThat(check.verdict())

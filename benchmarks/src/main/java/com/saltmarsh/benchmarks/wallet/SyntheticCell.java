@@ -90,7 +90,7 @@ final class SyntheticCell extends SyntheticNode {
     private double dueBidCount;
 
     /** Like a real cell, this one first requests a slice of every campaign, in the order of the catalog. */
-    private int stockedCount;
+    private int requestedSliceCount;
 
     /** The cell has no receipt store, so it advertises {@code storeAddress}, that of a wallet replica. */
     SyntheticCell(
@@ -129,7 +129,8 @@ final class SyntheticCell extends SyntheticNode {
             dueBidCount %= 1;
         }
 
-        long intervalNanos = SlicePolicy.computeReportIntervalNanos(stockedCount < heldMicros.length ? 0 : cellCount);
+        long intervalNanos =
+                SlicePolicy.computeReportIntervalNanos(requestedSliceCount < heldMicros.length ? 0 : cellCount);
         if (leaseId != 0 && unansweredReport == null && nowNanos - reportNanos >= intervalNanos) {
             unansweredReport = createReport(nowNanos);
             reportNanos = System.nanoTime();
@@ -245,8 +246,8 @@ final class SyntheticCell extends SyntheticNode {
             int campaignIndex = toCampaignIndex(rank);
             requests.add(campaignIndex, Math.max(1, computeTargetMicros(rank) - heldMicros[campaignIndex]));
         }
-        while (stockedCount < heldMicros.length && requests.size() < MAX_REFILLS_PER_REPORT) {
-            requests.add(stockedCount++, STANDING_PRICES * PRICE_MICROS);
+        while (requestedSliceCount < heldMicros.length && requests.size() < MAX_REFILLS_PER_REPORT) {
+            requests.add(requestedSliceCount++, STANDING_PRICES * PRICE_MICROS);
         }
         statistics.refillEntries.add(requests.size());
         return requests;
@@ -265,7 +266,7 @@ final class SyntheticCell extends SyntheticNode {
                 streams.add(streamsById.computeIfAbsent(streamId, Stream::new));
             }
         }
-        if (stockedCount == heldMicros.length) {
+        if (requestedSliceCount == heldMicros.length) {
             started.complete(null);
         }
     }

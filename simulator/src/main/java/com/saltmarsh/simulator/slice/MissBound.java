@@ -26,7 +26,7 @@ record MissBound(int cellCount, double lateShare) {
     }
 
     /** Returns whether no policy keeps P5 for the campaign, and its misses are within twice the bound. */
-    boolean excusesMisses(CampaignMisses misses) {
+    boolean allowsMisses(CampaignMisses misses) {
         double boundShare = computeMissShare(misses.campaign());
         return boundShare >= MissCounter.MAX_CAMPAIGN_MISS_SHARE && misses.computeMissShare() <= 2 * boundShare;
     }

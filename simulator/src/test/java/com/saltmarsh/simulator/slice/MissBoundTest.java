@@ -26,13 +26,13 @@ class MissBoundTest {
     }
 
     @Test
-    void excusesOnlyCampaignBelowBoundWithinTwiceItsShare() {
+    void allowsOnlyCampaignBelowBoundWithinTwiceItsShare() {
         var bound = new MissBound(32, 0.5);
-        assertThat(bound.excusesMisses(new CampaignMisses(createCampaign(94), 16, 100)))
+        assertThat(bound.allowsMisses(new CampaignMisses(createCampaign(94), 16, 100)))
                 .isTrue();
-        assertThat(bound.excusesMisses(new CampaignMisses(createCampaign(94), 20, 100)))
+        assertThat(bound.allowsMisses(new CampaignMisses(createCampaign(94), 20, 100)))
                 .isFalse();
-        assertThat(bound.excusesMisses(new CampaignMisses(createCampaign(305), 1, 100)))
+        assertThat(bound.allowsMisses(new CampaignMisses(createCampaign(305), 1, 100)))
                 .isFalse();
     }
 }

@@ -59,7 +59,7 @@ final class RequestHedger {
     }
 
     /** Returns whether a wait is long, and another bidder would have been much faster. */
-    boolean isWorthHedging(long waitNanos, long nowNanos) {
+    boolean shouldHedge(long waitNanos, long nowNanos) {
         return waitNanos >= minWaitNanos && findFasterStream(0, waitNanos, nowNanos) != null;
     }
 
