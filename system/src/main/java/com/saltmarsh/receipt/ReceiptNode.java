@@ -50,7 +50,9 @@ public final class ReceiptNode implements AutoCloseable {
         metrics = new ReceiptMetrics(registry);
         metrics.addGauge("stored_bytes", "Size of this node's receipt logs and copies", store::getStoredBytes);
         metrics.addGauge(
-                "disk_free_bytes", "Usable space on the file system of the data directory", store::getFreeBytes);
+                "disk_free_bytes",
+                "Usable space on the file system of the data directory",
+                store.getDirectory()::getFreeBytes);
         metrics.addGauge(
                 "archive_failed",
                 "1 if this node's last archiving round had an error",

@@ -114,16 +114,20 @@ public final class StoreServer implements ConnectionListener {
                 yield new StoreMessage.Done();
             }
             case StoreMessage.ListLogs(long firstLeaseId) -> {
-                List<Long> leaseIds = store.listLeaseIds().stream()
+                List<Long> leaseIds = store.getDirectory().listLeaseIds().stream()
                         .filter(leaseId -> leaseId >= firstLeaseId)
                         .toList();
                 List<Extent> wholeLogs = leaseIds.stream()
                         .flatMap(leaseId -> LogRecovery.findLogExtent(store, leaseId).stream())
                         .toList();
-                yield new StoreMessage.Logs(leaseIds, wholeLogs, store.hasOpenedLog(), store.readMembership());
+                yield new StoreMessage.Logs(
+                        leaseIds,
+                        wholeLogs,
+                        store.hasOpenedLog(),
+                        store.getDirectory().readMembership());
             }
             case StoreMessage.StoreMembership(var membership) -> {
-                store.writeMembership(membership);
+                store.getDirectory().writeMembership(membership);
                 yield new StoreMessage.Done();
             }
             default ->

@@ -85,7 +85,7 @@ public final class LogAppender implements AutoCloseable {
     }
 
     private PreparedFile prepareFile(int byteCount) throws IOException {
-        Path path = store.createFile(leaseId);
+        Path path = store.getDirectory().createFile(leaseId);
         FileChannel channel = FileChannel.open(path, StandardOpenOption.WRITE);
         try {
             for (long offset = 0; offset < byteCount; offset += ZEROS.capacity()) {

@@ -47,7 +47,7 @@ public final class LogRecovery implements LogRecord.Visitor {
         } catch (IOException | WireFormatException exception) {
             LOG.error(
                     "The receipt log in directory={} cannot settle leaseId={}: {}",
-                    store.getLeaseDirectory(leaseId),
+                    store.getDirectory().getLeaseDirectory(leaseId),
                     leaseId,
                     exception.getMessage());
             return new LogReport(leaseId, LogOrigin.UNUSABLE, 0, backupPosition, List.of());

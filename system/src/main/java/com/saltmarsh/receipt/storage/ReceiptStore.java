@@ -17,8 +17,6 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,10 +31,6 @@ public final class ReceiptStore implements LogSource {
     /** The free space that a gateway keeps for its own log. */
     public static final long GATEWAY_RESERVED_BYTES = 256 << 20;
 
-    private static final String TEMPORARY_SUFFIX = ".tmp";
-    private static final String TEMPORARY_PREFIX = "segment-";
-
-    private static final Pattern LEASE_DIRECTORY_NAME = Pattern.compile("lease-(\\d{1,18})");
     private static final Logger LOG = LoggerFactory.getLogger(ReceiptStore.class);
 
     /** One log's segments by first position. Its monitor serializes copying and pruning. */
@@ -46,13 +40,11 @@ public final class ReceiptStore implements LogSource {
         final List<DamagedFile> damagedFiles = new CopyOnWriteArrayList<>();
     }
 
-    private final Path directory;
-    private final long reservedBytes;
+    private final StoreDirectory directory;
     private final Map<Long, LogSegments> logs = new ConcurrentSkipListMap<>();
     private volatile boolean hasOpenedLog;
 
-    private ReceiptStore(Path directory, long reservedBytes) {
-        this.reservedBytes = reservedBytes;
+    private ReceiptStore(StoreDirectory directory) {
         this.directory = directory;
     }
 
@@ -67,14 +59,8 @@ public final class ReceiptStore implements LogSource {
      * @param reservedBytes copies are refused below this much free space
      */
     public static ReceiptStore open(Path directory, long reservedBytes) throws IOException {
-        FileAccess.createDirectory(directory);
-        for (Path file : FileAccess.listFiles(directory)) {
-            if (file.getFileName().toString().startsWith(TEMPORARY_PREFIX)) {
-                Files.delete(file);
-            }
-        }
-        var store = new ReceiptStore(directory, reservedBytes);
-        for (long leaseId : store.listLeaseIds()) {
+        var store = new ReceiptStore(StoreDirectory.open(directory, reservedBytes));
+        for (long leaseId : store.directory.listLeaseIds()) {
             store.loadLog(leaseId);
         }
         return store;
@@ -83,7 +69,7 @@ public final class ReceiptStore implements LogSource {
     private void loadLog(long leaseId) throws IOException {
         Map<Path, IOException> failures = new LinkedHashMap<>();
         List<Path> quarantinedFiles = new ArrayList<>();
-        for (Path file : FileAccess.listFiles(getLeaseDirectory(leaseId))) {
+        for (Path file : FileAccess.listFiles(directory.getLeaseDirectory(leaseId))) {
             DamagedFile.parseName(file).ifPresent(damage -> {
                 getLog(leaseId).damagedFiles.add(damage);
                 quarantinedFiles.add(file);
@@ -110,6 +96,10 @@ public final class ReceiptStore implements LogSource {
                     System.currentTimeMillis(), contents.isEndKnown() ? position : position + 1, contents.isEndKnown());
             quarantineFile(failure.getKey(), leaseId, damage, failure.getValue());
         }
+    }
+
+    public StoreDirectory getDirectory() {
+        return directory;
     }
 
     /** Returns the synced records, as maximal extents ordered by lease and position. */
@@ -165,11 +155,7 @@ public final class ReceiptStore implements LogSource {
 
     /** Stores {@code blocks} of another node's log durably. Throws if one differs from what is stored at its position. */
     public void storeBlocks(long leaseId, List<Block> blocks) throws IOException {
-        long freeBytes = getFreeBytes();
-        if (freeBytes < reservedBytes) {
-            throw new IOException("directory=%s has freeBytes=%d, below the reservedBytes=%d that copies may not use"
-                    .formatted(directory, freeBytes, reservedBytes));
-        }
+        directory.requireSpaceForCopies();
         mergeBlocks(leaseId, blocks);
     }
 
@@ -216,7 +202,7 @@ public final class ReceiptStore implements LogSource {
         Segment segment = findSegment(leaseId, firstPosition - 1);
         // The segment returns to openCopies only after a successful sync: a file that failed is never appended to.
         if (segment == null || !log.openCopies.remove(segment)) {
-            segment = new Segment(createFile(leaseId), leaseId, firstPosition);
+            segment = new Segment(directory.createFile(leaseId), leaseId, firstPosition);
         }
         boolean isNew = segment.firstPosition == firstPosition;
         try (FileChannel channel = FileChannel.open(segment.getFile(), StandardOpenOption.WRITE)) {
@@ -276,15 +262,6 @@ public final class ReceiptStore implements LogSource {
         }
     }
 
-    /** Returns every lease of which this store has ever held records: pruning leaves a lease's directory. */
-    public List<Long> listLeaseIds() throws IOException {
-        return FileAccess.listFiles(directory).stream()
-                .map(path -> LEASE_DIRECTORY_NAME.matcher(path.getFileName().toString()))
-                .filter(Matcher::matches)
-                .map(name -> Long.parseLong(name.group(1)))
-                .toList();
-    }
-
     List<DamagedFile> listDamagedFiles(long leaseId) {
         return getLog(leaseId).damagedFiles;
     }
@@ -306,34 +283,6 @@ public final class ReceiptStore implements LogSource {
                 .orElse(0);
     }
 
-    /** Returns whether the disk has space for a log's current and next segments, and syncs a new file. */
-    public boolean probeDisk() {
-        if (getFreeBytes() < 2L * Segment.MAX_BYTES) {
-            return false;
-        }
-        try (FileChannel channel = FileChannel.open(
-                directory.resolve("probe"),
-                StandardOpenOption.CREATE,
-                StandardOpenOption.WRITE,
-                StandardOpenOption.SYNC,
-                StandardOpenOption.DELETE_ON_CLOSE)) {
-            FileAccess.writeBytes(channel, 0, ByteBuffer.allocate(LogEnd.SECTOR_BYTES));
-            return true;
-        } catch (IOException _) {
-            return false;
-        }
-    }
-
-    public synchronized Membership readMembership() {
-        return Membership.read(directory);
-    }
-
-    public synchronized void writeMembership(Membership membership) throws IOException {
-        if (!membership.equals(readMembership())) {
-            membership.write(directory);
-        }
-    }
-
     /** Returns the segments of all logs, in a new list. */
     List<Segment> listSegments() {
         return streamSegments().collect(Collectors.toCollection(ArrayList::new));
@@ -341,10 +290,6 @@ public final class ReceiptStore implements LogSource {
 
     Stream<Segment> streamSegments() {
         return logs.values().stream().flatMap(log -> log.segments.values().stream());
-    }
-
-    public long getFreeBytes() {
-        return directory.toFile().getUsableSpace();
     }
 
     public long getStoredBytes() {
@@ -360,34 +305,9 @@ public final class ReceiptStore implements LogSource {
         if (!getSegments(leaseId).isEmpty()) {
             throw new IOException(
                     "directory=%s already holds a log of the new leaseId=%d, so it belongs to another cluster"
-                            .formatted(getLeaseDirectory(leaseId), leaseId));
+                            .formatted(directory.getLeaseDirectory(leaseId), leaseId));
         }
         hasOpenedLog = true;
-    }
-
-    /** Creates an empty open segment file with a durable name. */
-    Path createFile(long leaseId) throws IOException {
-        Path leaseDirectory = getLeaseDirectory(leaseId);
-        if (!Files.isDirectory(leaseDirectory)) {
-            FileAccess.createDirectory(leaseDirectory);
-        }
-        Path file = Files.createTempFile(leaseDirectory, "", Segment.OPEN_SUFFIX);
-        FileAccess.syncDirectory(leaseDirectory);
-        return file;
-    }
-
-    /** Creates a file for up to one segment, which the caller deletes or moves. It may use half of the reserve. */
-    Path createTemporaryFile() throws IOException {
-        long freeBytes = getFreeBytes();
-        if (freeBytes < reservedBytes / 2) {
-            throw new IOException("directory=%s has freeBytes=%d, and a temporary file needs %d"
-                    .formatted(directory, freeBytes, reservedBytes / 2));
-        }
-        return Files.createTempFile(directory, TEMPORARY_PREFIX, TEMPORARY_SUFFIX);
-    }
-
-    Path getLeaseDirectory(long leaseId) {
-        return directory.resolve("lease-" + leaseId);
     }
 
     /** Files restored over a newer directory can start at the same position. The longer one is used. */

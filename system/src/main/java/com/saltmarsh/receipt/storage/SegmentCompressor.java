@@ -73,7 +73,7 @@ public final class SegmentCompressor implements AutoCloseable {
     }
 
     private void compressSegment(Segment segment) throws IOException {
-        Path file = store.createTemporaryFile();
+        Path file = store.getDirectory().createTemporaryFile();
         try {
             try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
                 // Recovery trusts a log only in the file that the gateway wrote, so the new file inherits that trust.

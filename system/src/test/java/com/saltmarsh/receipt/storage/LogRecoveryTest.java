@@ -135,7 +135,7 @@ class LogRecoveryTest {
         flipByte(getLastSegment().getFile(), offset);
         assertThat(recoverLog().origin()).isEqualTo(LogOrigin.UNUSABLE);
         assertThat(recoverLog().origin()).isEqualTo(LogOrigin.UNUSABLE);
-        assertThat(store.getLeaseDirectory(LEASE_ID)).isDirectoryContaining("glob:**.corrupt");
+        assertThat(store.getDirectory().getLeaseDirectory(LEASE_ID)).isDirectoryContaining("glob:**.corrupt");
     }
 
     @Test

@@ -120,7 +120,7 @@ class SegmentCompressorTest {
 
     @Test
     void deletesTemporaryFileOfEarlierProcess() throws IOException {
-        Path file = ReceiptStore.open(directory).createTemporaryFile();
+        Path file = ReceiptStore.open(directory).getDirectory().createTemporaryFile();
         ReceiptStore.open(directory);
         assertThat(file).doesNotExist();
     }
