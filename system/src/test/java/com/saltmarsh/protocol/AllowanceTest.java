@@ -11,6 +11,7 @@ import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.LedgerStream;
 import com.saltmarsh.protocol.message.CellMessage.BudgetNotice;
 import com.saltmarsh.protocol.model.CampaignDefinition;
+import com.saltmarsh.protocol.model.Grant;
 import com.saltmarsh.protocol.model.LeaseState;
 import com.saltmarsh.protocol.model.LeaseTerms.GrantMode;
 import java.nio.charset.StandardCharsets;
@@ -110,6 +111,37 @@ class AllowanceTest {
         assertThat(live.connection.takeMessages(BudgetNotice.class))
                 .singleElement()
                 .satisfies(notice -> assertThat(notice.exhaustionChanges()).hasToString("[0=1]"));
+    }
+
+    @Test
+    void holdbackTakesNoSliceThatIsReturnedAfterTheElection() {
+        wallet.replica.onLeaderStop();
+        live.leaseSlice(190 * PRICE, 1);
+        wallet.startTerm();
+        runLiveCell(Duration.ofSeconds(3));
+        assertThat(exhaustBudget()).isZero();
+
+        live.returnSlice(50 * PRICE);
+
+        assertThat(exhaustBudget()).isEqualTo(50);
+    }
+
+    @Test
+    void holdbackShrinksByTheLostGrantsThatAnotherCellReports() {
+        wallet.replica.onLeaderStop();
+        live.leaseSlice(190 * PRICE, 1);
+        wallet.startTerm();
+        lost.sendSwitchReport(List.of());
+        runLiveCell(TICK);
+        List<Grant> lostGrants = live.requestGrants(liveStream, 10);
+        assertThat(lostGrants).hasSize(10);
+        wallet.startTerm();
+        live.sendSwitchReport(lostGrants);
+        runLiveCell(TICK.multipliedBy(2));
+
+        wallet.setBudget(230 * PRICE);
+
+        assertThat(exhaustBudget()).isEqualTo(30);
     }
 
     @Test
