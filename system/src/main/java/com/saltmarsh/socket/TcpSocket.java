@@ -12,6 +12,7 @@ import io.netty.channel.unix.FileDescriptor;
 import io.netty.channel.unix.Socket;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.NotYetConnectedException;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -259,7 +260,8 @@ final class TcpSocket implements DuplexSocket, EpollIoHandle {
     }
 
     private void closeAfterFailure(Exception cause) {
-        if (cause instanceof IOException) {
+        // Netty throws NotYetConnectedException for ENOTCONN, which shutdown returns after the peer's reset.
+        if (cause instanceof IOException || cause instanceof NotYetConnectedException) {
             LOG.debug("Closing socket={}", socket, cause);
         } else {
             LOG.warn("Closing socket={} after an unexpected failure", socket, cause);
