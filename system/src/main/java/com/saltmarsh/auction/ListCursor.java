@@ -32,6 +32,11 @@ final class ListCursor {
         isAtCandidate = false;
     }
 
+    /** Returns a lower bound on the price of the next candidate. */
+    long getLowerBoundMicros() {
+        return isAtCandidate ? priceMicros : NO_PRICE;
+    }
+
     /** Moves to the next candidate, unless its price is below {@code minPriceMicros}, which is positive. */
     void seekCandidate(long minPriceMicros) {
         if (isAtCandidate || priceMicros < minPriceMicros) {
