@@ -1,12 +1,14 @@
 package com.saltmarsh.auction;
 
 import com.saltmarsh.campaign.Campaign;
+import com.saltmarsh.campaign.CampaignPart;
 import com.saltmarsh.campaign.Targeting;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +16,9 @@ import org.jspecify.annotations.Nullable;
 final class IndexedCampaign {
     static final int NO_MATCH = -1;
 
+    /** Above the limit on creatives, so the formats are always inline. */
     private static final int MAX_INLINE_TERMS = 128;
+
     private static final int OFFSET_BITS = Long.SIZE / Terms.DIMENSION_COUNT;
     private static final @Nullable SharedTermList[] NO_SHARED_LISTS = new SharedTermList[Terms.DIMENSION_COUNT];
 
@@ -52,13 +56,32 @@ final class IndexedCampaign {
     }
 
     static IndexedCampaign of(int campaignIndex, Campaign campaign, Terms terms) {
-        var creatives = new IndexedCreative[campaign.creatives().size()];
-        Arrays.setAll(creatives, index -> IndexedCreative.of(campaign, index, terms));
+        return create(campaignIndex, campaign, indexCreatives(campaign, terms), null, terms);
+    }
+
+    /** Returns {@code edit} with the {@code keptParts} of this campaign, at a cost that their size does not raise. */
+    IndexedCampaign applyEdit(Campaign edit, Set<CampaignPart> keptParts, Terms terms) {
+        IndexedCreative[] newCreatives =
+                keptParts.contains(CampaignPart.CREATIVES) ? creatives : indexCreatives(edit, terms);
+        boolean keepsTargeting = keptParts.contains(CampaignPart.TARGETING);
+        return keepsTargeting && keptParts.contains(CampaignPart.CREATIVES)
+                ? new IndexedCampaign(campaignIndex, edit, creatives, inlineTerms, endOffsets, sharedLists)
+                : create(campaignIndex, edit, newCreatives, keepsTargeting ? this : null, terms);
+    }
+
+    private static IndexedCampaign create(
+            int campaignIndex,
+            Campaign campaign,
+            IndexedCreative[] creatives,
+            @Nullable IndexedCampaign targetingSource,
+            Terms terms) {
         var allInlineTerms = new LongArrayList();
-        @Nullable SharedTermList[] lists = NO_SHARED_LISTS;
+        @Nullable SharedTermList[] lists = targetingSource == null ? NO_SHARED_LISTS : targetingSource.sharedLists;
         long offsets = 0;
         for (int dimension = 0; dimension < Terms.DIMENSION_COUNT; dimension++) {
-            long[] sortedTerms = hashDimension(dimension, campaign.targeting(), creatives, terms);
+            long[] sortedTerms = targetingSource == null || dimension == Terms.FORMAT
+                    ? hashDimension(dimension, campaign.targeting(), creatives, terms)
+                    : targetingSource.copyInlineTerms(dimension);
             if (sortedTerms.length <= MAX_INLINE_TERMS) {
                 allInlineTerms.addElements(allInlineTerms.size(), sortedTerms);
             } else {
@@ -70,9 +93,14 @@ final class IndexedCampaign {
         return new IndexedCampaign(campaignIndex, campaign, creatives, allInlineTerms.toLongArray(), offsets, lists);
     }
 
-    /** Returns a copy with the prices and schedule of {@code head}. */
-    IndexedCampaign withHead(Campaign head) {
-        return new IndexedCampaign(campaignIndex, head, creatives, inlineTerms, endOffsets, sharedLists);
+    private static IndexedCreative[] indexCreatives(Campaign campaign, Terms terms) {
+        var creatives = new IndexedCreative[campaign.creatives().size()];
+        Arrays.setAll(creatives, index -> IndexedCreative.of(campaign, index, terms));
+        return creatives;
+    }
+
+    private long[] copyInlineTerms(int dimension) {
+        return Arrays.copyOfRange(inlineTerms, getStartOffset(dimension), getEndOffset(dimension));
     }
 
     boolean hasSchedule() {

@@ -42,6 +42,12 @@ final class PostingTable {
     /** A prefix is a deal with an audience dimension. A query skips the terms of a prefix that no campaign has. */
     private final Long2IntOpenHashMap campaignCountsByPrefix = new Long2IntOpenHashMap();
 
+    private long postingCount;
+
+    long getPostingCount() {
+        return postingCount;
+    }
+
     /** Returns the mask of the dimensions that the campaign's keys decide. */
     static int findKeyDimensions(IndexedCampaign campaign) {
         int audienceDimension = selectAudienceDimension(campaign);
@@ -58,6 +64,7 @@ final class PostingTable {
                 getShard(key).put(key, list);
             }
             list.addPosting(posting, chunkPool);
+            postingCount++;
         });
     }
 
@@ -66,6 +73,7 @@ final class PostingTable {
         visitKeys(campaign, key -> {
             PostingList list = getList(key);
             list.removePosting(getSortKey(campaign), chunkPool);
+            postingCount--;
             if (list.isEmpty()) {
                 getShard(key).remove(key);
             }

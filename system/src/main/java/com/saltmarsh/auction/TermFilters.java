@@ -23,6 +23,7 @@ final class TermFilters {
     private static final class Block {
         final long[] fingerprints = new long[Long.SIZE];
         final int[] referenceCounts = new int[Long.SIZE];
+        final int[] termCounts = new int[Long.SIZE];
         final long[] columnsByDimension = new long[Terms.DIMENSION_COUNT];
         long[] rows = {};
         long usedColumns;
@@ -78,6 +79,11 @@ final class TermFilters {
 
     private final Long2IntOpenHashMap idsByFingerprint = new Long2IntOpenHashMap();
     private Block[] blocks = {};
+    private long totalTermCount;
+
+    long getTermCount() {
+        return totalTermCount;
+    }
 
     /** Returns the id of a filter of the campaign's lists in {@code dimensionMask}, valid until its release. */
     int acquireFilter(IndexedCampaign campaign, int dimensionMask) {
@@ -96,6 +102,8 @@ final class TermFilters {
             id = allocateFilter(HashCommon.nextPowerOfTwo(MIN_ROWS_PER_TERM * termCount));
             addTerms(id, campaign, dimensionMask);
             getBlock(id).fingerprints[getColumn(id)] = fingerprint;
+            getBlock(id).termCounts[getColumn(id)] = termCount;
+            totalTermCount += termCount;
             idsByFingerprint.put(fingerprint, id);
         }
         getBlock(id).referenceCounts[getColumn(id)]++;
@@ -104,6 +112,7 @@ final class TermFilters {
 
     void releaseFilter(int id) {
         if (id != UNRESTRICTED && --getBlock(id).referenceCounts[getColumn(id)] == 0) {
+            totalTermCount -= getBlock(id).termCounts[getColumn(id)];
             idsByFingerprint.remove(getBlock(id).fingerprints[getColumn(id)]);
             getBlock(id).removeColumn(1L << getColumn(id));
         }

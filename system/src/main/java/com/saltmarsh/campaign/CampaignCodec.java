@@ -12,18 +12,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The binary form of a campaign. Equal campaigns have equal bytes. Version 1 lacks the seat, and each creative's
  * metadata and markup facts.
- *
- * <p>The <i>head</i> is the short prefix up to the end time. The <i>body</i> is the targeting, the creatives and the seat.
  */
 public final class CampaignCodec {
     private static final int FIRST_VERSION = 1;
     private static final int VERSION = 2;
-
-    private enum Extent {
-        HEAD,
-        WITHOUT_TARGETING,
-        ALL
-    }
 
     private CampaignCodec() {}
 
@@ -55,7 +47,7 @@ public final class CampaignCodec {
     /** Decodes the result of {@link #encode}, and throws {@link WireFormatException} for malformed bytes. */
     public static Campaign decode(byte[] bytes) {
         var reader = new WireReader(bytes);
-        Campaign campaign = readCampaign(reader, Extent.ALL);
+        Campaign campaign = readCampaign(reader, reader, reader);
         if (reader.hasRemaining()) {
             throw new WireFormatException(
                     "campaign ends at position=%d, before length=%d".formatted(reader.position(), bytes.length));
@@ -63,24 +55,9 @@ public final class CampaignCodec {
         return campaign;
     }
 
-    /** Decodes only the head. The result has no targeting, creatives or seat. */
-    public static Campaign decodeHead(byte[] bytes) {
-        return readCampaign(new WireReader(bytes), Extent.HEAD);
-    }
-
-    /** Skips the targeting, whose lists may hold thousands of strings. The result has {@link Targeting#ANY}. */
-    public static Campaign decodeWithoutTargeting(byte[] bytes) {
-        return readCampaign(new WireReader(bytes), Extent.WITHOUT_TARGETING);
-    }
-
-    public static int findHeadLength(byte[] bytes) {
-        var reader = new WireReader(bytes);
-        readCampaign(reader, Extent.HEAD);
-        return reader.position();
-    }
-
-    private static Campaign readCampaign(WireReader reader, Extent extent) {
-        boolean hasBody = extent != Extent.HEAD;
+    /** Reads the head from {@code reader}, and then each part from its own reader. Without one, the part is empty. */
+    static Campaign readCampaign(
+            WireReader reader, @Nullable WireReader targetingReader, @Nullable WireReader creativesReader) {
         int version = reader.readInt();
         if (version < FIRST_VERSION || version > VERSION) {
             throw new WireFormatException(
@@ -95,13 +72,9 @@ public final class CampaignCodec {
                 reader.readLong(),
                 readTime(reader),
                 readTime(reader),
-                switch (extent) {
-                    case HEAD -> Targeting.ANY;
-                    case WITHOUT_TARGETING -> skipTargeting(reader);
-                    case ALL -> readTargeting(reader);
-                },
-                hasBody ? reader.readList(input -> readCreative(input, version)) : List.of(),
-                hasBody && version > FIRST_VERSION ? reader.readString() : "");
+                targetingReader == null ? Targeting.ANY : readTargeting(targetingReader),
+                creativesReader == null ? List.of() : creativesReader.readList(input -> readCreative(input, version)),
+                creativesReader == null || version == FIRST_VERSION ? "" : creativesReader.readString());
     }
 
     /** Returns whether {@code bytes} are the campaign {@code id} in a version that {@link #encode} no longer writes. */
@@ -153,13 +126,12 @@ public final class CampaignCodec {
                 readStrings(reader));
     }
 
-    private static Targeting skipTargeting(WireReader reader) {
+    static void skipTargeting(WireReader reader) {
         skipStrings(reader);
         skipStrings(reader);
         skipStrings(reader);
         reader.readList(WireReader::readInt);
         skipStrings(reader);
-        return Targeting.ANY;
     }
 
     private static void skipStrings(WireReader reader) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.saltmarsh.campaign.Campaign;
 import com.saltmarsh.campaign.Campaign.Status;
+import com.saltmarsh.campaign.CampaignPart;
 import com.saltmarsh.campaign.Creative;
 import com.saltmarsh.campaign.Targeting;
 import com.saltmarsh.openrtb.TestRequests;
@@ -15,8 +16,11 @@ import com.saltmarsh.protocol.model.CampaignDefinition;
 import com.saltmarsh.protocol.model.Candidate;
 import com.saltmarsh.protocol.model.Catalog;
 import com.saltmarsh.protocol.model.CatalogEntry;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -29,6 +33,7 @@ class CatalogReplicationTest {
     private static final int LIST_COUNT = 2;
 
     private final Replica ledger = new Replica();
+    private List<Creative> creatives = List.of(createCreative(1, "<b>"));
 
     /** A catalog that can follow another and be followed, with the index that a bidder would build. */
     private static final class Replica {
@@ -36,7 +41,7 @@ class CatalogReplicationTest {
         final IndexMatcher matcher = new IndexMatcher(1);
         final CatalogDeltaCache cache = new CatalogDeltaCache(2, UnaryOperator.identity());
         final CatalogFollower follower = new CatalogFollower(this::applyChange);
-        int headOnlyCount;
+        final Map<Set<CampaignPart>, Integer> countsByOmittedParts = new HashMap<>();
 
         /** Copies one delta, and returns its encoded size. */
         int copyDelta(Replica source) {
@@ -57,7 +62,7 @@ class CatalogReplicationTest {
             catalog.applyChange(change);
             catalog.setLedgerVersion(follower.getLedgerVersion());
             matcher.putCampaign(change);
-            headOnlyCount += change.definition().hasBody() ? 0 : 1;
+            countsByOmittedParts.merge(change.definition().findOmittedParts(), 1, Integer::sum);
         }
     }
 
@@ -79,6 +84,43 @@ class CatalogReplicationTest {
     }
 
     @Test
+    void sendsCreativeEditsAndResumptionsWithoutTheDomainList() {
+        var gateway = new Replica();
+        var bidder = new Replica();
+        putCampaign(0, Status.PAUSED, 1000, 0, 5000);
+        gateway.copyDelta(ledger);
+        bidder.copyDelta(gateway);
+
+        for (Status status : List.of(Status.ACTIVE, Status.ACTIVE, Status.PAUSED, Status.PAUSED, Status.ACTIVE)) {
+            creatives = Stream.concat(Stream.of(createCreative(2, "<b>")), creatives.stream())
+                    .toList();
+            putCampaign(0, status, 1000, 0, 5000);
+
+            assertThat(gateway.copyDelta(ledger)).isBetween(1, 200);
+            assertThat(bidder.copyDelta(gateway)).isBetween(1, 200);
+            assertThat(listCandidates(bidder.matcher, 0))
+                    .extracting(Candidate::creativeIndex)
+                    .isEqualTo(status == Status.ACTIVE ? List.of(creatives.size() - 1) : List.of());
+            assertThat(listCandidates(bidder.matcher, 1)).isEmpty();
+        }
+    }
+
+    @Test
+    void sendsATargetingEditWithoutTheMarkup() {
+        var gateway = new Replica();
+        creatives = List.of(
+                createCreative(1, IntStream.range(0, 5000).boxed().toList().toString()));
+        putCampaign(0, Status.ACTIVE, 1000, 0, 1);
+        assertThat(gateway.copyDelta(ledger)).isGreaterThan(1000);
+
+        putCampaign(0, Status.ACTIVE, 1000, 1, 1);
+
+        assertThat(gateway.copyDelta(ledger)).isBetween(1, 100);
+        assertThat(gateway.catalog.getEntry(0).definition().toCampaign(0))
+                .isEqualTo(ledger.catalog.getEntry(0).definition().toCampaign(0));
+    }
+
+    @Test
     void bidderThatChangesItsGatewayEqualsTheLedgerAtItsVersion() {
         var random = new SplittableRandom(1);
         List<Replica> gateways = Stream.generate(Replica::new).limit(3).toList();
@@ -89,6 +131,9 @@ class CatalogReplicationTest {
             for (int editCount = random.nextInt(25) == 0 ? random.nextInt(8) : 0; editCount > 0; editCount--) {
                 int index = random.nextInt(CAMPAIGN_COUNT);
                 Status status = random.nextInt(8) == 0 ? Status.PAUSED : Status.ACTIVE;
+                creatives = List.of(
+                        createCreative(1 + random.nextInt(2), "<b>"),
+                        createCreative(1, random.nextInt(4) == 0 ? "<i>" : "<b>"));
                 putCampaign(
                         index, status, 1 + index + CAMPAIGN_COUNT * random.nextLong(9), random.nextInt(LIST_COUNT), 1);
             }
@@ -101,7 +146,7 @@ class CatalogReplicationTest {
             }
         }
         assertThat(comparisonCount).isGreaterThan(1000);
-        assertThat(bidders.getFirst().headOnlyCount).isGreaterThan(100);
+        assertThat(bidders.getFirst().countsByOmittedParts.values()).hasSize(4).allMatch(count -> count > 100);
     }
 
     private void assertEqualToLedger(Replica bidder) {
@@ -124,25 +169,19 @@ class CatalogReplicationTest {
                 .toList();
     }
 
+    private static Creative createCreative(int width, String markup) {
+        return new Creative("c", Creative.Format.BANNER, width, 1, 0, "", markup, "", List.of());
+    }
+
     private void putCampaign(int campaignIndex, Status status, long priceMicros, int listIndex, int domainCount) {
         List<String> domains = IntStream.range(0, domainCount)
                 .mapToObj(index -> listIndex + "-" + index + ".example")
                 .toList();
         var targeting = new Targeting(List.of(), List.of(), domains, List.of(), List.of());
-        var creative = new Creative("c", Creative.Format.BANNER, 1, 1, 0, "", "<b>", "", List.of());
         ledger.catalog.putDefinition(
                 campaignIndex,
                 CampaignDefinition.of(new Campaign(
-                        "id",
-                        "advertiser",
-                        status,
-                        1,
-                        priceMicros,
-                        priceMicros,
-                        null,
-                        null,
-                        targeting,
-                        List.of(creative))));
+                        "id", "advertiser", status, 1, priceMicros, priceMicros, null, null, targeting, creatives)));
         ledger.matcher.putCampaign(ledger.catalog.getEntry(campaignIndex));
     }
 }

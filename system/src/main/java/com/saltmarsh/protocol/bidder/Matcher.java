@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Parses requests and ranks campaigns for one bidder. */
 public interface Matcher {
-    /** Inserts or replaces a campaign. An entry without a body keeps the previous one. */
+    /** Inserts or replaces a campaign. It keeps the parts that the entry omits. */
     void putCampaign(CatalogEntry entry);
 
     /** Excludes or includes a campaign, which may not have been put yet. */

@@ -2,20 +2,23 @@ package com.saltmarsh.protocol.model;
 
 import com.saltmarsh.campaign.Campaign;
 import com.saltmarsh.campaign.CampaignCodec;
+import com.saltmarsh.campaign.CampaignPart;
 import com.saltmarsh.campaign.Creative;
+import com.saltmarsh.campaign.EncodedCampaign;
 import com.saltmarsh.wire.WireReader;
 import com.saltmarsh.wire.WireWriter;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /**
  * A campaign without its budget, in the form that nodes store and forward.
  *
  * @param activeUntilMillis the time after which the campaign cannot bid; 0 while it is paused
- * @param matchingBytes the encoded campaign, with no budget and no markup; in a catalog delta, possibly only its head
+ * @param matchingBytes the encoded campaign, with no budget and no markup; in a catalog delta, possibly without some parts
  * @param markupBytes the markup of each creative; empty on a bidder
  */
 public record CampaignDefinition(
@@ -58,7 +61,7 @@ public record CampaignDefinition(
 
     /** Decodes what a bid with one creative shows: no budget, no targeting, and no markup of the other creatives. */
     public Campaign decodeForResponse(int creativeIndex) {
-        Campaign campaign = CampaignCodec.decodeWithoutTargeting(matchingBytes);
+        Campaign campaign = new EncodedCampaign(matchingBytes).decodeWithout(Set.of(CampaignPart.TARGETING));
         var markup = new WireReader(markupBytes);
         for (int index = 0; index < creativeIndex; index++) {
             markup.skipString();
@@ -72,34 +75,31 @@ public record CampaignDefinition(
         return withBytes(matchingBytes, new byte[0]);
     }
 
-    /** Returns the head: the status, prices and schedule. See {@link CampaignCodec}. */
-    public CampaignDefinition withoutBody() {
-        return withBytes(Arrays.copyOf(matchingBytes, getHeadLength()), new byte[0]);
+    public CampaignDefinition withoutParts(Set<CampaignPart> parts) {
+        return parts.isEmpty()
+                ? this
+                : withBytes(
+                        new EncodedCampaign(matchingBytes).omitParts(parts),
+                        parts.contains(CampaignPart.CREATIVES) ? new byte[0] : markupBytes);
     }
 
-    /** Joins the head of this definition with the body and markup of {@code other}. */
-    public CampaignDefinition withBodyOf(CampaignDefinition other) {
-        int headLength = getHeadLength();
-        int bodyOffset = other.getHeadLength();
-        int bodyLength = other.matchingBytes.length - bodyOffset;
-        byte[] joinedBytes = Arrays.copyOf(matchingBytes, headLength + bodyLength);
-        System.arraycopy(other.matchingBytes, bodyOffset, joinedBytes, headLength, bodyLength);
-        return withBytes(joinedBytes, other.markupBytes);
+    public CampaignDefinition withPartsOf(CampaignDefinition source, Set<CampaignPart> parts) {
+        return withBytes(
+                new EncodedCampaign(matchingBytes).replaceParts(parts, new EncodedCampaign(source.matchingBytes)),
+                parts.contains(CampaignPart.CREATIVES) ? source.markupBytes : markupBytes);
     }
 
-    public boolean hasBody() {
-        return getHeadLength() < matchingBytes.length;
+    public Set<CampaignPart> findOmittedParts() {
+        return new EncodedCampaign(matchingBytes).findOmittedParts();
     }
 
-    public boolean hasSameBody(CampaignDefinition other) {
-        return Arrays.equals(markupBytes, other.markupBytes)
-                && Arrays.equals(
-                        matchingBytes,
-                        getHeadLength(),
-                        matchingBytes.length,
-                        other.matchingBytes,
-                        other.getHeadLength(),
-                        other.matchingBytes.length);
+    public Set<CampaignPart> findEqualParts(CampaignDefinition other) {
+        Set<CampaignPart> parts =
+                new EncodedCampaign(matchingBytes).findEqualParts(new EncodedCampaign(other.matchingBytes));
+        if (!Arrays.equals(markupBytes, other.markupBytes)) {
+            parts.remove(CampaignPart.CREATIVES);
+        }
+        return parts;
     }
 
     public int getByteCount() {
@@ -116,10 +116,6 @@ public record CampaignDefinition(
 
     public boolean hasSameContent(CampaignDefinition other) {
         return Arrays.equals(matchingBytes, other.matchingBytes) && Arrays.equals(markupBytes, other.markupBytes);
-    }
-
-    private int getHeadLength() {
-        return CampaignCodec.findHeadLength(matchingBytes);
     }
 
     private CampaignDefinition withBytes(byte[] newMatchingBytes, byte[] newMarkupBytes) {

@@ -1,17 +1,21 @@
 package com.saltmarsh.protocol.model;
 
+import com.saltmarsh.campaign.CampaignPart;
 import com.saltmarsh.wire.Codec;
 import com.saltmarsh.wire.Codecs;
 import com.saltmarsh.wire.WireReader;
 import com.saltmarsh.wire.WireWriter;
 import com.saltmarsh.wire.Writable;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * The campaign definitions, replicated from the wallet through the gateways to the bidders. A follower copies entries in
  * revision order, so a snapshot is the delta from version 0, and a follower can change its source at any time. An edit
- * that keeps a campaign's body is sent without it to the followers that have that body.
+ * that keeps a {@link CampaignPart} is sent without it to the followers that have that part.
  */
 public final class Catalog implements Writable {
     private static final Codec<CatalogEntry> ENTRY_CODEC = Codecs.deriveCodec(CatalogEntry.class);
@@ -21,10 +25,12 @@ public final class Catalog implements Writable {
     /** A definition of this size is hardly longer than a head, so it is always sent whole. */
     private static final int MAX_UNSPLIT_BYTES = 48;
 
+    private static final List<CampaignPart> PARTS = List.of(CampaignPart.values());
+
     private PagedList<CatalogEntry> entries = new PagedList<>();
     private LongColumn campaignIndexByRevision = new LongColumn();
-    /** By campaign index, a revision since which the body has not changed. A snapshot does not store it. */
-    private LongColumn bodyRevisions = new LongColumn();
+    /** For each part of each campaign, a revision since which it has not changed. A snapshot does not store it. */
+    private LongColumn partRevisions = new LongColumn();
 
     private int version;
     private int ledgerVersion;
@@ -54,35 +60,33 @@ public final class Catalog implements Writable {
     /** Stores {@code definition} as the next revision. Only the ledger, which sees every revision, may call this. */
     public void putDefinition(int campaignIndex, CampaignDefinition definition) {
         var entry = new CatalogEntry(campaignIndex, Math.incrementExact(version), definition);
-        // A bidder does not keep the body of a paused campaign.
-        if (campaignIndex < size()
-                && definition.getByteCount() > MAX_UNSPLIT_BYTES
-                && !getEntry(campaignIndex).definition().isPaused()
-                && getEntry(campaignIndex).definition().hasSameBody(definition)) {
-            storeEntry(entry);
-        } else {
-            putEntry(entry);
-        }
+        boolean isSplit = campaignIndex < size() && definition.getByteCount() > MAX_UNSPLIT_BYTES;
+        storeEntry(
+                entry,
+                isSplit ? definition.findEqualParts(getEntry(campaignIndex).definition()) : Set.of());
     }
 
     /** Applies a result of {@link #streamChanges}, and returns the whole entry. */
     public CatalogEntry applyChange(CatalogEntry change) {
-        CampaignDefinition definition = change.definition();
-        if (definition.hasBody()) {
-            putEntry(change);
-        } else {
-            storeEntry(change.withDefinition(
-                    definition.withBodyOf(getEntry(change.campaignIndex()).definition())));
-        }
-        return getEntry(change.campaignIndex());
+        Set<CampaignPart> keptParts = change.definition().findOmittedParts();
+        CatalogEntry entry = keptParts.isEmpty()
+                ? change
+                : change.withDefinition(change.definition()
+                        .withPartsOf(getEntry(change.campaignIndex()).definition(), keptParts));
+        storeEntry(entry, keptParts);
+        return entry;
     }
 
     public void putEntry(CatalogEntry entry) {
-        bodyRevisions.set(entry.campaignIndex(), entry.revision());
-        storeEntry(entry);
+        storeEntry(entry, Set.of());
     }
 
-    private void storeEntry(CatalogEntry entry) {
+    private void storeEntry(CatalogEntry entry, Set<CampaignPart> keptParts) {
+        for (CampaignPart part : PARTS) {
+            if (!keptParts.contains(part)) {
+                partRevisions.set(getPartIndex(entry, part), entry.revision());
+            }
+        }
         while (entries.size() <= entry.campaignIndex()) {
             entries.add(ABSENT);
         }
@@ -92,16 +96,24 @@ public final class Catalog implements Writable {
     }
 
     /**
-     * Lazily returns the entries that changed after {@code afterVersion}, in revision order. An entry has no body if its
-     * body has not changed since {@code completeVersion}, at which the follower had the whole catalog.
+     * Lazily returns the entries that changed after {@code afterVersion}, in revision order. An entry omits the parts
+     * that have not changed since {@code completeVersion}, at which the follower had the whole catalog.
      */
     public Stream<CatalogEntry> streamChanges(int afterVersion, int completeVersion) {
         return IntStream.rangeClosed(afterVersion + 1, version)
                 .filter(revision -> getEntryAt(revision).revision() == revision)
                 .mapToObj(this::getEntryAt)
-                .map(entry -> bodyRevisions.get(entry.campaignIndex()) <= completeVersion
-                        ? entry.withDefinition(entry.definition().withoutBody())
-                        : entry);
+                .map(entry -> omitKeptParts(entry, completeVersion));
+    }
+
+    private CatalogEntry omitKeptParts(CatalogEntry entry, int completeVersion) {
+        var keptParts = EnumSet.allOf(CampaignPart.class);
+        keptParts.removeIf(part -> partRevisions.get(getPartIndex(entry, part)) > completeVersion);
+        return entry.withDefinition(entry.definition().withoutParts(keptParts));
+    }
+
+    private static int getPartIndex(CatalogEntry entry, CampaignPart part) {
+        return entry.campaignIndex() * PARTS.size() + PARTS.indexOf(part);
     }
 
     private CatalogEntry getEntryAt(int revision) {
@@ -112,7 +124,7 @@ public final class Catalog implements Writable {
         var copy = new Catalog();
         copy.entries = PagedList.copyOf(entries);
         copy.campaignIndexByRevision = campaignIndexByRevision.copy();
-        copy.bodyRevisions = bodyRevisions.copy();
+        copy.partRevisions = partRevisions.copy();
         copy.version = version;
         return copy;
     }
