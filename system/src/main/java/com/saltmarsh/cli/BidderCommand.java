@@ -10,6 +10,7 @@ import com.saltmarsh.node.TimeoutOptions;
 import com.saltmarsh.node.bidder.BidderNode;
 import com.saltmarsh.node.bidder.BidderProcesses;
 import com.saltmarsh.node.bidder.HeapCompactor;
+import com.saltmarsh.node.bidder.HeapToucher;
 import com.saltmarsh.node.bidder.IncarnationFile;
 import com.saltmarsh.node.bidder.StartPriority;
 import com.saltmarsh.node.warmup.WarmUp;
@@ -72,7 +73,7 @@ final class BidderCommand implements Callable<Integer> {
             return runProcesses(count);
         }
         StartPriority priority = StartPriority.lowerPriority();
-        HeapCompactor.startTouching();
+        HeapToucher.startTouching();
         NodeProcess process = NodeProcess.start(nodeOptions, /* offersHttp2= */ false);
         NodeContext context = NodeContext.create(process, "bidder", memberOptions.getWalletAddresses());
         var bidder = new BidderNode(
@@ -94,7 +95,7 @@ final class BidderCommand implements Callable<Integer> {
         NodeContext warmUpContext = StartPriority.createWarmUpContext(process, context);
         new WarmUp(warmUpContext, warmUpLimit).warmBidder();
         warmUpContext.loop().shutdownGracefully();
-        HeapCompactor.startChecks(bidder::isReady);
+        HeapCompactor.startChecks(bidder::isReady, bidder::estimateIndexBytes);
         bidder.setWarmingUp(false);
         priority.restoreWhenReady(bidder::isReady);
         process.awaitExit();

@@ -10,6 +10,7 @@ import java.util.Arrays;
 /** The Linux system calls that the JDK does not offer. They only tune latency, so elsewhere they just fail. */
 enum SystemCall {
     CLOSE(3, 57),
+    MADVISE(28, 233),
     FCNTL(72, 25),
     SETPRIORITY(141, 140),
     SCHED_SETAFFINITY(203, 122),

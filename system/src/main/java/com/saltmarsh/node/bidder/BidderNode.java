@@ -25,6 +25,7 @@ public final class BidderNode implements AutoCloseable {
     private final Transport transport;
     private final ServerSocket peerSocket;
     private final NodeInfo identity;
+    private final IndexMatcher matcher;
     private final Bidder bidder;
     private final ProtocolDriver driver;
     private final WalletDialer walletDialer;
@@ -38,13 +39,8 @@ public final class BidderNode implements AutoCloseable {
         peerSocket = transport.listen(
                 listenAddress, Map.of(StreamConnection.SERVICE, () -> new StreamConnection(createdDriver.join())));
         identity = identityFactory.apply(peerSocket.getPort());
-        bidder = new Bidder(
-                identity,
-                timeouts,
-                new SystemClock(),
-                new IndexMatcher(identity.incarnation()),
-                this::dialPeer,
-                context.events());
+        matcher = new IndexMatcher(identity.incarnation());
+        bidder = new Bidder(identity, timeouts, new SystemClock(), matcher, this::dialPeer, context.events());
         driver = new ProtocolDriver(context.loop(), bidder);
         createdDriver.complete(driver);
         walletDialer = WalletDialer.create(context, driver);
@@ -86,6 +82,10 @@ public final class BidderNode implements AutoCloseable {
 
     public boolean isReady() {
         return driver.readState(bidder::isReady);
+    }
+
+    public long estimateIndexBytes() {
+        return driver.readState(matcher::estimateHeapBytes);
     }
 
     /** Leaves the cell, and blocks until no offer depends on this process. */

@@ -9,10 +9,12 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Runs a full collection when a bidder's old generation has grown by half. The serial collector alone would first let
- * replaced campaigns fill the maximum heap, a quarter of the machine's memory. See journal/start.md.
+ * Runs a full collection when a bidder's old generation has grown by half, new campaigns aside. The serial collector
+ * alone would first let replaced campaigns fill the maximum heap, a quarter of the machine's memory.
+ * See journal/start.md.
  */
 public final class HeapCompactor {
     /** A random delay keeps the bidders of a cell, which get the same edits, from pausing together. */
@@ -20,37 +22,33 @@ public final class HeapCompactor {
 
     private static final long MAX_DELAY_MILLIS = 50_000;
 
-    private static final int MAX_TOUCHED_BYTES = 1 << 30;
-
     private final LongSupplier usedBytes;
+    private final LongSupplier estimatedIndexBytes;
     private final Runnable collector;
     private final long minLimitBytes;
-    private long limitBytes;
 
-    HeapCompactor(LongSupplier usedBytes, Runnable collector, long minLimitBytes) {
+    /** The live bytes at the last collection less the index's estimate then. Null before the first check. */
+    private @Nullable Long otherLiveBytes;
+
+    HeapCompactor(LongSupplier usedBytes, LongSupplier estimatedIndexBytes, Runnable collector, long minLimitBytes) {
         this.usedBytes = usedBytes;
+        this.estimatedIndexBytes = estimatedIndexBytes;
         this.collector = collector;
         this.minLimitBytes = minLimitBytes;
     }
 
-    /** Touches the initial heap in the background. Like {@link #startChecks}, it does nothing under another collector. */
-    public static void startTouching() {
+    /** Does nothing unless the collector is the serial one. */
+    public static void startChecks(BooleanSupplier isReady, LongSupplier estimatedIndexBytes) {
         findOldGeneration()
-                .ifPresent(
-                        pool -> Thread.ofPlatform().daemon().name("heap-touch").start(() -> {
-                            touchMemory(getMinLimitBytes(pool));
-                            System.gc();
-                        }));
+                .ifPresent(pool -> new HeapCompactor(
+                                () -> pool.getUsage().getUsed(),
+                                estimatedIndexBytes,
+                                System::gc,
+                                getMinLimitBytes(pool))
+                        .scheduleCheck(isReady));
     }
 
-    public static void startChecks(BooleanSupplier isReady) {
-        findOldGeneration()
-                .ifPresent(
-                        pool -> new HeapCompactor(() -> pool.getUsage().getUsed(), System::gc, getMinLimitBytes(pool))
-                                .scheduleCheck(isReady));
-    }
-
-    private static Optional<MemoryPoolMXBean> findOldGeneration() {
+    static Optional<MemoryPoolMXBean> findOldGeneration() {
         return ManagementFactory.getMemoryPoolMXBeans().stream()
                 .filter(pool -> pool.getName().equals("Tenured Gen"))
                 .findAny();
@@ -60,22 +58,16 @@ public final class HeapCompactor {
         return oldGeneration.getUsage().getInit() / 10 * 9;
     }
 
-    /**
-     * The first touch of a huge page takes up to 8 ms on a virtual machine, and would happen inside a collection. {@code
-     * AlwaysPreTouch} would also make a private copy of the ahead-of-time cache.
-     */
-    private static void touchMemory(long byteCount) {
-        var _ = new byte[(int) Math.min(byteCount, MAX_TOUCHED_BYTES)];
-    }
-
     /** The first check only takes the size of the loaded catalog. */
     void checkUsage() {
-        if (usedBytes.getAsLong() > limitBytes) {
-            if (limitBytes > 0) {
-                collector.run();
+        long indexBytes = estimatedIndexBytes.getAsLong();
+        if (otherLiveBytes != null) {
+            if (usedBytes.getAsLong() <= Math.max(minLimitBytes, (otherLiveBytes + indexBytes) / 2 * 3)) {
+                return;
             }
-            limitBytes = Math.max(minLimitBytes, usedBytes.getAsLong() / 2 * 3);
+            collector.run();
         }
+        otherLiveBytes = usedBytes.getAsLong() - indexBytes;
     }
 
     private void scheduleCheck(BooleanSupplier isReady) {

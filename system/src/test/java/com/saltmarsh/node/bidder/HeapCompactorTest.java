@@ -10,7 +10,8 @@ class HeapCompactorTest {
     private final List<Long> collectedSizes = new ArrayList<>();
     private long liveBytes;
     private long garbageBytes;
-    private final HeapCompactor compactor = new HeapCompactor(() -> liveBytes + garbageBytes, this::collect, 100);
+    private final HeapCompactor compactor =
+            new HeapCompactor(() -> liveBytes + garbageBytes, () -> liveBytes / 10 * 9, this::collect, 100);
 
     @Test
     void collectsASmallCatalogOnlyAtTheMinimumLimit() {
@@ -22,6 +23,16 @@ class HeapCompactorTest {
     void collectsALargeCatalogWhenItHasGrownByHalf() {
         addGarbage(/* newLiveBytes= */ 200, /* stepCount= */ 23);
         assertThat(collectedSizes).containsExactly(320L, 310L);
+    }
+
+    @Test
+    void doesNotCollectForTheGrowthOfTheIndex() {
+        for (long newLiveBytes = 40; newLiveBytes <= 640; newLiveBytes *= 2) {
+            addGarbage(newLiveBytes, /* stepCount= */ 1);
+        }
+        assertThat(collectedSizes).isEmpty();
+        addGarbage(/* newLiveBytes= */ 640, /* stepCount= */ 27);
+        assertThat(collectedSizes).containsExactly(890L);
     }
 
     private void addGarbage(long newLiveBytes, int stepCount) {
