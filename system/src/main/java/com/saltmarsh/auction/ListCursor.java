@@ -15,6 +15,7 @@ final class ListCursor {
     long priceMicros;
 
     private final PostingScanner scanner;
+    private long firstSortKey;
     private boolean isAtCandidate;
 
     ListCursor(PostingScanner scanner, Pricing pricing) {
@@ -27,8 +28,14 @@ final class ListCursor {
         pricing = newPricing;
         audienceDimension = newAudienceDimension;
         termIndex = newTermIndex;
+        firstSortKey = list.getWord(0, Postings.SORT_KEY);
+        rewind();
+    }
+
+    /** Returns to the start of the list, which must not have changed since {@link #open}. */
+    void rewind() {
         position = 0;
-        priceMicros = pricing.getPriceMicros(list.getWord(0, Postings.SORT_KEY));
+        priceMicros = pricing.getPriceMicros(firstSortKey);
         isAtCandidate = false;
     }
 
