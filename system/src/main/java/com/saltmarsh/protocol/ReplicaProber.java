@@ -28,7 +28,9 @@ public final class ReplicaProber {
 
     public ReplicaProber(NodeInfo node, Clock clock) {
         this.node = node;
-        this.ticker = new Ticker(clock);
+        this.ticker = node.role() == NodeInfo.Role.GATEWAY
+                ? new Ticker(clock)
+                : new Ticker(clock, Ticker.IDLE_INTERVAL_NANOS);
     }
 
     public static Duration getInterval(NodeInfo.Role role) {

@@ -30,7 +30,7 @@ public final class SlicePolicy {
     public static final long MIN_REPORT_INTERVAL_NANOS = 25_000_000;
 
     /** Below the 100 ms of silence after which a gateway probes the replicas. */
-    private static final long MAX_REPORT_INTERVAL_NANOS = 80_000_000;
+    public static final long MAX_REPORT_INTERVAL_NANOS = 80_000_000;
 
     /** Between those bounds, the wallet gets 1,600 reports a second. */
     private static final long FLEET_REPORT_INTERVAL_NANOS = 625_000;

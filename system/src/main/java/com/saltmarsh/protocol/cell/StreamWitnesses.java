@@ -15,7 +15,7 @@ final class StreamWitnesses {
     private static final long LAG_TIMEOUT_NANOS = 500_000_000;
 
     /** A switch resends the retained offers, and wakes a cold process. */
-    private static final long MIN_SWITCH_GAIN_NANOS = 2_000_000;
+    static final long MIN_SWITCH_GAIN_NANOS = 2_000_000;
 
     /** What one witness has acknowledged. Both sequences are -1 until it has reached the bidder. */
     private static final class Copy {

@@ -114,17 +114,23 @@ final class WitnessTable {
         }
     }
 
-    /** Moves on from late witnesses. Streams without an unwitnessed offer are visited only if {@code includeIdle}. */
-    void selectActiveWitnesses(boolean includeIdle, long nowNanos) {
+    /**
+     * Moves on from late witnesses, and returns the delay until the next call. Streams without an unwitnessed offer are
+     * visited only if {@code includeIdle}.
+     */
+    long selectActiveWitnesses(boolean includeIdle, long nowNanos) {
+        long delayNanos = Long.MAX_VALUE;
         for (int index = 0; index < streams.size(); index++) {
             BidderStream stream = streams.get(index);
             for (OfferStream offerStream : stream.chain.openStreams) {
                 if (offerStream.witnesses.hasUnwitnessedOffers()
                         || (includeIdle && offerStream.witnesses.hasEndedWitness())) {
                     updateActiveWitnesses(stream, offerStream, nowNanos);
+                    delayNanos = StreamWitnesses.MIN_SWITCH_GAIN_NANOS;
                 }
             }
         }
+        return delayNanos;
     }
 
     private static void updateActiveWitnesses(BidderStream stream, OfferStream offerStream, long nowNanos) {

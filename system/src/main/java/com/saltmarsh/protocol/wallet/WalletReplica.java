@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 public final class WalletReplica implements ProtocolNode {
     private static final Duration SAMPLE_TIMEOUT = Duration.ofMillis(250);
 
+    /** A follower skips ticks, except for this long after a message that can start one of its timeouts. */
+    private static final Duration ACTIVE_PERIOD = Duration.ofSeconds(1);
+
     private record Sample(long startNanos, List<byte[]> bodies, Consumer<List<byte[]>> callback) {}
 
     private final Timeouts timeouts;
@@ -44,13 +47,14 @@ public final class WalletReplica implements ProtocolNode {
     private Ledger ledger;
     private @Nullable WalletLeader leader;
     private long lastSampleId;
+    private long lastActivityNanos;
 
     public WalletReplica(Timeouts timeouts, Clock clock, ReplicatedLog log, EventListener listener) {
         this.timeouts = timeouts;
         this.clock = clock;
         this.log = log;
         this.listener = listener;
-        this.ticker = new Ticker(clock);
+        this.ticker = new Ticker(clock, Ticker.IDLE_INTERVAL_NANOS);
         this.leadershipRequester = new LeadershipRequester(log, ticker);
         this.ledger = new Ledger(LedgerSnapshot.createEmpty(), listener, this::onCampaignChanged);
     }
@@ -107,6 +111,9 @@ public final class WalletReplica implements ProtocolNode {
 
     @Override
     public void onMessage(Connection connection, Message message) {
+        if (!(message instanceof Message.LatencyProbe latency) || latency.isFasterThanLeader()) {
+            recordActivity();
+        }
         if (message instanceof SampleReply reply) {
             Sample sample = samples.get(reply.sampleId());
             if (sample != null) {
@@ -137,22 +144,37 @@ public final class WalletReplica implements ProtocolNode {
 
     /** Collects recent request bodies from every gateway that answers within 250 ms. */
     public void requestSamples(Consumer<List<byte[]>> callback) {
+        recordActivity();
         samples.put(++lastSampleId, new Sample(ticker.getRunningNanos(), new ArrayList<>(), callback));
         connections.forEach(connection -> connection.send(new SampleRequest(lastSampleId)));
     }
 
-    @Override
-    public long poll() {
+    /** Also updates the running time, from which the timeouts count. */
+    private void recordActivity() {
+        runTickIfDue();
+        lastActivityNanos = ticker.getRunningNanos();
+    }
+
+    private void runTickIfDue() {
         if (ticker.tryTick()) {
             leadershipRequester.requestLeadershipIfDue(ledger);
         }
+    }
+
+    @Override
+    public long poll() {
+        runTickIfDue();
         while (!samples.isEmpty()
                 && ticker.hasElapsed(samples.firstEntry().getValue().startNanos(), SAMPLE_TIMEOUT)) {
             Sample sample = samples.pollFirstEntry().getValue();
             sample.callback().accept(sample.bodies());
         }
         catalogService.sendChanges(ledger.getCampaigns().getCatalog(), ticker);
-        return leader != null ? leader.poll() : ticker.getNanosUntilTick();
+        if (leader != null) {
+            return leader.poll();
+        }
+        return ticker.getNanosUntilTick(
+                ticker.hasElapsed(lastActivityNanos, ACTIVE_PERIOD) ? Ticker.IDLE_INTERVAL_NANOS : Timeouts.TICK_NANOS);
     }
 
     /** Tokens precede the leader's other messages, so a node never renews its lease with outdated ones. */
