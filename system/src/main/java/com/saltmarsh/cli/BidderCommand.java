@@ -12,8 +12,8 @@ import com.saltmarsh.node.bidder.BidderProcesses;
 import com.saltmarsh.node.bidder.HeapCompactor;
 import com.saltmarsh.node.bidder.HeapToucher;
 import com.saltmarsh.node.bidder.IncarnationFile;
-import com.saltmarsh.node.bidder.StartPriority;
 import com.saltmarsh.node.warmup.WarmUp;
+import com.saltmarsh.os.CompilerPriority;
 import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.model.NodeInfo.Role;
 import com.saltmarsh.transport.EventLoops;
@@ -72,8 +72,8 @@ final class BidderCommand implements Callable<Integer> {
         if (count != null) {
             return runProcesses(count);
         }
-        StartPriority priority = StartPriority.lowerPriority();
         HeapToucher.startTouching();
+        CompilerPriority.lowerPriority();
         NodeProcess process = NodeProcess.start(nodeOptions, /* offersHttp2= */ false);
         NodeContext context = NodeContext.create(process, "bidder", memberOptions.getWalletAddresses());
         var bidder = new BidderNode(
@@ -92,12 +92,12 @@ final class BidderCommand implements Callable<Integer> {
             incarnationFile.deleteFile();
         });
         bidder.joinCluster();
-        NodeContext warmUpContext = StartPriority.createWarmUpContext(process, context);
-        new WarmUp(warmUpContext, warmUpLimit).warmBidder();
-        warmUpContext.loop().shutdownGracefully();
+
+        new WarmUp(context, warmUpLimit).warmBidder();
+
         HeapCompactor.startChecks(bidder::isReady, bidder::estimateIndexBytes);
         bidder.setWarmingUp(false);
-        priority.restoreWhenReady(bidder::isReady);
+
         process.awaitExit();
         return 0;
     }

@@ -13,22 +13,35 @@ import java.time.Duration;
 import java.util.List;
 import picocli.CommandLine;
 
-/** The run from which {@code bin/update-aot-cache} records a role's classes and profiles. It joins no cluster. */
+/** The run from which {@code bin/update-aot-cache} records a role's classes and profiles. It joins no real cluster. */
 public final class TrainingRun {
-    private static final Duration WARM_UP_DURATION = Duration.ofSeconds(1);
+    private static final Duration WARM_UP_DURATION = Duration.ofSeconds(2);
 
     /** Enough for the optimizing compiler, also on a slow machine. A node then compiles the same methods at once. */
     private static final int ROUND_COUNT = 60;
 
+    private static final int WALLET_ROUND_COUNT = 20;
+
     private TrainingRun() {}
 
-    /** The arguments are {@code gateway} or {@code bidder}, and a temporary directory. */
+    /** The arguments are the role, and a temporary directory. */
     public static void main(String[] arguments) throws IOException, InterruptedException {
         String role = arguments[0];
         Path directory = Path.of(arguments[1]);
         Main.createCommandLine(role);
         Path secretsDirectory = directory.resolve("secrets");
         SecretsDirectory.initialize(secretsDirectory);
+        if (role.equals("wallet")) {
+            new TrainingCluster(directory, secretsDirectory).runRounds(WALLET_ROUND_COUNT);
+        } else {
+            runWarmUp(role, directory, secretsDirectory);
+        }
+        // An exit would drain the temporary nodes.
+        Runtime.getRuntime().halt(0);
+    }
+
+    private static void runWarmUp(String role, Path directory, Path secretsDirectory)
+            throws IOException, InterruptedException {
         NodeOptions options = CommandLine.populateCommand(
                 new NodeOptions(),
                 "--name=training",
@@ -41,9 +54,10 @@ public final class TrainingRun {
         var warmUp = new WarmUp(context, WARM_UP_DURATION, ROUND_COUNT);
         if (role.equals("gateway")) {
             warmUp.warmGateway(process, Durability.LOCAL);
+            // Those rounds leave no time for the later stages.
+            new WarmUp(context, WARM_UP_DURATION).warmGateway(process, Durability.LOCAL);
         } else {
             warmUp.warmBidder();
         }
-        System.exit(0);
     }
 }

@@ -31,7 +31,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class WarmUp {
     private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
-    static final int MIN_ROUND_COUNT = 4;
+    /** One round loads and links all code. More would keep a node on a busy machine from serving. */
+    private static final int MIN_ROUND_COUNT = 1;
+
     private static final int MAX_IN_FLIGHT_REQUESTS = 10;
 
     /** Many requests miss this deadline, so they take the paths of hedges, timeouts and late grants. */
@@ -93,7 +95,7 @@ public final class WarmUp {
     }
 
     /**
-     * Uses three clusters in turn. The first close of a TLS connection, and the first handshake after compilation,
+     * Uses up to three clusters in turn. The first close of a TLS connection, and the first handshake after compilation,
      * deoptimize the transport, which must not happen just before the first real request.
      */
     public void warmGateway(NodeProcess process, Durability durability) throws InterruptedException {
@@ -107,9 +109,13 @@ public final class WarmUp {
                     process, durability, traffic, new Stage(WarmUpCluster.DEADLINE, quarter, minRoundCount));
             // Any earlier, this would slow down the recovery of the gateway's money.
             var _ = HeapSizer.startTouching(quarter.multipliedBy(2));
-            roundCount += runGatewayStage(
-                    process, durability, traffic, new Stage(SHORT_DEADLINE, quarter.multipliedBy(2), 1));
-            roundCount += runGatewayStage(process, durability, traffic, new Stage(WarmUpCluster.DEADLINE, duration, 1));
+            for (Stage stage : List.of(
+                    new Stage(SHORT_DEADLINE, quarter.multipliedBy(2), 1),
+                    new Stage(WarmUpCluster.DEADLINE, duration, 1))) {
+                if (System.nanoTime() - startNanos < stage.endTime().toNanos()) {
+                    roundCount += runGatewayStage(process, durability, traffic, stage);
+                }
+            }
             LOG.info("Warmed up with roundCount={}", roundCount);
         } catch (IOException | TimeoutException exception) {
             logFailure(exception);

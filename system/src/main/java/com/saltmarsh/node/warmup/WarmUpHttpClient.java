@@ -17,7 +17,7 @@ import javax.net.SocketFactory;
 import javax.net.ssl.SSLContext;
 
 /** Sends the warm-up's requests in every HTTP form, pipelined on short connections, and discards the responses. */
-final class WarmUpHttpClient {
+public final class WarmUpHttpClient {
     private static final int REQUESTS_PER_CONNECTION = 64;
 
     private final SocketFactory socketFactory;
@@ -25,7 +25,7 @@ final class WarmUpHttpClient {
     private final List<byte[]> requests = new ArrayList<>();
     private final byte[] lastRequest;
 
-    WarmUpHttpClient(int port, boolean isHttps, String secret, List<byte[]> bodies) throws IOException {
+    public WarmUpHttpClient(int port, boolean isHttps, String secret, List<byte[]> bodies) throws IOException {
         this.port = port;
         socketFactory = isHttps ? createTlsSocketFactory() : SocketFactory.getDefault();
         String authorization = "Authorization: Bearer " + secret + "\r\n";
@@ -56,7 +56,7 @@ final class WarmUpHttpClient {
     }
 
     /** Sends every request once, and waits for the responses. */
-    void sendRequests() throws IOException {
+    public void sendRequests() throws IOException {
         for (int start = 0; start < requests.size(); start += REQUESTS_PER_CONNECTION) {
             try (Socket socket = socketFactory.createSocket(WarmUpCluster.ANY_LOOPBACK_PORT.host(), port)) {
                 socket.setTcpNoDelay(true);

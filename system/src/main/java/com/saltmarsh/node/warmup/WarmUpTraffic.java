@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Campaigns and request bodies that take every funding source, every kind of answer and the parser's rare paths. */
-record WarmUpTraffic(List<Campaign> campaigns, List<byte[]> bodies) {
+public record WarmUpTraffic(List<Campaign> campaigns, List<byte[]> bodies) {
     private static final int CAMPAIGN_COUNT = 600;
     private static final int BODY_COUNT = 512;
     private static final int IRREGULAR_BODY_INTERVAL = 24;
@@ -52,7 +52,7 @@ record WarmUpTraffic(List<Campaign> campaigns, List<byte[]> bodies) {
             "not JSON",
             "");
 
-    static WarmUpTraffic generate() {
+    public static WarmUpTraffic generate() {
         var market = new SyntheticMarket();
         List<Campaign> campaigns = new ArrayList<>();
         for (int index = 0; index < CAMPAIGN_COUNT; index++) {

@@ -24,6 +24,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class WarmUpClusterTest {
+    private static final int ROUND_COUNT = 4;
+
     @ParameterizedTest
     @CsvSource({"LOCAL, false", "QUORUM, true"})
     void takesEveryPathAndLeavesNodeMetricsUntouched(Durability durability, boolean isHttps, @TempDir Path secrets)
@@ -58,7 +60,7 @@ class WarmUpClusterTest {
                     context, cluster.getCell(), binding, new TokenStore(List.of(new Token("a", Scope.BID, "secret"))));
             cluster.getCell().waitUntilReady(WarmUpCluster.TIMEOUT);
             var client = new WarmUpHttpClient(gateway.getHttpPort(), isHttps, "secret", traffic.bodies());
-            for (int round = 0; round < WarmUp.MIN_ROUND_COUNT; round++) {
+            for (int round = 0; round < ROUND_COUNT; round++) {
                 client.sendRequests();
             }
 
