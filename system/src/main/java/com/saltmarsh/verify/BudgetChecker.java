@@ -6,6 +6,7 @@ import com.saltmarsh.load.record.History;
 import com.saltmarsh.load.record.SpendPoll;
 import com.saltmarsh.verify.StallTracker.Stall;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
 
@@ -117,13 +118,25 @@ final class BudgetChecker {
                 || incidentStalls.stream().anyMatch(Stall::isFinal)) {
             return OptionalLong.empty();
         }
-        return OptionalLong.of(Math.max(firstExhaustionMicros.getAsLong(), findLastStrandedMicros(incident)));
+        return OptionalLong.of(
+                Math.max(firstExhaustionMicros.getAsLong(), findLastUnspendableMicros(incident, incidentStalls)));
+    }
+
+    /** Omits the stalls of money that the wallet had, which come from late grants and not from the fault's slices. */
+    long findLastStrandedMicros(Incident incident) {
+        return findLastUnspendableMicros(
+                incident,
+                findStalls(incident).stream()
+                        .filter(stall -> findLastReport(stall)
+                                .filter(report -> wasGrantable(stall, report))
+                                .isEmpty())
+                        .toList());
     }
 
     /** Returns the last time at which money was stalled or in doubt after the fault, or else the fault's start. */
-    long findLastStrandedMicros(Incident incident) {
+    private long findLastUnspendableMicros(Incident incident, List<Stall> incidentStalls) {
         return LongStream.concat(
-                        findStalls(incident).stream().mapToLong(Stall::endMicros),
+                        incidentStalls.stream().mapToLong(Stall::endMicros),
                         findPollsInDoubt(incident).stream().mapToLong(SpendPoll::sentMicros))
                 .reduce(incident.getStartMicros(), Math::max);
     }
@@ -153,28 +166,30 @@ final class BudgetChecker {
 
     /** Says where the ledger had the money. The violation stands either way, because callers could not spend it. */
     private String diagnoseStall(Stall stall) {
-        for (SpendPoll poll : history.getPolls().reversed()) {
-            if (poll.receivedMicros() > stall.endMicros()) {
-                continue;
-            }
-            for (SpendPoll.Report report : poll.reports()) {
-                if (report.campaignIndex() == stall.campaign().index) {
-                    long heldMicros = report.leasedMicros() + report.inDoubtMicros();
-                    long remainingMicros =
-                            report.budgetMicros() - stall.campaign().getChargedMicros(stall.endMicros());
-                    return "the report at %s has leasedMicros=%d and inDoubtMicros=%d, so %s"
-                            .formatted(
-                                    formatSeconds(poll.receivedMicros()),
-                                    report.leasedMicros(),
-                                    report.inDoubtMicros(),
-                                    remainingMicros - heldMicros
-                                                    >= stall.campaign().campaign.maxBidPriceMicros()
-                                            ? "the wallet had money and did not grant it in time"
-                                            : "cells may hold the rest of the budget");
-                }
-            }
-        }
-        return "the record has no earlier report of this campaign";
+        return findLastReport(stall)
+                .map(report -> "the report as of %s has leasedMicros=%d and inDoubtMicros=%d, so %s"
+                        .formatted(
+                                formatSeconds(report.asOfMicros()),
+                                report.leasedMicros(),
+                                report.inDoubtMicros(),
+                                wasGrantable(stall, report)
+                                        ? "the wallet had money and did not grant it in time"
+                                        : "cells may hold the rest of the budget"))
+                .orElse("the record has no earlier report of this campaign");
+    }
+
+    private Optional<SpendPoll.Report> findLastReport(Stall stall) {
+        return history.getPolls().reversed().stream()
+                .filter(poll -> poll.receivedMicros() <= stall.endMicros())
+                .flatMap(poll -> poll.reports().stream())
+                .filter(report -> report.campaignIndex() == stall.campaign().index)
+                .findFirst();
+    }
+
+    private static boolean wasGrantable(Stall stall, SpendPoll.Report report) {
+        long remainingMicros = report.budgetMicros() - stall.campaign().getChargedMicros(stall.endMicros());
+        return remainingMicros - report.leasedMicros() - report.inDoubtMicros()
+                >= stall.campaign().campaign.maxBidPriceMicros();
     }
 
     private List<Stall> findStalls(Incident incident) {

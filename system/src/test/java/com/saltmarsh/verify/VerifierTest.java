@@ -105,6 +105,7 @@ class VerifierTest {
     void attributesAStallToLateGrantsIfTheWalletHadTheMoney() throws Exception {
         strandMoneyUntil(35);
         assertViolated(Name.P3, "did not grant it in time");
+        assertThat(report.faults().getFirst().moneyStrandedMillis()).isZero();
     }
 
     @Test
@@ -114,6 +115,7 @@ class VerifierTest {
                 ? replaceLease(original, Math.min(10_000, original.availableMicros()), original.asOfMicros())
                 : original;
         assertViolated(Name.P3, "leasedMicros=10000 and inDoubtMicros=0, so cells may hold");
+        assertThat(report.faults().getFirst().moneyStrandedMillis()).isBetween(32_000L, 33_000L);
     }
 
     @Test
