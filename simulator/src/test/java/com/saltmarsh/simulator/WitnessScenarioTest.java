@@ -3,6 +3,7 @@ package com.saltmarsh.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.saltmarsh.protocol.Timeouts;
+import com.saltmarsh.protocol.ledger.AdminCommand.WriteOffLease;
 import com.saltmarsh.protocol.ledger.CellLease;
 import com.saltmarsh.protocol.ledger.ClosedStream.Closer;
 import com.saltmarsh.protocol.ledger.LedgerStream;
@@ -89,6 +90,29 @@ class WitnessScenarioTest {
         heal.run();
         awaitClose();
         assertThat(getSpend().spentMicros()).isEqualTo(PRICE);
+    }
+
+    @Test
+    void witnessThatReturnsAfterAWriteOffDeliversItsOffers() {
+        startCluster(WitnessPolicy.DEFAULT, 3);
+        List<SimulatedNode> witnesses = listWitnesses();
+        separateNodes(List.of(bidder), witnesses.subList(0, 1));
+        sendBid();
+        Runnable heal = cluster.getNetwork().isolateNodes(witnesses.subList(1, 2));
+        destroyGatewayAndBidder();
+        scheduler.runFor(timeouts.leaseTtl().plus(TIMEOUT));
+        cluster.getConsensus()
+                .proposeCommand(
+                        new WriteOffLease(lease.getId(), cluster.getLedger().computeWriteOffMicros(lease)));
+        scheduler.runUntil("the lease is closed", TIMEOUT, () -> lease.getState() == LeaseState.CLOSED);
+        long spentMicros = getSpend().spentMicros();
+
+        heal.run();
+        scheduler.runUntil("the copy is released", TIMEOUT, () -> countWitnessedOffers(witnesses.getLast()) == 0);
+        assertThat(cluster.getLedger().getRecoveredReceipts())
+                .filteredOn(recovered -> recovered.kind() == Kind.PRESUMED)
+                .hasSize(1);
+        assertThat(getSpend().spentMicros()).isEqualTo(spentMicros);
     }
 
     @Test

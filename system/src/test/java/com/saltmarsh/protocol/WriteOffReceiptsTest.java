@@ -13,6 +13,7 @@ import com.saltmarsh.protocol.message.BidderMessage.RecoveryReport;
 import com.saltmarsh.protocol.message.CellMessage.CellPhase;
 import com.saltmarsh.protocol.message.CellMessage.CellProgress;
 import com.saltmarsh.protocol.message.CellMessage.CellReport;
+import com.saltmarsh.protocol.message.CellMessage.StreamRange;
 import com.saltmarsh.protocol.message.CellMessage.SuccessorRequest;
 import com.saltmarsh.protocol.message.ReportPart;
 import com.saltmarsh.protocol.message.WitnessMessage.WitnessReport;
@@ -82,6 +83,27 @@ class WriteOffReceiptsTest {
         }
         wallet.applyCommand(createWitnessCommand(secondWitness, 3, confirmed));
         assertReceipts(confirmed);
+    }
+
+    @Test
+    void keepsReportedBidsThatAWitnessSendsBeforeOrAfterTheWriteOff() {
+        var range = new StreamRange(
+                stream.getId(), 0, 2, WalletFixture.createAmounts(2 * PRICE), new Amounts(), List.of(), false);
+        var _ = gateway.createReport(1, 0, List.of(), List.of()); // openWitnessedStream used reportSequence=1.
+        applyCommand(
+                new LeaderCommand.ApplyReport(gateway.createReport(5, 0, List.of(range), List.of()), new Amounts()));
+        applyCommand(createWitnessCommand(firstWitness, 1, confirmed.subList(0, 1)));
+
+        assertThat(wallet.applyCommand(new WriteOffLease(leaseId, 1))).isInstanceOf(CommandResult.Refused.class);
+        assertThat(ledger.getRecoveredReceipts()).isEmpty();
+
+        applyCommand(new WriteOffLease(leaseId, SLICE_MICROS - 2 * PRICE));
+        assertThat(ledger.getRecoveredReceipts()).contains(confirmed.getFirst());
+
+        applyCommand(createWitnessCommand(secondWitness, 3, confirmed.subList(1, 3)));
+        assertThat(ledger.getRecoveredReceipts()).containsAll(confirmed);
+        assertThat(wallet.getSpend().spentMicros()).isEqualTo(SLICE_MICROS);
+        assertThat(wallet.getSpend().presumedMicros()).isEqualTo(SLICE_MICROS - 3 * PRICE);
     }
 
     private LedgerStream openWitnessedStream() {

@@ -82,9 +82,8 @@ public final class LateReceiptRules {
 
     private boolean isWrittenOff(RecoveredReceipt recovered) {
         Receipt receipt = recovered.receipt();
-        ClosedStream stream = leases.findClosedStream(receipt.streamId());
+        ClosedStream stream = leases.findWrittenOffStream(receipt.streamId());
         return stream != null
-                && stream.closer() == ClosedStream.Closer.OPERATOR
                 && receipt.sequence() >= stream.reportedSequence()
                 && recovered.kind() != Kind.ADJUSTMENT
                 && receipt.campaignIndex() < campaigns.size();

@@ -84,6 +84,11 @@ public final class LeaseTable {
         return closedStreams.findStream(streamId);
     }
 
+    public @Nullable ClosedStream findWrittenOffStream(long streamId) {
+        ClosedStream stream = findClosedStream(streamId);
+        return stream != null && stream.closer() == Closer.OPERATOR ? stream : null;
+    }
+
     /** Returns whether {@code recovered} is a second copy of a bid that a gateway's report charged. */
     public boolean isReportedBid(RecoveredReceipt recovered) {
         long streamId = recovered.receipt().streamId();

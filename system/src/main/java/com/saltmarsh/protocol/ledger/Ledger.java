@@ -173,7 +173,10 @@ public final class Ledger {
                         stream.stagedReceipts.listReceipts().stream(), stream.witnesses.listReceipts().stream()))
                 .toList();
         CommandResult result = recoveryRules.writeOffExactly(lease, campaigns.size(), expectedMicros);
-        lateReceiptRules.recordReceipts(stagedReceipts);
+        if (result instanceof Applied) {
+            recoveryRules.storeReportedReceipts(stagedReceipts);
+            lateReceiptRules.recordReceipts(stagedReceipts);
+        }
         return result;
     }
 

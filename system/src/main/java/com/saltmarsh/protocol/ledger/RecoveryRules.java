@@ -85,9 +85,13 @@ final class RecoveryRules {
         return new Applied();
     }
 
-    /** A bidder knows all that its witnesses do, so their reports count only if they close the stream. */
+    /** A bidder knows all that its witnesses do, so their reports count only if they close the stream or follow its write-off. */
     CommandResult recoverFromWitness(WitnessReport report) {
         RecoveryReport offers = report.offers();
+        if (leases.findWrittenOffStream(offers.streamId()) != null) {
+            storeReportedReceipts(offers.receipts());
+            return new Applied();
+        }
         LedgerStream stream = leases.findOpenStream(offers.streamId());
         if (stream == null || stream.lease.isOpen() || !stream.witnesses.isAwaited(offers.incarnation())) {
             return new Refused(
@@ -110,7 +114,7 @@ final class RecoveryRules {
         if (stream.replicated()) {
             return;
         }
-        storeReportedReceipts(report, stream.reportedSequence());
+        storeReportedReceipts(report.receipts());
         if (!report.part().isLast()) {
             return;
         }
@@ -124,12 +128,8 @@ final class RecoveryRules {
     }
 
     /** These bids are charged already, but the gateway's disk may hold the only other copy of their receipts. */
-    private void storeReportedReceipts(RecoveryReport report, long reportedSequence) {
-        for (RecoveredReceipt recovered : report.receipts()) {
-            if (recovered.kind() == Kind.CONFIRMED && recovered.receipt().sequence() < reportedSequence) {
-                escrow.storeReceipt(recovered);
-            }
-        }
+    void storeReportedReceipts(List<RecoveredReceipt> receipts) {
+        receipts.stream().filter(leases::isReportedBid).forEach(escrow::storeReceipt);
     }
 
     /** Charges the unreported offers, and stores the receipts of the reported bids. */

@@ -96,7 +96,7 @@ final class BidderService {
         session.isSteady = status.isSteady() && session.requestedRecoveries.isEmpty();
         lastChangeNanos = ticker.getRunningNanos();
         status.endedStreamIds().forEach(streamId -> settleIfClosed(session, streamId));
-        status.witnessedStreamIds().forEach(streamId -> releaseCopyIfUnneeded(session, streamId));
+        status.witnessedStreamIds().forEach(streamId -> settleCopy(session, streamId));
         LedgerStream activeStream = leases.findOpenStream(status.activeStreamId());
         if (activeStream != null && !session.moving) {
             session.leaseId = activeStream.getLease().getId();
@@ -120,36 +120,57 @@ final class BidderService {
         return streamId <= leases.getLastId() && leases.findOpenStream(streamId) == null;
     }
 
-    private void releaseCopyIfUnneeded(BidderSession session, long streamId) {
+    /** The witnesses of a written-off stream may hold the last copy of its receipts. */
+    private void settleCopy(BidderSession session, long streamId) {
         LedgerStream stream = leases.findOpenStream(streamId);
-        if (stream == null
+        ClosedStream writtenOffStream = leases.findWrittenOffStream(streamId);
+        if (writtenOffStream != null && !writtenOffStream.replicated()) {
+            session.requestOnce(streamId, new WitnessRequest(writtenOffStream.leaseId(), streamId, 0));
+        } else if (stream == null
                 ? isClosed(streamId)
                 : !stream.getWitnesses().isAwaited(session.getNode().incarnation())) {
-            session.requestedRecoveries.remove(streamId);
-            session.send(new StopCopy(streamId));
+            releaseCopy(session, streamId);
         }
+    }
+
+    private static void releaseCopy(BidderSession session, long streamId) {
+        session.requestedRecoveries.remove(streamId);
+        session.send(new StopCopy(streamId));
     }
 
     void onWitnessReport(Connection connection, WitnessReport report) {
         BidderSession session = byConnection.get(connection);
         RecoveryReport offers = report.offers();
-        LedgerStream stream = leases.findOpenStream(offers.streamId());
-        if (session == null
-                || stream == null
-                || !session.recoveryParts.isContiguous(offers.streamId(), offers.part())) {
+        long streamId = offers.streamId();
+        if (session == null || !session.recoveryParts.isContiguous(streamId, offers.part())) {
             return;
         }
+        LedgerStream stream = leases.findOpenStream(streamId);
+        ClosedStream writtenOffStream = leases.findWrittenOffStream(streamId);
+        if (stream != null) {
+            appendWitnessReport(session, connection, stream.getLease().getId(), report);
+        } else if (writtenOffStream != null) {
+            appendWitnessReport(session, connection, writtenOffStream.leaseId(), report);
+        }
+    }
+
+    private void appendWitnessReport(BidderSession session, Connection connection, long leaseId, WitnessReport report) {
+        RecoveryReport offers = report.offers();
+        long streamId = offers.streamId();
         PartSequencer parts = session.recoveryParts;
-        gate.appendIfValid(
-                new LeaderCommand.RecoverFromWitness(report),
-                session.getNode(),
-                result -> parts.onResult(
-                        offers.streamId(),
-                        offers.part(),
-                        offers.receipts().size(),
-                        result,
-                        firstIndex -> connection.send(
-                                new WitnessRequest(stream.getLease().getId(), offers.streamId(), firstIndex))));
+        gate.appendIfValid(new LeaderCommand.RecoverFromWitness(report), session.getNode(), result -> {
+            parts.onResult(
+                    streamId,
+                    offers.part(),
+                    offers.receipts().size(),
+                    result,
+                    firstIndex -> connection.send(new WitnessRequest(leaseId, streamId, firstIndex)));
+            if (offers.part().isLast()
+                    && result instanceof CommandResult.Applied
+                    && leases.findWrittenOffStream(streamId) != null) {
+                releaseCopy(session, streamId);
+            }
+        });
     }
 
     void onRecoveryReport(Connection connection, RecoveryReport report) {
