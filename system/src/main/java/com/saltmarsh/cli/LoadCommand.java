@@ -77,6 +77,11 @@ final class LoadCommand implements Callable<Integer> {
     private int threadCount;
 
     @Option(
+            names = "--pin-cpus",
+            description = "Give each event loop a CPU of its own. Nothing else should use the CPUs.")
+    private boolean pinsCpus;
+
+    @Option(
             names = "--connections",
             paramLabel = "N",
             description = "Opened before the first request, over all gateways. Default: 10 ms of requests.")
@@ -127,6 +132,7 @@ final class LoadCommand implements Callable<Integer> {
                 startTime,
                 warmupSeconds,
                 threadCount,
+                pinsCpus,
                 new ConnectionOptions(initialConnections, maxConnections, connectionReuse, usesHttp2),
                 gatewaySkew,
                 routing,

@@ -75,14 +75,14 @@ public final class LoadGenerator {
         // Over HTTP/2, the requests of one thread share their writes.
         int requestsPerThread =
                 REQUESTS_PER_SECOND_PER_THREAD * (options.connections().usesHttp2() ? 2 : 1);
+        var placement = new SenderPlacement(options.pinsCpus());
         int threadCount = options.threadCount() > 0
                 ? options.threadCount()
-                : Math.min(
-                        Math.ceilDiv(requestsPerSecond, requestsPerThread),
-                        Runtime.getRuntime().availableProcessors());
+                : Math.min(Math.ceilDiv(requestsPerSecond, requestsPerThread), placement.getMaxSenderCount());
         FileDescriptors.growTable();
         EventLoopGroup group = EventLoops.createLowLatencyGroup("load", threadCount);
-        try (BlockingHttpClient httpClient = new BlockingHttpClient(adminTlsContext);
+        try (placement;
+                BlockingHttpClient httpClient = new BlockingHttpClient(adminTlsContext);
                 GatewayMonitor monitor = new GatewayMonitor(target, httpClient)) {
             monitor.startMonitoring();
             try (OutputStream output = recordFile == null
@@ -90,6 +90,7 @@ public final class LoadGenerator {
                     : new BufferedOutputStream(Files.newOutputStream(recordFile, StandardOpenOption.CREATE_NEW))) {
                 List<EventLoop> loops =
                         Stream.generate(group::next).limit(threadCount).toList();
+                placement.pinSenders(loops);
                 return recordRun(loops, monitor, new WalletClient(httpClient, target), output);
             }
         } finally {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param startTime common to all generators of a run; null starts a single generator as soon as it is ready
  * @param warmupSeconds the first seconds, which are recorded and verified but left out of the summary
  * @param threadCount the number of event loops; 0 derives it from the rate
+ * @param pinsCpus see {@link SenderPlacement}
  * @param gatewaySkew see {@link com.saltmarsh.load.workload.GatewayWeights}
  * @param responseTimeout long by default, because the bid of a gateway that resumes after a pause is still charged
  * @param settleTimeout how long the final poll waits for reports that are current and show no money in doubt
@@ -22,6 +23,7 @@ public record LoadOptions(
         @Nullable Instant startTime,
         int warmupSeconds,
         int threadCount,
+        boolean pinsCpus,
         ConnectionOptions connections,
         double gatewaySkew,
         Routing routing,
@@ -43,6 +45,7 @@ public record LoadOptions(
                 null,
                 warmupSeconds,
                 0,
+                /* pinsCpus= */ false,
                 ConnectionOptions.DEFAULTS,
                 0,
                 routing,
@@ -51,11 +54,20 @@ public record LoadOptions(
     }
 
     public LoadOptions withConnections(ConnectionOptions newConnections) {
+        return createCopy(pinsCpus, newConnections);
+    }
+
+    public LoadOptions withPinnedCpus() {
+        return createCopy(/* newPinsCpus= */ true, connections);
+    }
+
+    private LoadOptions createCopy(boolean newPinsCpus, ConnectionOptions newConnections) {
         return new LoadOptions(
                 generatorIndex,
                 startTime,
                 warmupSeconds,
                 threadCount,
+                newPinsCpus,
                 newConnections,
                 gatewaySkew,
                 routing,

@@ -20,7 +20,7 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
-/** Measures the systems alternately. Between their windows they idle on the generator's CPUs, and stay warm. */
+/** Measures the systems alternately. Between their windows they idle on other CPUs, and stay warm. */
 @Command(
         name = "benchmarks/compare",
         showDefaultValues = true,
@@ -82,7 +82,7 @@ public final class Comparison implements Callable<Integer> {
                 for (Series series : allSeries) {
                     series.processes.placement.restoreThreads();
                     verifications.addAll(series.measureSweep(round));
-                    series.processes.placement.parkThreads(options.loadCpus);
+                    series.processes.placement.parkThreads(options.getIdleCpus());
                 }
             }
         } finally {
@@ -120,7 +120,7 @@ public final class Comparison implements Callable<Integer> {
                 allSeries.add(new Series(options, spec, processes, system, traffic, client));
                 allSeries.getLast().prepareSweep();
             }
-            processes.placement.parkThreads(options.loadCpus);
+            processes.placement.parkThreads(options.getIdleCpus());
         }
         return allSeries;
     }

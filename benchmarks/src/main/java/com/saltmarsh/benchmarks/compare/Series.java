@@ -85,6 +85,7 @@ final class Series {
         int roundedRate = Math.max(1, Math.round((float) rate / RATE_RESOLUTION)) * RATE_RESOLUTION;
         LoadTarget target = system.getTarget().withProcessRoles(processes.getRoles());
         LoadOptions loadOptions = LoadOptions.createForSingleGenerator(1, Routing.FIXED, Duration.ofSeconds(2))
+                .withPinnedCpus()
                 .withConnections(client.createOptions(options.getLoopCount(spec)));
         LoadSummary summary = new LoadGenerator(
                         createWorkload(options, traffic, roundedRate, seconds + 1), target, loadOptions, _ -> {})
