@@ -83,14 +83,14 @@ later ones had slightly warmer code.
 With restricted traffic, parsing is 22% of a busy bidder's loop, matching 45% and the kernel 14%. Matching waits for cache misses,
 18% of the loop in the creative filters. Builds alternated in one JVM, with µs per match:
 
-| cumulative change (`experiments/creative-filter-cache-misses.patch`, for commit `16e7cab`) | deals | open |
+| cumulative change | deals | open |
 |---|---|---|
 | None | 3.82 | 2.30 |
 | A Bloom filter of the `badv` and `bcat` terms in each creative class | 3.52 | 2.18 |
 | No creative filters in a list of up to 8 postings | 3.51 | 2.13 |
 | None in any list's first chunk | 3.43 | 2.02 |
 
-The evaluator then takes most of the same misses. The gain is under 1% of the system's time, so none was kept.
+The evaluator then takes most of the same misses. A [later form](request-cost.md) of these changes was kept.
 
 ## Results against the targets
 

@@ -95,6 +95,38 @@ class RoutingScenarioTest {
         assertThat(batches).extracting(ReceivedBatch::bidder).containsOnly(first);
     }
 
+    @ParameterizedTest
+    @CsvSource({"125, 2", "25, 1"})
+    void shortPauseMovesTrafficOnlyAtALowRate(int requestIntervalMicros, int expectedBidderCount) {
+        SimulatedNode gateway = startGateway();
+        SimulatedNode first = addBidder();
+        addBidder();
+        sendRequestsForMillis(gateway, 200, requestIntervalMicros);
+        List<ReceivedBatch> batches = recordBatches();
+
+        first.getProcess().pauseFor(Duration.ofMillis(4));
+        sendRequestsForMillis(gateway, 50, requestIntervalMicros);
+
+        assertThat(batches.stream().map(ReceivedBatch::bidder).distinct()).hasSize(expectedBidderCount);
+    }
+
+    @Test
+    void longPauseMovesTrafficWithin20MillisecondsAtAHighRate() {
+        SimulatedNode gateway = startGateway();
+        SimulatedNode first = addBidder();
+        SimulatedNode second = addBidder();
+        sendRequestsForMillis(gateway, 200, 25);
+
+        first.getProcess().pauseFor(Duration.ofMillis(500));
+        sendRequestsForMillis(gateway, 20, 25);
+        List<ReceivedBatch> batches = recordBatches();
+        answers.clear();
+        sendRequestsForMillis(gateway, 20, 25);
+
+        assertThat(batches).extracting(ReceivedBatch::bidder).containsOnly(second);
+        assertThat(answers).contains("bid").doesNotContain("timeout");
+    }
+
     @Test
     void isolatedRequestDoesNotWaitForABatch() {
         SimulatedNode gateway = startGateway();
@@ -114,12 +146,12 @@ class RoutingScenarioTest {
         List<ReceivedBatch> batches = recordBatches();
 
         gateway.getProcess().pauseFor(Duration.ofMillis(1));
-        for (int index = 0; index < 130; index++) {
+        for (int index = 0; index < 258; index++) {
             sendRequest(gateway);
         }
         scheduler.runFor(DEADLINE);
 
-        assertThat(batches).extracting(ReceivedBatch::requestCount).containsExactly(64, 64, 2);
+        assertThat(batches).extracting(ReceivedBatch::requestCount).containsExactly(128, 128, 2);
     }
 
     @Test
@@ -239,9 +271,13 @@ class RoutingScenarioTest {
     }
 
     private void sendRequestsForMillis(SimulatedNode gateway, int durationMillis) {
-        for (int index = 0; index < 8 * durationMillis; index++) {
+        sendRequestsForMillis(gateway, durationMillis, 125);
+    }
+
+    private void sendRequestsForMillis(SimulatedNode gateway, int durationMillis, int requestIntervalMicros) {
+        for (int index = 0; index < 1000 * durationMillis / requestIntervalMicros; index++) {
             sendRequest(gateway);
-            scheduler.runFor(Duration.ofNanos(125_000));
+            scheduler.runFor(Duration.ofNanos(1000L * requestIntervalMicros));
         }
     }
 

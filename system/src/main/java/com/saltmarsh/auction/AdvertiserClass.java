@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param domainTerms the advertiser's host and its parent domains
  */
-record AdvertiserClass(long seatTerm, LongList domainTerms, long bundleTerm) implements CreativeClass {
+record AdvertiserClass(long seatTerm, LongList domainTerms, long domainBloomFilter, long bundleTerm)
+        implements CreativeClass {
 
     static AdvertiserClass of(String seat, Creative creative, Terms terms) {
         var domainTerms = new LongArrayList();
@@ -23,7 +24,11 @@ record AdvertiserClass(long seatTerm, LongList domainTerms, long bundleTerm) imp
             domain = dotIndex < 0 ? "" : domain.substring(dotIndex + 1);
         }
         long bundleTerm = terms.hashIgnoringCase(creative.metadata().appBundle());
-        return new AdvertiserClass(terms.hashId(seat), new LongImmutableList(domainTerms), bundleTerm);
+        return new AdvertiserClass(
+                terms.hashId(seat),
+                new LongImmutableList(domainTerms),
+                TermSet.computeBloomFilter(domainTerms),
+                bundleTerm);
     }
 
     @Override
@@ -34,7 +39,7 @@ record AdvertiserClass(long seatTerm, LongList domainTerms, long bundleTerm) imp
         if (query.blockedSeats.contains(seatTerm)) {
             return Rule.BSEAT;
         }
-        if (query.blockedAdvertisers.containsAny(domainTerms)) {
+        if (query.blockedAdvertisers.containsAny(domainTerms, domainBloomFilter)) {
             return Rule.BADV;
         }
         return query.blockedApps.contains(bundleTerm) ? Rule.BAPP : null;

@@ -14,7 +14,12 @@ import org.jspecify.annotations.Nullable;
  * @param categoryTerms the concatenation of {@code termsByCategory}
  * @param languageTerms the language tag and its prefixes, so that {@code en} admits {@code en-GB}
  */
-record ContentClass(int taxonomy, List<LongList> termsByCategory, LongList categoryTerms, LongList languageTerms)
+record ContentClass(
+        int taxonomy,
+        List<LongList> termsByCategory,
+        LongList categoryTerms,
+        long categoryBloomFilter,
+        LongList languageTerms)
         implements CreativeClass {
 
     static ContentClass of(Creative creative, Terms terms) {
@@ -27,6 +32,7 @@ record ContentClass(int taxonomy, List<LongList> termsByCategory, LongList categ
                 creative.metadata().categoryTaxonomy(),
                 termsByCategory,
                 new LongImmutableList(categoryTerms),
+                TermSet.computeBloomFilter(categoryTerms),
                 hashPrefixes(creative.metadata().language(), terms));
     }
 
@@ -36,7 +42,7 @@ record ContentClass(int taxonomy, List<LongList> termsByCategory, LongList categ
         if (restrictsCategories && taxonomy != query.getCategoryTaxonomy() && !categoryTerms.isEmpty()) {
             return Rule.CATTAX;
         }
-        if (query.blockedCategories.containsAny(categoryTerms)) {
+        if (query.blockedCategories.containsAny(categoryTerms, categoryBloomFilter)) {
             return Rule.BCAT;
         }
         if (!query.allowedCategories.isEmpty() && !hasOnlyCategoriesIn(query.allowedCategories)) {

@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 final class PostingScanner {
     static final int END = Integer.MAX_VALUE;
 
+    /** Most searches end within this many candidates, for which the creative filters would only add cache misses. */
+    private static final int UNFILTERED_CANDIDATE_COUNT = 8;
+
     private final Query query;
     private final Signatures signatures;
     private final TermFilters termFilters;
@@ -16,6 +19,7 @@ final class PostingScanner {
     private long epochMillis;
     private long formatBits;
     private long requiredBits;
+    private long candidateCount;
 
     PostingScanner(
             Query query,
@@ -33,6 +37,7 @@ final class PostingScanner {
     /** Starts a search among either the exhausted campaigns or the others. */
     void startSearch(long newEpochMillis, boolean isExhausted) {
         serialNumber++;
+        candidateCount = 0;
         epochMillis = newEpochMillis;
         formatBits = signatures.findFormatBits(query);
         requiredBits = signatures.findRequiredBits(query, isExhausted);
@@ -86,7 +91,9 @@ final class PostingScanner {
             long signature = chunk[offset + Postings.SIGNATURE];
             long excludedSlots = 1L << slot;
             if (matchesSignature(signature) && matchesLimits(chunk[offset + Postings.LIMITS], pricing)) {
-                int kind = creativeFilters.findExcludingKind(chunk[offset + Postings.CREATIVE_FILTERS], pricing);
+                int kind = candidateCount++ < UNFILTERED_CANDIDATE_COUNT
+                        ? CreativeFilters.NO_KIND
+                        : creativeFilters.findExcludingKind(chunk[offset + Postings.CREATIVE_FILTERS], pricing);
                 if (kind == CreativeFilters.NO_KIND && isScheduled(signature, sortKey)) {
                     break;
                 }

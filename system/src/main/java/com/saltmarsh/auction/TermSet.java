@@ -69,6 +69,15 @@ final class TermSet {
         return false;
     }
 
+    /** Reads {@code values}, which costs two cache misses, only if their Bloom filter overlaps that of this set. */
+    boolean containsAny(LongList values, long valuesBloomFilter) {
+        return (bloomFilter & valuesBloomFilter) != 0 && containsAny(values);
+    }
+
+    static long computeBloomFilter(LongList values) {
+        return values.longStream().reduce(0, (filter, term) -> filter | (1L << term));
+    }
+
     boolean containsAll(LongList values) {
         for (int index = 0; index < values.size(); index++) {
             if (!contains(values.getLong(index))) {

@@ -6,7 +6,7 @@ import java.util.Arrays;
 
 /** Splits a byte stream into frames, in one reused array that grows only as bytes arrive. */
 final class FrameDecoder {
-    private static final int RETAINED_BYTES = 64 << 10;
+    private static final int RETAINED_BYTES = 192 << 10;
 
     /** Receives a frame, which is the first {@code length} bytes of {@code bytes}. */
     interface FrameConsumer {

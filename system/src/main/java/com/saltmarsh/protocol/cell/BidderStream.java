@@ -36,10 +36,10 @@ final class BidderStream {
     private record SentBatch(List<PendingRequest> requests, long serviceNanos, long sendNanos) {}
 
     /** A full batch is sent at once, so that the requests that gather during a stall do not move as one convoy. */
-    private static final int MAX_BATCH_SIZE = 64;
+    private static final int MAX_BATCH_SIZE = 128;
 
     /** A larger request is a batch of its own. */
-    private static final int MAX_BATCH_BYTES = 96 << 10;
+    private static final int MAX_BATCH_BYTES = 160 << 10;
 
     /**
      * Outcomes wait at most this long for a batch of requests, because a recovery presumes the offers without one. Other
@@ -123,6 +123,7 @@ final class BidderStream {
             batchArrivalNanos = request.arrivalNanos;
         }
         request.dispatchCount++;
+        request.sendNanos = nowNanos;
         request.awaitedReplyCount++;
         request.streamId = firstStreamId;
         dispatchCount++;
@@ -139,15 +140,20 @@ final class BidderStream {
         return !batchRequests.isEmpty();
     }
 
-    /** Returns when the oldest request of the open batch arrived. */
-    long getBatchArrivalNanos() {
-        return batchArrivalNanos;
+    int getBatchSize() {
+        return batchRequests.size();
+    }
+
+    /** Returns when the oldest request of the open batch arrived, unless that was before the previous batch was sent. */
+    long getBatchStartNanos() {
+        return batchArrivalNanos + Math.max(0, lastUpdateNanos - batchArrivalNanos);
     }
 
     /** Sends the open batch, which may have no request. */
     void sendBatch(long nowNanos) {
         long serviceNanos = batchRequests.size() * SERVICE_NANOS_PER_REQUEST + batchBytes * SERVICE_NANOS_PER_BYTE;
         queuedServiceNanos = estimateQueueNanos(nowNanos) + serviceNanos;
+        batchRequests.forEach(request -> request.sendNanos = nowNanos);
         sentBatches.add(new SentBatch(batchRequests, serviceNanos, nowNanos));
         if (connection != null) {
             connection.send(
@@ -190,10 +196,14 @@ final class BidderStream {
         return sentBatches.isEmpty() ? 0 : nowNanos - sentBatches.getFirst().sendNanos();
     }
 
-    /** Witnesses count only if they are slower than a round trip, because an idle bidder's delay is unknown. */
     long estimateLatencyNanos(long nowNanos) {
+        return estimateLatencyNanos(nowNanos, nowNanos);
+    }
+
+    /** Returns the latency of a batch that leaves at {@code sendNanos}. Witnesses count only if they are slower than a round trip, because an idle bidder's delay is unknown. */
+    long estimateLatencyNanos(long sendNanos, long nowNanos) {
         long roundTripNanos =
-                Math.max(latency.getEstimateNanos() + estimateQueueNanos(nowNanos), getBacklogNanos(nowNanos));
+                Math.max(latency.getEstimateNanos() + estimateQueueNanos(sendNanos), getBacklogNanos(nowNanos));
         return Math.max(roundTripNanos, chain.getNextWitnesses().estimateDelayNanos(nowNanos));
     }
 

@@ -25,8 +25,11 @@ final class PendingRequest {
     /** When the request gets a no-bid if it has nothing better. */
     long cutoffNanos;
 
-    /** When the request was first sent to a bidder. */
+    /** When the request was admitted. */
     long auctionStartNanos;
+
+    /** When the batch of the latest dispatch was sent, or until then the time of that dispatch. */
+    long sendNanos;
 
     int dispatchCount;
     /** The bidders that have the request and have not answered it. */

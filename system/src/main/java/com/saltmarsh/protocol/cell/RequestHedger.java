@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * than the first, so a slow gateway, network or cell hedges little, and adds no load. See journal/routing.md.
  */
 final class RequestHedger {
-    /** A request is hedged once it has waited this many times the second bidder's estimated latency. */
+    /** A request is hedged once its batch has been unanswered for this many times the second bidder's estimated latency. */
     private static final double MIN_LATENCY_RATIO = 1.5;
 
     /** A larger request is itself the likely cause of its delay, and would occupy the second bidder too. */
@@ -47,11 +47,12 @@ final class RequestHedger {
             if (waitNanos < minWaitNanos) {
                 return minWaitNanos - waitNanos;
             }
-            BidderStream stream = findFasterStream(request.streamId, waitNanos, nowNanos);
+            BidderStream stream = findFasterStream(request.streamId, nowNanos - request.sendNanos, nowNanos);
             if (stream == null) {
                 return retryIntervalNanos;
             }
-            if (stream.estimateLatencyNanos(nowNanos) < request.cutoffNanos - nowNanos) {
+            if (stream.estimateLatencyNanos(nowNanos) + inFlightLimit.getSwitchCostNanos()
+                    < request.cutoffNanos - nowNanos) {
                 stream.dispatchRequest(request, candidateLimit.getAsInt(), nowNanos);
             }
         }
@@ -65,8 +66,13 @@ final class RequestHedger {
 
     /** An idle bidder looks fast even when its host is saturated, so a congested cell does not hedge. */
     private @Nullable BidderStream findFasterStream(long excludedStreamId, long waitNanos, long nowNanos) {
-        BidderStream stream =
-                inFlightLimit.isCongested() ? null : router.findPreferredStream(excludedStreamId, nowNanos);
-        return stream != null && stream.estimateLatencyNanos(nowNanos) * MIN_LATENCY_RATIO <= waitNanos ? stream : null;
+        long switchCostNanos = inFlightLimit.getSwitchCostNanos();
+        BidderStream stream = inFlightLimit.isCongested()
+                ? null
+                : router.findPreferredStream(excludedStreamId, switchCostNanos, nowNanos);
+        return stream != null
+                        && stream.estimateLatencyNanos(nowNanos) * MIN_LATENCY_RATIO + switchCostNanos <= waitNanos
+                ? stream
+                : null;
     }
 }

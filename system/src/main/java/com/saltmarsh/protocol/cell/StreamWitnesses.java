@@ -141,13 +141,13 @@ final class StreamWitnesses {
     }
 
     /** Activates the fastest witnesses, in place of any that are clearly slower. Returns whether that changed the mask. */
-    boolean selectActiveWitnesses(long nowNanos) {
+    boolean selectActiveWitnesses(long switchCostNanos, long nowNanos) {
         int newMask = 0;
         for (int count = 0; count < ackCount; count++) {
             int bestIndex = -1;
             long bestNanos = Long.MAX_VALUE;
             for (int index = 0; index < copies.length; index++) {
-                long costNanos = estimateCostNanos(index, nowNanos);
+                long costNanos = estimateCostNanos(index, switchCostNanos, nowNanos);
                 if ((newMask & (1 << index)) == 0 && costNanos < bestNanos) {
                     bestIndex = index;
                     bestNanos = costNanos;
@@ -163,12 +163,12 @@ final class StreamWitnesses {
         return true;
     }
 
-    private long estimateCostNanos(int index, long nowNanos) {
+    private long estimateCostNanos(int index, long switchCostNanos, long nowNanos) {
         BidderStream witness = members.get(index);
         long delayNanos = witness.state == BidderStream.State.ENDED || copies[index].nextSequence < 0
                 ? Long.MAX_VALUE / 2
                 : Math.max(copies[index].estimateDelayNanos(nowNanos), witness.getBacklogNanos(nowNanos));
-        return delayNanos + (isActive(index) ? 0 : MIN_SWITCH_GAIN_NANOS);
+        return delayNanos + (isActive(index) ? 0 : MIN_SWITCH_GAIN_NANOS + switchCostNanos);
     }
 
     private boolean isActive(int index) {

@@ -118,14 +118,14 @@ final class WitnessTable {
      * Moves on from late witnesses, and returns the delay until the next call. Streams without an unwitnessed offer are
      * visited only if {@code includeIdle}.
      */
-    long selectActiveWitnesses(boolean includeIdle, long nowNanos) {
+    long selectActiveWitnesses(boolean includeIdle, long switchCostNanos, long nowNanos) {
         long delayNanos = Long.MAX_VALUE;
         for (int index = 0; index < streams.size(); index++) {
             BidderStream stream = streams.get(index);
             for (OfferStream offerStream : stream.chain.openStreams) {
                 if (offerStream.witnesses.hasUnwitnessedOffers()
                         || (includeIdle && offerStream.witnesses.hasEndedWitness())) {
-                    updateActiveWitnesses(stream, offerStream, nowNanos);
+                    updateActiveWitnesses(stream, offerStream, switchCostNanos, nowNanos);
                     delayNanos = StreamWitnesses.MIN_SWITCH_GAIN_NANOS;
                 }
             }
@@ -133,8 +133,9 @@ final class WitnessTable {
         return delayNanos;
     }
 
-    private static void updateActiveWitnesses(BidderStream stream, OfferStream offerStream, long nowNanos) {
-        if (offerStream.witnesses.selectActiveWitnesses(nowNanos)) {
+    private static void updateActiveWitnesses(
+            BidderStream stream, OfferStream offerStream, long switchCostNanos, long nowNanos) {
+        if (offerStream.witnesses.selectActiveWitnesses(switchCostNanos, nowNanos)) {
             stream.send(new ActiveWitnesses(offerStream.id, offerStream.witnesses.getActiveMask()));
         }
     }
@@ -214,7 +215,7 @@ final class WitnessTable {
         OfferStream successor = stream.chain.successor;
         if (successor != null && !stream.chain.switching && successor.witnesses.isConnected() && stream.isActive()) {
             stream.chain.switching = true;
-            updateActiveWitnesses(stream, successor, clock.getNanos());
+            updateActiveWitnesses(stream, successor, 0, clock.getNanos());
             stream.send(new StreamSwitch(successor.id));
         }
     }

@@ -55,11 +55,9 @@ final class ResponseQueue {
         socket.setReading(canRead());
     }
 
-    private void onResponse() {
-        if (exchanges.size() == 1) {
-            writeReadyResponses();
-        } else if (!isWriteScheduled) {
-            // More responses of this connection are likely to follow in this iteration, and can share the write.
+    /** More responses of this connection are likely to follow in this iteration, and can share the write. */
+    private void scheduleWrite() {
+        if (!isWriteScheduled) {
             isWriteScheduled = true;
             EventLoops.runAfterIteration(server.loop, this::writeReadyResponses);
         }
@@ -113,9 +111,14 @@ final class ResponseQueue {
             }
             output.writeRaw(persistence.headEnd, 0, persistence.headEnd.length);
             output.writeRaw(body, 0, sentLength);
-            response = output.toByteArray();
-            output.clear();
-            onResponse();
+            if (exchanges.size() == 1) {
+                response = NO_BYTES; // It is in the output buffer already.
+                writeReadyResponses();
+            } else {
+                response = output.toByteArray();
+                output.clear();
+                scheduleWrite();
+            }
         }
     }
 }
