@@ -325,7 +325,7 @@ tests:
         eval_time: 34m
         exp_alerts:
           - exp_labels: {instance: a, severity: warning}
-            exp_annotations: {summary: Receipts have only one reachable copy}
+            exp_annotations: {summary: Receipts have too few reachable copies}
 
   - interval: 1m
     input_series:

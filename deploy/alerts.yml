@@ -132,7 +132,7 @@ groups:
         expr: saltmarsh_receipt_under_replicated_records > 0
         for: 10m
         labels: {severity: warning}
-        annotations: {summary: Receipts have only one reachable copy}
+        annotations: {summary: Receipts have too few reachable copies}
 
       - alert: SaltmarshReceiptsUnreachable
         expr: saltmarsh_receipt_unreachable_records > 0

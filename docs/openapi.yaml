@@ -416,7 +416,7 @@ paths:
     get:
       operationId: getReplicationStatus
       tags: [receipts]
-      summary: Count the receipt log records that have one reachable copy, or none
+      summary: Count the receipt log records that have too few reachable copies, or none
       responses:
         "200":
           description: Both counts are 0 when any one node may be retired

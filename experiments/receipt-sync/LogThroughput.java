@@ -14,10 +14,10 @@ import java.lang.management.ManagementFactory;
 import org.HdrHistogram.Recorder;
 
 /**
- * Drives one receipt log and its backup open loop. Prints the time from a receipt's intended append to its sync, the
+ * Drives one receipt log and its backups open loop. Prints the time from a receipt's intended append to its sync, the
  * CPU of the receipt threads, and the bytes per bid. The results are in journal/receipt-log.md.
  *
- * <p>Usage: java -cp 'system/target/classes:system/target/lib/*' LogThroughput.java NEW_DIRECTORY RATE SECONDS
+ * <p>Usage: java -cp 'system/target/classes:system/target/lib/*' LogThroughput.java NEW_DIRECTORY RATE SECONDS BACKUP_COUNT
  */
 static final int WARM_UP_SECONDS = 3;
 
@@ -30,13 +30,18 @@ void main(String[] arguments) throws Exception {
     long seconds = Long.parseLong(arguments[2]);
     SecretsDirectory.initialize(root.resolve("secrets"));
     ClusterTls tls = ClusterTls.load(root.resolve("secrets"));
-    ReceiptNode backup = ReceiptNode.open(root.resolve("backup"), tls, new PrometheusRegistry());
-    int port = new Transport(EventLoops.createLoop("peer"), tls)
-            .listen(new Address("127.0.0.1", 0), Map.of(ReceiptNode.SERVICE, backup::createListener))
-            .getPort();
+    List<NodeInfo> stores = new ArrayList<>();
+    for (int index = 0; index < Integer.parseInt(arguments[3]); index++) {
+        String name = "backup-" + index;
+        ReceiptNode backup = ReceiptNode.open(root.resolve(name), tls, new PrometheusRegistry());
+        int port = new Transport(EventLoops.createLoop("peer"), tls)
+                .listen(new Address("127.0.0.1", 0), Map.of(ReceiptNode.SERVICE, backup::createListener))
+                .getPort();
+        stores.add(new NodeInfo(NodeInfo.Role.GATEWAY, name, 1, name, "", "127.0.0.1:" + port, ""));
+    }
     ReceiptNode gateway = ReceiptNode.open(root.resolve("gateway"), tls, new PrometheusRegistry());
     ReceiptLog log = gateway.startLog(Runnable::run, createListener(rate));
-    log.assignBackups(List.of(new NodeInfo(NodeInfo.Role.GATEWAY, "backup", 1, "host", "", "127.0.0.1:" + port, "")));
+    log.assignBackups(new NodeInfo(NodeInfo.Role.GATEWAY, "gateway", 1, "gateway", "", "", ""), stores);
     log.openLog(1);
 
     String requestId = UUID.randomUUID().toString();

@@ -9,6 +9,8 @@ import com.saltmarsh.cluster.NodeRole;
 import com.saltmarsh.verify.FaultEvent;
 import com.saltmarsh.verify.FaultEvent.Kind;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -18,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The faults and repairs that a script can apply. Each is recorded for the verifier. */
@@ -25,13 +28,15 @@ final class FaultInjector {
     final TestCluster cluster;
     private final JsonNode clusterState;
     private final Map<Node, Double> retainedOfferCounts = new HashMap<>();
+    private final Map<Node, Double> witnessedOfferCounts = new HashMap<>();
     private final List<FaultEvent> events = new ArrayList<>();
 
     FaultInjector(TestCluster cluster) throws IOException {
         this.cluster = cluster;
         clusterState = cluster.getJson("/v1/cluster");
         for (Node bidder : cluster.getNodes(NodeRole.BIDDER)) {
-            retainedOfferCounts.put(bidder, cluster.readRetainedOfferCount(bidder));
+            retainedOfferCounts.put(bidder, cluster.readGauge(bidder, "saltmarsh_bidder_retained_offers"));
+            witnessedOfferCounts.put(bidder, cluster.readGauge(bidder, "saltmarsh_bidder_witnessed_offers"));
         }
     }
 
@@ -54,7 +59,8 @@ final class FaultInjector {
         return target.selectNodes(
                 cluster,
                 clusterState,
-                Comparator.comparingDouble(bidder -> -retainedOfferCounts.getOrDefault(bidder, 0.0)));
+                Comparator.comparingDouble(bidder -> -retainedOfferCounts.getOrDefault(bidder, 0.0)),
+                Comparator.comparingDouble(bidder -> witnessedOfferCounts.getOrDefault(bidder, 0.0)));
     }
 
     static List<Node> excludeNodes(List<Node> nodes, List<Node> excludedNodes) {
@@ -65,6 +71,34 @@ final class FaultInjector {
         sendSignal("KILL", nodes);
         recordEvents(Kind.KILL, nodes);
         nodes.forEach(node -> cluster.getProcess(node).onExit().join());
+    }
+
+    void destroyNodes(List<Node> nodes) throws IOException {
+        killNodes(nodes);
+        for (Node node : nodes) {
+            replaceDataDirectory(node, null);
+        }
+    }
+
+    /** Flips a bit in the last block of a stopped gateway's own log. */
+    void damageOpenSegments(Node node) throws IOException {
+        List<Path> segments;
+        try (Stream<Path> files = Files.walk(node.dataDirectory().resolve("receipts"))) {
+            segments = files.filter(file -> file.toString().endsWith(".open")).toList();
+        }
+        int damagedCount = 0;
+        for (Path segment : segments) {
+            byte[] bytes = Files.readAllBytes(segment);
+            int markerOffset = new String(bytes, StandardCharsets.ISO_8859_1).lastIndexOf("SMRL-END");
+            if (markerOffset > 0) {
+                bytes[markerOffset - 1] ^= 1;
+                Files.write(segment, bytes);
+                damagedCount++;
+            }
+        }
+        if (damagedCount == 0) {
+            throw new IllegalStateException("node=%s has no open segment with an end marker".formatted(node.name()));
+        }
     }
 
     /** A node counts as repaired once it listens, so that recovery times leave out the start of its JVM. */

@@ -21,7 +21,7 @@ record Scenario(
         NAMESPACES
     }
 
-    /** Injects faults and repairs all of them. */
+    /** Injects faults, and repairs all of them except destroyed nodes. */
     @FunctionalInterface
     interface Script {
         void injectFaults(FaultInjector injector) throws Exception;

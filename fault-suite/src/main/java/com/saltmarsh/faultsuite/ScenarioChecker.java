@@ -16,8 +16,10 @@ import java.nio.file.Path;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -206,6 +208,9 @@ final class ScenarioChecker {
                 .filter(exchange -> exchange.answer().bid() != null
                         && exchange.sentMicros() >= (scenario.durationSeconds() - 1) * 1_000_000L)
                 .forEach(exchange -> idleUrls.remove(exchange.gatewayUrl()));
+        Map<String, FaultEvent.Kind> lastKindsByUrl = new HashMap<>();
+        events.forEach(event -> lastKindsByUrl.put(String.valueOf(event.gatewayUrl()), event.kind()));
+        idleUrls.removeIf(url -> lastKindsByUrl.get(url) == FaultEvent.Kind.KILL); // It was never restarted.
         idleUrls.forEach(url -> failures.add(url + " made no bid in the last second"));
     }
 

@@ -19,6 +19,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -80,6 +82,12 @@ final class ScenarioRunner implements Callable<Integer> {
             try (AdminClient client = cluster.createAdminClient();
                     InputStream receipts = client.openStream("/v1/receipts")) {
                 Files.copy(receipts, receiptsFile);
+                LocalDate today = LocalDate.now(ZoneOffset.UTC);
+                // The wallet refuses daily rows whose total differs from the ledger's.
+                try (InputStream rows = client.openStream(
+                        "/v1/spend/daily?from=%s&to=%s".formatted(today.minusDays(1), today.plusDays(2)))) {
+                    Files.copy(rows, directory.resolve("daily.ndjson"));
+                }
             }
             reconciliation = cluster.getJson("/v1/receipts:reconcile");
         }

@@ -8,6 +8,7 @@ import static com.saltmarsh.faultsuite.Target.FOLLOWER;
 import static com.saltmarsh.faultsuite.Target.GATEWAY;
 import static com.saltmarsh.faultsuite.Target.GATEWAY_AND_BIDDER;
 import static com.saltmarsh.faultsuite.Target.GATEWAY_AND_TWO_BIDDERS;
+import static com.saltmarsh.faultsuite.Target.GATEWAY_AND_WITNESS;
 import static com.saltmarsh.faultsuite.Target.LEADER;
 import static com.saltmarsh.faultsuite.Target.LEADER_AND_BIDDER;
 import static com.saltmarsh.faultsuite.Target.LEADER_AND_CELL;
@@ -50,7 +51,10 @@ final class Scenarios {
         local.addCommonScenarios();
         Stream.of(TWO_BIDDERS, TWO_GATEWAYS, FOLLOWER, LEADER_AND_FOLLOWER, LEADER_AND_GATEWAY, LEADER_AND_BIDDER)
                 .forEach(local::addKillAndPause);
-        local.addPartition(BIDDER, Direction.BOTH);
+        Stream.of(BIDDER, TWO_GATEWAYS, LEADER_AND_GATEWAY)
+                .forEach(target -> local.addPartition(target, Direction.BOTH));
+        Stream.of(TWO_GATEWAYS, LEADER_AND_GATEWAY).forEach(local::addDestruction);
+        Stream.of(TWO_GATEWAYS, GATEWAY_AND_BIDDER).forEach(local::addDamageWithDestruction);
         local.addPartition(GATEWAY, Direction.OUTBOUND);
         local.addPartition(LEADER, Direction.OUTBOUND);
         Stream.of(Direction.INBOUND, Direction.OUTBOUND).forEach(local::addLeaderPartitionFromCells);
@@ -71,6 +75,9 @@ final class Scenarios {
         twoWitnesses.addKillAndPause(GATEWAY_AND_BIDDER);
         twoWitnesses.addKill(GATEWAY_AND_TWO_BIDDERS, 30);
         twoWitnesses.addPartition(GATEWAY_AND_BIDDER, Direction.BOTH);
+        twoWitnesses.addKillAndPause(GATEWAY_AND_WITNESS);
+        twoWitnesses.addPartition(GATEWAY_AND_WITNESS, Direction.BOTH);
+        Stream.of(GATEWAY_AND_BIDDER, GATEWAY_AND_WITNESS).forEach(twoWitnesses::addDestruction);
         var threeWitnesses = new Scenarios(Setup.THREE_WITNESSES);
         threeWitnesses.addKill(GATEWAY_AND_TWO_BIDDERS, 30);
         return Stream.of(local, quorum, noWitness, twoWitnesses, threeWitnesses)
@@ -106,6 +113,29 @@ final class Scenarios {
                     injector.killNodes(injector.selectNodes(target));
                     Thread.sleep(DOWNTIME);
                     injector.restartNodes(injector.selectNodes(target));
+                });
+    }
+
+    /** The nodes never return, so the final export and reconciliation must do without them. */
+    private void addDestruction(Target target) {
+        addScenario(
+                "destroy-" + target.getLabel(),
+                Requirement.NONE,
+                target.getLimits(setup),
+                24,
+                injector -> injector.destroyNodes(injector.selectNodes(target)));
+    }
+
+    /** The first gateway of {@code target} returns with a damaged log, and the other node is destroyed. */
+    private void addDamageWithDestruction(Target target) {
+        addScenario(
+                "damage-and-destroy-" + target.getLabel(), Requirement.NONE, target.getLimits(setup), 28, injector -> {
+                    List<Node> gateways = injector.selectNodes(GATEWAY);
+                    injector.killNodes(injector.selectNodes(target));
+                    injector.replaceDataDirectory(
+                            excludeNodes(injector.selectNodes(target), gateways).getFirst(), null);
+                    injector.damageOpenSegments(gateways.getFirst());
+                    injector.restartNodes(gateways);
                 });
     }
 

@@ -15,7 +15,7 @@ enum Target {
     /** Both bidders of one cell. */
     TWO_BIDDERS,
     GATEWAY,
-    /** Of three gateways, so one of them holds the backup of the other. */
+    /** Of three gateways, so one of them holds a backup of the other. */
     TWO_GATEWAYS,
     LEADER,
     FOLLOWER,
@@ -24,6 +24,8 @@ enum Target {
     LEADER_AND_BIDDER,
     /** Both ends of one stream. */
     GATEWAY_AND_BIDDER,
+    /** The bidder that copies the offers of the busiest one. */
+    GATEWAY_AND_WITNESS,
     GATEWAY_AND_TWO_BIDDERS,
     CELL,
     LEADER_AND_CELL,
@@ -34,7 +36,11 @@ enum Target {
     }
 
     /** {@code clusterState} is the body of {@code GET /v1/cluster}. A gateway leaves most bidders idle, so the busiest is hit first. */
-    List<Node> selectNodes(TestCluster cluster, JsonNode clusterState, Comparator<Node> busiestFirst) {
+    List<Node> selectNodes(
+            TestCluster cluster,
+            JsonNode clusterState,
+            Comparator<Node> busiestFirst,
+            Comparator<Node> byWitnessedOffers) {
         Node leader = cluster.getNode(clusterState.path("leader").asText());
         Node follower = cluster.getNodes(NodeRole.WALLET).stream()
                 .filter(node -> !node.equals(leader))
@@ -60,6 +66,8 @@ enum Target {
             case LEADER_AND_GATEWAY -> List.of(leader, gateway);
             case LEADER_AND_BIDDER -> List.of(leader, bidders.getFirst());
             case GATEWAY_AND_BIDDER -> List.of(gateway, bidders.getFirst());
+            case GATEWAY_AND_WITNESS ->
+                List.of(gateway, bidders.stream().skip(1).max(byWitnessedOffers).orElseThrow());
             case GATEWAY_AND_TWO_BIDDERS -> List.of(gateway, bidders.get(0), bidders.get(1));
             case CELL -> Stream.concat(Stream.of(gateway), bidders.stream()).toList();
             case LEADER_AND_CELL ->
@@ -75,7 +83,7 @@ enum Target {
             case BIDDER, TWO_BIDDERS, LEADER, FOLLOWER -> RecoveryLimits.ONE_NODE;
             case GATEWAY -> RecoveryLimits.GATEWAY;
             case TWO_GATEWAYS, LEADER_AND_GATEWAY, LEADER_AND_BIDDER -> RecoveryLimits.SEVERAL_NODES;
-            case GATEWAY_AND_BIDDER ->
+            case GATEWAY_AND_BIDDER, GATEWAY_AND_WITNESS ->
                 switch (setup) {
                     case QUORUM -> RecoveryLimits.GATEWAY;
                     case NO_WITNESS -> RecoveryLimits.AFTER_REPAIR;

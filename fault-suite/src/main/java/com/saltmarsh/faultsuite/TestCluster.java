@@ -174,11 +174,10 @@ final class TestCluster implements AutoCloseable {
         }
     }
 
-    /** Returns how many offers a bidder retains, which shows whether it is getting requests. */
-    double readRetainedOfferCount(Node bidder) throws IOException {
-        try (var client = new AdminClient(List.of(bidder.getHttpUrl()), readSecret(Scope.ADMIN));
+    double readGauge(Node node, String name) throws IOException {
+        try (var client = new AdminClient(List.of(node.getHttpUrl()), readSecret(Scope.ADMIN));
                 InputStream metrics = client.openStream("/metrics")) {
-            String prefix = "saltmarsh_bidder_retained_offers ";
+            String prefix = name + " ";
             return new String(metrics.readAllBytes(), StandardCharsets.UTF_8)
                     .lines()
                     .filter(line -> line.startsWith(prefix))

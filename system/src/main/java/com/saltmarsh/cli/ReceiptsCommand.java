@@ -176,7 +176,7 @@ final class ReceiptsCommand {
     @Command(
             name = "status",
             description =
-                    "Check that every receipt has two copies, so that another node may be retired. Exits with 1 if not.",
+                    "Check that every receipt has all its copies, so that another node may be retired. Exits with 1 if not.",
             footer = {"", "Example:", "  until saltmarsh receipts status; do sleep 10; done"})
     static final class Status extends AdminApiCommand {
         @Override
@@ -187,7 +187,7 @@ final class ReceiptsCommand {
             output.println(
                     isJson
                             ? status
-                            : "Log records with one reachable copy: %,d. With none: %,d. In the archive: %,d."
+                            : "Log records with too few reachable copies: %,d. With none: %,d. In the archive: %,d."
                                     .formatted(
                                             underReplicatedCount,
                                             unreachableCount,
@@ -196,7 +196,7 @@ final class ReceiptsCommand {
                     .forEachEntry((name, failure) ->
                             System.err.printf("Archiving fails on %s: %s%n", name, failure.asText()));
             if (underReplicatedCount + unreachableCount > 0) {
-                throw new IOException("not every receipt has two copies");
+                throw new IOException("not every receipt has all its copies");
             }
         }
     }

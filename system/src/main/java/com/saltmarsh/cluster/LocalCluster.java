@@ -188,7 +188,7 @@ public final class LocalCluster {
         nodes.addAll(stoppedNodes);
         List<ClusterNode> surplusNodes = nodes.stream().skip(nodeCount).toList();
         if (role == NodeRole.GATEWAY) {
-            // Two gateways can hold the only two copies of a receipt, so they leave one at a time.
+            // Three gateways can hold all copies of a receipt, so they leave one at a time.
             for (ClusterNode gateway : surplusNodes) {
                 try (AdminClient client = layout.createAdminClient()) {
                     retireGateway(gateway, client);
@@ -219,7 +219,7 @@ public final class LocalCluster {
                         .path("under_replicated_records")
                         .asLong())
                 > 0) {
-            progress.accept("Waiting for the second copy of %,d receipt records".formatted(recordCount));
+            progress.accept("Waiting for further copies of %,d receipt records".formatted(recordCount));
             Thread.sleep(Duration.ofSeconds(1));
         }
     }

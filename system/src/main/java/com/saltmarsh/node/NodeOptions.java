@@ -73,14 +73,14 @@ public final class NodeOptions {
             names = "--zone",
             paramLabel = "ZONE",
             defaultValue = "",
-            description = "The availability zone. The two copies of a bid are kept in different zones.")
+            description = "The availability zone. The copies of a bid are kept in different zones.")
     private String zone;
 
     @Option(
             names = "--host-id",
             paramLabel = "ID",
             description =
-                    "Identifies the machine. The two copies of a bid are kept on different machines. Default: the host name.")
+                    "Identifies the machine. The copies of a bid are kept on different machines. Default: the host name.")
     private @Nullable String hostId;
 
     @Option(

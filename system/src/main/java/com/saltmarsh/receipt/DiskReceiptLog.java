@@ -63,7 +63,11 @@ final class DiskReceiptLog implements ReceiptLog, AutoCloseable {
             }
         });
         metrics.addGauge(
-                "backup_lag_records", "Synced records that no backup has acknowledged", shipper::countLagRecords);
+                "backup_lag_records", "Synced records that a backup has yet to acknowledge", shipper::countLagRecords);
+        metrics.addGauge(
+                "missing_backup_hosts",
+                "How many of the two backups on other hosts new receipts lack",
+                shipper::countMissingHosts);
         metrics.addGauge("log_failed", "1 if the receipt log has failed", () -> writer.hasFailed() ? 1 : 0);
     }
 
@@ -121,8 +125,8 @@ final class DiskReceiptLog implements ReceiptLog, AutoCloseable {
     }
 
     @Override
-    public void assignBackups(List<NodeInfo> stores) {
-        shipper.assignStores(stores);
+    public void assignBackups(NodeInfo gateway, List<NodeInfo> stores) {
+        shipper.assignStores(gateway, stores);
     }
 
     @Override

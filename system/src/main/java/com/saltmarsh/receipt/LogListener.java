@@ -7,7 +7,7 @@ public interface LogListener {
     /** All records up to {@code position} are on the local disk. */
     void onLogSynced(long leaseId, long position);
 
-    /** All records up to {@code position} are also on another node's disk. */
+    /** All records up to {@code position} are also on the disk of every backup. */
     void onLogBackedUp(long leaseId, long position);
 
     void onLogRead(LogReport report);

@@ -106,7 +106,7 @@ public final class ReceiptNode implements AutoCloseable {
         var repair = ReplicationRepair.start(transport, leaderLedger);
         metrics.addGauge(
                 "under_replicated_records",
-                "Records with one reachable copy; 0 except on the wallet leader",
+                "Records with too few reachable copies; 0 except on the wallet leader",
                 repair::getUnderReplicatedCount);
         metrics.addGauge(
                 "unreachable_records",

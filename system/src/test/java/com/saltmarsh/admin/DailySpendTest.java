@@ -120,7 +120,7 @@ class DailySpendTest extends ReceiptApiFixture {
 
     @Test
     void neverOmitsMissingReceiptsUnlessTheirLossIsAccepted() throws Exception {
-        gateway.log.assignBackups(List.of());
+        gateway.assignBackups(List.of());
         gateway.appendBids(STREAM_ID, 10, 12);
         reportRange(12, 2000);
         gateway.close();

@@ -86,7 +86,7 @@ abstract class ReceiptApiFixture {
         openLease();
         wallet.applyCommand(new LeaderCommand.OpenStream(
                 LEASE_ID, new NodeInfo(NodeInfo.Role.BIDDER, "bidder", 1, "host", "", "", "")));
-        gateway.log.assignBackups(List.of(backup.info));
+        gateway.assignBackups(List.of(backup.info));
         gateway.log.openLog(LEASE_ID);
         reportRange(0, 0);
         long position = gateway.appendBids(STREAM_ID, 0, 10);

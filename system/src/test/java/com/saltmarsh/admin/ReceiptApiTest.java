@@ -74,7 +74,7 @@ class ReceiptApiTest extends ReceiptApiFixture {
         long position = gateway.log.appendReceipt(createReceipt(STREAM_ID, 10));
         gateway.log.requestSync();
         waitUntil(() -> gateway.backedUpPosition == position);
-        gateway.log.assignBackups(List.of());
+        gateway.assignBackups(List.of());
         gateway.log.appendOutcome(STREAM_ID, 10, false);
         gateway.appendBids(STREAM_ID, 11, 12);
         reportRange(12, 1000);
@@ -258,7 +258,7 @@ class ReceiptApiTest extends ReceiptApiFixture {
         long position = gateway.log.appendReceipt(createReceipt(STREAM_ID, 12));
         gateway.log.requestSync();
         waitUntil(() -> gateway.backedUpPosition == position);
-        gateway.log.assignBackups(List.of());
+        gateway.assignBackups(List.of());
         gateway.log.appendOutcome(STREAM_ID, 12, true);
         gateway.appendBids(STREAM_ID, 13, 14);
         gateway.close();
@@ -312,7 +312,7 @@ class ReceiptApiTest extends ReceiptApiFixture {
         long position = gateway.log.appendReceipt(createReceipt(STREAM_ID, 10));
         gateway.log.requestSync();
         waitUntil(() -> gateway.backedUpPosition == position);
-        gateway.log.assignBackups(List.of());
+        gateway.assignBackups(List.of());
         gateway.log.appendOutcome(STREAM_ID, 10, true);
         gateway.appendBids(STREAM_ID, 11, 12);
         reportRange(12, 2000);
@@ -335,7 +335,7 @@ class ReceiptApiTest extends ReceiptApiFixture {
 
     /** Leaves the open segment as a crash does, without the end of a block that only the gateway knows of. */
     private void restartWithTruncatedLog() throws Exception {
-        gateway.log.assignBackups(List.of());
+        gateway.assignBackups(List.of());
         gateway.appendBids(STREAM_ID, 10, 1000);
         File leaseDirectory = root.resolve("gateway/receipts/lease-1").toFile();
         Path openFile = leaseDirectory.listFiles()[0].toPath();

@@ -23,6 +23,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -94,6 +95,15 @@ class UpgradeIT {
         extractFixture(FIXTURE_BASE_PORT);
         startCluster();
         assertDataIsComplete();
+        // The fixture has two copies of this log.
+        waitUntil(() -> Stream.of("gateway-0", "gateway-1", "wallet-0", "wallet-1", "wallet-2")
+                        .filter(name -> Files.exists(directory.resolve(name + "/receipts/lease-9")))
+                        .count()
+                >= 3);
+        waitUntil(() -> wallet.getJson("/v1/receipts:status")
+                        .required("under_replicated_records")
+                        .asLong()
+                == 0);
 
         Path backup = directory.resolve("new.backup");
         runCommand("wallet", "backup", backup);

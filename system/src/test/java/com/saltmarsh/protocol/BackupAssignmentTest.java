@@ -53,5 +53,12 @@ class BackupAssignmentTest {
                         .stores())
                 .extracting(NodeInfo::name)
                 .startsWith("b1", "b2");
+        assertThat(connections
+                        .get(1)
+                        .takeMessages(BackupAssignment.class)
+                        .getLast()
+                        .stores())
+                .extracting(NodeInfo::name)
+                .startsWith("b2", "b3");
     }
 }

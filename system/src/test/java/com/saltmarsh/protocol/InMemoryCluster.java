@@ -221,7 +221,7 @@ final class InMemoryCluster implements Caller, ReceiptLog {
     public void closeLog() {}
 
     @Override
-    public void assignBackups(List<NodeInfo> stores) {}
+    public void assignBackups(NodeInfo gateway, List<NodeInfo> stores) {}
 
     @Override
     public void readLog(long leaseId, long replayPosition) {

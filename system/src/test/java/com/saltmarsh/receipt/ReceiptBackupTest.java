@@ -57,17 +57,41 @@ class ReceiptBackupTest {
 
     @Test
     void resumesOnNextStoreFromLastAcknowledgedPosition() throws Exception {
-        gateway.log.assignBackups(List.of(first.info));
+        gateway.assignBackups(List.of(first.info));
         gateway.log.openLog(7);
         long firstPosition = gateway.appendBids(8, 0, 100);
         waitUntil(() -> gateway.backedUpPosition == firstPosition);
         assertThat(listExtents(first)).containsExactly(new Extent(7, 1, 201));
 
-        gateway.log.assignBackups(List.of(first.info, second.info));
+        gateway.assignBackups(List.of(first.info, second.info));
         first.close();
         long secondPosition = gateway.appendBids(8, 100, 150);
         waitUntil(() -> gateway.backedUpPosition == secondPosition);
         assertThat(listExtents(second)).containsExactly(new Extent(7, 202, 301));
+    }
+
+    @Test
+    void acknowledgesRecordsOnlyWhenBothBackupsHaveThem() throws Exception {
+        gateway.assignBackups(List.of(first.info, second.info));
+        gateway.log.openLog(7);
+        for (int sequence = 0; sequence < 10; sequence++) {
+            long position = gateway.appendBids(8, sequence, sequence + 1);
+            waitUntil(() -> gateway.backedUpPosition == position);
+            assertThat(List.of(listExtents(second), listExtents(first)))
+                    .containsOnly(List.of(new Extent(7, 1, position)));
+        }
+    }
+
+    @Test
+    void sendsBatchToSpareStoreWhenOneBackupRefusesIt() throws Exception {
+        try (var spare = new TestNode(root, "spare", NodeInfo.Role.WALLET)) {
+            Files.createFile(root.resolve("second/receipts/lease-7"));
+            gateway.assignBackups(List.of(first.info, second.info, spare.info));
+            gateway.log.openLog(7);
+            long position = gateway.appendBids(8, 0, 10);
+            waitUntil(() -> gateway.backedUpPosition == position);
+            assertThat(List.of(listExtents(spare), listExtents(first))).containsOnly(List.of(new Extent(7, 1, 21)));
+        }
     }
 
     @Test
@@ -77,7 +101,7 @@ class ReceiptBackupTest {
                 new Address("127.0.0.1", 0), Map.of(ReceiptNode.SERVICE, () -> silentListener))) {
             var silentInfo =
                     new NodeInfo(NodeInfo.Role.GATEWAY, "silent", 1, "silent", "", "127.0.0.1:" + silent.getPort(), "");
-            gateway.log.assignBackups(List.of(silentInfo, second.info));
+            gateway.assignBackups(List.of(silentInfo, second.info));
             gateway.log.openLog(7);
             long position = gateway.appendBids(8, 0, 10);
             waitUntil(() -> gateway.backedUpPosition == position);
@@ -87,14 +111,14 @@ class ReceiptBackupTest {
 
     @Test
     void reportsEarlierLogWithPositionOfItsBackup() throws Exception {
-        gateway.log.assignBackups(List.of(first.info));
+        gateway.assignBackups(List.of(first.info));
         gateway.log.openLog(7);
         long position = gateway.appendBids(8, 0, 3);
         waitUntil(() -> gateway.backedUpPosition == position);
         gateway.close();
 
         gateway = new TestNode(root, "gateway", NodeInfo.Role.GATEWAY);
-        gateway.log.assignBackups(List.of(second.info, first.info));
+        gateway.assignBackups(List.of(second.info, first.info));
         gateway.log.readLog(7, 5);
         waitUntil(() -> gateway.report != null);
         var expectedReceipt = new RecoveredReceipt(RecoveredReceipt.Kind.CONFIRMED, TestNode.createReceipt(8, 2));

@@ -16,6 +16,7 @@ import com.saltmarsh.transport.Transport;
 import io.netty.channel.EventLoop;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -52,6 +53,10 @@ public final class TestNode implements LogListener, AutoCloseable {
 
     public static Receipt createReceipt(long streamId, long sequence) {
         return new Receipt(streamId, sequence, 0, 1000, 1_800_000_000_000L + sequence, "request-" + sequence, "1");
+    }
+
+    public void assignBackups(List<NodeInfo> stores) {
+        log.assignBackups(info, stores);
     }
 
     /** Appends sent bids, waits for their sync, and returns the last position. */

@@ -34,6 +34,7 @@ public final class DurabilityChecker implements ClusterObserver {
     private final List<SentBid> sentBids = new ArrayList<>();
     private final Map<Long, SimulatedProcess> biddersByStreamId = new HashMap<>();
     private final Set<SimulatedProcess> crashedProcesses = new HashSet<>();
+    private boolean isLossForbidden;
 
     public DurabilityChecker(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -67,6 +68,11 @@ public final class DurabilityChecker implements ClusterObserver {
         sentBids.add(new SentBid(bid.receipt(), leaseId, gateway.getNode()));
     }
 
+    /** Declares that this run's faults are survivable, so that no destroyed disk excuses a missing receipt. */
+    public void forbidLoss() {
+        isLossForbidden = true;
+    }
+
     /**
      * Below a stream's reported sequence, an export has the receipts with a sent outcome on any disk, and the confirmed
      * receipts in the ledger. They must be exactly the sent bids. {@link MoneyChecker} covers the rest of each stream.
@@ -84,7 +90,9 @@ public final class DurabilityChecker implements ClusterObserver {
                 .filter(recovered -> recovered.kind() == Kind.CONFIRMED)
                 .forEach(recovered -> exported.add(recovered.receipt()));
         for (SentBid bid : sentBids) {
-            if (!exported.remove(bid.receipt()) && isReported(bid.receipt()) && !wereBothCopiesDestroyed(bid)) {
+            if (!exported.remove(bid.receipt())
+                    && isReported(bid.receipt())
+                    && (isLossForbidden || !wereCopiesDestroyed(bid))) {
                 throw new CheckFailure("receipts: no node has the receipt and outcome of %s", bid);
             }
         }
@@ -98,7 +106,7 @@ public final class DurabilityChecker implements ClusterObserver {
         return closed == null || receipt.sequence() < closed.reportedSequence();
     }
 
-    private boolean wereBothCopiesDestroyed(SentBid bid) {
+    private boolean wereCopiesDestroyed(SentBid bid) {
         // Under quorum durability the ledger, not the bidder, holds the second copy until the backup does.
         ClosedStream closed = leases.findClosedStream(bid.receipt().streamId());
         boolean isBidderCopyLost = cluster.getConfig().durability() == Durability.LOCAL

@@ -1,5 +1,6 @@
 package com.saltmarsh.simulator.cluster;
 
+import com.saltmarsh.protocol.cell.BackupSelector;
 import com.saltmarsh.protocol.cell.ReceiptLog;
 import com.saltmarsh.protocol.message.CellMessage.LogOrigin;
 import com.saltmarsh.protocol.message.CellMessage.LogReport;
@@ -20,6 +21,7 @@ import java.util.random.RandomGenerator;
 final class SimulatedReceiptLog implements ReceiptLog {
     private static final long BACKUP_TIMEOUT_NANOS = 1_000_000_000;
     private static final long BACKUP_INTERVAL_NANOS = 20_000_000;
+    private static final long PROBE_INTERVAL_NANOS = 1_000_000_000;
 
     private static final class Writer {
         final long leaseId;
@@ -29,7 +31,8 @@ final class SimulatedReceiptLog implements ReceiptLog {
         long syncedPosition;
         long backedUpPosition;
         boolean syncing;
-        boolean shipping;
+        int awaitedBackupCount;
+        boolean hasBackupFailed;
         boolean failed;
 
         Writer(long leaseId) {
@@ -46,8 +49,7 @@ final class SimulatedReceiptLog implements ReceiptLog {
     private final Scheduler scheduler;
     private final SimulatedDisk disk;
     private final List<Writer> writers = new ArrayList<>();
-    private List<SimulatedNode> stores = List.of();
-    private int storeIndex;
+    private BackupSelector selector = BackupSelector.UNASSIGNED;
     private boolean failed;
 
     SimulatedReceiptLog(GatewayProcess gateway) {
@@ -92,9 +94,8 @@ final class SimulatedReceiptLog implements ReceiptLog {
     }
 
     @Override
-    public void assignBackups(List<NodeInfo> assigned) {
-        stores = assigned.stream().map(store -> cluster.getNode(store.name())).toList();
-        storeIndex = 0;
+    public void assignBackups(NodeInfo gatewayInfo, List<NodeInfo> assigned) {
+        selector = selector.withStores(gatewayInfo, assigned);
         writers.forEach(this::startBackup);
     }
 
@@ -110,7 +111,8 @@ final class SimulatedReceiptLog implements ReceiptLog {
                 case VOID -> receipts.remove(id);
             }
         }
-        long backupPosition = stores.stream()
+        long backupPosition = selector.getStores().stream()
+                .map(store -> cluster.getNode(store.name()))
                 .filter(store -> cluster.getNetwork().canCall(gateway.node, store))
                 .mapToLong(store -> store.getDisk().getLog(leaseId).position())
                 .max()
@@ -171,34 +173,54 @@ final class SimulatedReceiptLog implements ReceiptLog {
 
     private void startBackup(Writer writer) {
         long position = writer.syncedPosition;
-        if (writer.shipping || stores.isEmpty() || position == writer.backedUpPosition) {
+        if (writer.awaitedBackupCount > 0 || position == writer.backedUpPosition) {
             return;
         }
-        writer.shipping = true;
-        SimulatedNode store = stores.get(storeIndex % stores.size());
-        long delayNanos = scheduler.getRandom().nextLong(BACKUP_INTERVAL_NANOS)
-                + cluster.getNetwork().sampleDelayNanos(gateway.node, store)
-                + sampleSyncNanos(store.getDisk());
-        scheduler.scheduleAfter(delayNanos, () -> storeBackup(writer, position, store));
+        writer.awaitedBackupCount = selector.getBackups().size();
+        writer.hasBackupFailed = false;
+        for (NodeInfo backup : selector.getBackups()) {
+            SimulatedNode store = cluster.getNode(backup.name());
+            long delayNanos = scheduler.getRandom().nextLong(BACKUP_INTERVAL_NANOS)
+                    + cluster.getNetwork().sampleDelayNanos(gateway.node, store)
+                    + sampleSyncNanos(store.getDisk());
+            scheduler.scheduleAfter(delayNanos, () -> storeBackup(writer, position, backup));
+        }
     }
 
-    private void storeBackup(Writer writer, long position, SimulatedNode store) {
+    private void storeBackup(Writer writer, long position, NodeInfo backup) {
+        SimulatedNode store = cluster.getNode(backup.name());
         boolean stored = gateway.isAlive() && cluster.getNetwork().canCall(gateway.node, store);
         if (stored) {
             store.getDisk().writeLog(writer.leaseId, new LogFile(writer.records, position, false));
         }
         long delayNanos = stored ? cluster.getNetwork().sampleDelayNanos(store, gateway.node) : BACKUP_TIMEOUT_NANOS;
         scheduler.scheduleAfter(
-                delayNanos,
+                delayNanos, () -> gateway.submitInput(() -> onBackupResult(writer, position, backup, stored)));
+    }
+
+    private void onBackupResult(Writer writer, long position, NodeInfo backup, boolean stored) {
+        if (!stored && !selector.listFailedStores().contains(backup)) {
+            scheduleProbe(backup);
+        }
+        selector = stored ? selector.withWorkingStore(backup) : selector.withFailedStore(backup);
+        writer.hasBackupFailed |= !stored;
+        writer.awaitedBackupCount--;
+        if (writer.awaitedBackupCount == 0 && !writer.hasBackupFailed) {
+            writer.backedUpPosition = position;
+            gateway.getProtocol().onLogBackedUp(writer.leaseId, position);
+        }
+        startBackup(writer);
+    }
+
+    private void scheduleProbe(NodeInfo backup) {
+        scheduler.scheduleAfter(
+                PROBE_INTERVAL_NANOS,
                 () -> gateway.submitInput(() -> {
-                    writer.shipping = false;
-                    if (stored) {
-                        writer.backedUpPosition = position;
-                        gateway.getProtocol().onLogBackedUp(writer.leaseId, position);
+                    if (cluster.getNetwork().canCall(gateway.node, cluster.getNode(backup.name()))) {
+                        selector = selector.withWorkingStore(backup);
                     } else {
-                        storeIndex = stores.indexOf(store) + 1;
+                        scheduleProbe(backup);
                     }
-                    startBackup(writer);
                 }));
     }
 

@@ -44,6 +44,21 @@ final class DoubleFault {
                     fault, gateway, Duration.ofMillis(scheduler.getRandom().nextLong(1, 2000)));
         }
         others.forEach(node -> injector.injectFault(scheduler.pickElement(OUTAGES), node, FAULT_DURATION));
+        awaitRecovery(others);
+    }
+
+    /** Erases the disks of the gateway and of one store with a copy of its log, while both are down. */
+    void destroyGatewayAndBackup(FaultScheduler injector) {
+        SimulatedNode gateway = cluster.getNode(lease.getTerms().gateway().name());
+        SimulatedNode backup = scheduler.pickElement(cluster.listNodes().stream()
+                .filter(node -> !node.equals(gateway)
+                        && node.getDisk().getLog(lease.getId()).position() > 0)
+                .toList());
+        List.of(gateway, backup).forEach(node -> injector.injectFault(Fault.EMPTY_DISK, node, FAULT_DURATION));
+        awaitRecovery(List.of(backup));
+    }
+
+    private void awaitRecovery(List<SimulatedNode> others) {
         long startMillis = scheduler.getEpochMillis();
         while (scheduler.getEpochMillis() - startMillis < FAULT_DURATION.toMillis()) {
             checkRecovery(scheduler.getEpochMillis() - startMillis, others);

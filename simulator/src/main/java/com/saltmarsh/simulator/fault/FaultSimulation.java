@@ -144,7 +144,7 @@ public final class FaultSimulation {
     }
 
     private void runFaults() {
-        switch (random.nextInt(22)) {
+        switch (random.nextInt(23)) {
             case 0 -> runSingleFault(cluster.getConsensus().getLeaderNode());
             case 1 -> runSingleFault(scheduler.pickElement(cluster.listNodes(Role.GATEWAY)));
             case 2 -> runSingleFault(scheduler.pickElement(cluster.listNodes()));
@@ -156,7 +156,13 @@ public final class FaultSimulation {
             case 5 -> runWalletFaults();
             case 6, 7 -> {
                 runHealthyCluster();
+                receiptChecker.forbidLoss();
                 new DoubleFault(cluster).runFault(injector);
+            }
+            case 22 -> {
+                runHealthyCluster();
+                receiptChecker.forbidLoss();
+                new DoubleFault(cluster).destroyGatewayAndBackup(injector);
             }
             case 8, 9, 10, 11 -> {
                 runHealthyCluster();

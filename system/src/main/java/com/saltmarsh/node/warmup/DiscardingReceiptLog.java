@@ -48,7 +48,7 @@ final class DiscardingReceiptLog implements ReceiptLog {
     public void closeLog() {}
 
     @Override
-    public void assignBackups(List<NodeInfo> stores) {}
+    public void assignBackups(NodeInfo gateway, List<NodeInfo> stores) {}
 
     @Override
     public void readLog(long earlierLeaseId, long replayPosition) {}

@@ -5,7 +5,7 @@ import com.saltmarsh.protocol.model.Receipt;
 import java.util.List;
 
 /**
- * The gateway's disk and its backup. Each lease has its own log. A position is a count of records, and the opening
+ * The gateway's disk and its backups. Each lease has its own log. A position is a count of records, and the opening
  * record has position 1. No method blocks or calls back: results arrive later through {@link Cell#onLogSynced}, {@link
  * Cell#onLogBackedUp}, {@link Cell#onLogRead} and {@link Cell#onLogFailed}.
  */
@@ -19,7 +19,7 @@ public interface ReceiptLog {
     /** Records whether the bid of an earlier receipt was sent, and returns the position of the new record. */
     long appendOutcome(long streamId, long sequence, boolean sent);
 
-    /** Starts a group sync of all appended records. Synced records are then copied to the backup. */
+    /** Starts a group sync of all appended records. Synced records are then copied to the backups. */
     void requestSync();
 
     /** Syncs and ends the current log. */
@@ -30,8 +30,8 @@ public interface ReceiptLog {
         return false;
     }
 
-    /** Sets the nodes that may hold the backup. The log uses the first that answers, and replaces a silent one. */
-    void assignBackups(List<NodeInfo> stores);
+    /** Sets the nodes that may hold the backups, from which a {@link BackupSelector} selects. */
+    void assignBackups(NodeInfo gateway, List<NodeInfo> stores);
 
     /** Reads the records after {@code replayPosition} in the log of the earlier lease {@code leaseId}. */
     void readLog(long leaseId, long replayPosition);

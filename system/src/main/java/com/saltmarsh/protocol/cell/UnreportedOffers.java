@@ -13,7 +13,7 @@ import java.util.Objects;
 
 /** The offers of one stream that the wallet has not been told about, and the point up to which the bidder may forget. */
 final class UnreportedOffers {
-    /** Offers below {@code sequence} are on two disks once the backup reaches {@code logPosition}. */
+    /** Offers below {@code sequence} are replicated once every backup reaches {@code logPosition}. */
     private record Checkpoint(long sequence, long logPosition) {}
 
     private final long streamId;
@@ -145,7 +145,7 @@ final class UnreportedOffers {
         }
     }
 
-    /** Returns the sequence below which offers are both charged and on two disks. */
+    /** Returns the sequence below which offers are both charged and on every backup. */
     long advanceReleasedSequence() {
         while (!committedCheckpoints.isEmpty()
                 && committedCheckpoints.getFirst().logPosition() <= log.getBackedUpPosition()) {

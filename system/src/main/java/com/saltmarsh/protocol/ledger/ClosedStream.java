@@ -8,8 +8,8 @@ import com.saltmarsh.wire.Since;
  * @param reportedSequence offers below it were charged as the gateway's log records them. From it on, the ledger's
  *     recovered receipts are the only authority.
  * @param logPosition for a stream closed from a log, the end of that log
- * @param backupPosition the log was on two disks up to this position, so a shorter log has lost receipts
- * @param replicated every receipt is on two disks, so the bidder's copy is not needed
+ * @param backupPosition the log was on every backup up to this position, so a shorter log has lost receipts
+ * @param replicated every receipt is on the backups or in the ledger, so the bidder's copy is not needed
  * @param replayPosition every unreported receipt follows this position
  */
 public record ClosedStream(

@@ -3,6 +3,7 @@ package com.saltmarsh.receipt.replication;
 import com.saltmarsh.protocol.ledger.CellLease;
 import com.saltmarsh.protocol.ledger.ClosedStream;
 import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.model.CopyPlacement;
 import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.protocol.model.NodeInfo;
 import java.util.ArrayList;
@@ -92,13 +93,21 @@ public record Inventory(Map<NodeInfo, StoreMessage.Extents> extentsByStore) {
             var log = new Extent(leaseId, prunedPositions.getOrDefault(leaseId, 0L) + 1, lastPosition);
             splitLog(log, storedByLease.getOrDefault(leaseId, List.of()), parts);
         });
-        // The ledger's backupPosition lags, so an unreachable store can hold later records that bidders have released.
-        if (extentsByStore.keySet().containsAll(ledger.getNodes())) {
+        if (reachesBackupOfEveryRecord(ledger)) {
             parts.removeIf(part -> part.holders().isEmpty()
                     && part.extent().firstPosition()
                             > requiredPositions.getOrDefault(part.extent().leaseId(), Long.MAX_VALUE));
         }
         return parts;
+    }
+
+    /** The ledger's backupPosition lags, so the backups can hold later records that bidders have released. */
+    private boolean reachesBackupOfEveryRecord(Ledger ledger) {
+        List<NodeInfo> unreachableStores = ledger.getNodes().stream()
+                .filter(store -> !extentsByStore.containsKey(store))
+                .toList();
+        int backupHostCount = Math.min(CopyPlacement.HOST_COUNT, CopyPlacement.countHosts(ledger.getNodes())) - 1;
+        return unreachableStores.isEmpty() || CopyPlacement.countHosts(unreachableStores) < backupHostCount;
     }
 
     /** Returns the closed leases for which the ledger received every receipt that the backup had not acknowledged. */

@@ -1,5 +1,6 @@
 package com.saltmarsh.receipt.replication;
 
+import com.saltmarsh.protocol.model.CopyPlacement;
 import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.receipt.replication.Inventory.Part;
@@ -22,38 +23,39 @@ final class RepairPlanner {
     /** What one store fetches in one round. */
     record Transfer(NodeInfo source, List<Extent> extents) {}
 
-    /** Returns whether one disk holds all copies of {@code part}, or one host or zone does although there are others. */
+    /** Returns whether {@code part} has one copy, or {@link CopyPlacement} calls for a further one on {@code stores}. */
     static boolean isUnderReplicated(Part part, Collection<NodeInfo> stores) {
         List<NodeInfo> holders = part.holders();
-        if (part.isArchived()) {
+        if (part.isArchived() || holders.isEmpty()) {
             return false;
         }
         return holders.size() == 1
-                || (holders.size() > 1
-                        && findLowestRank(holders.getFirst(), holders) > findLowestRank(holders.getFirst(), stores));
+                || CopyPlacement.selectNextStore(holders, stores).isPresent();
     }
 
     /**
      * Returns one round's transfers by target. A store is the source of at most one and the target of at most one, so
      * the rate limit of a transfer is also that of a node. {@code failedAddresses} are used only as a last resort.
+     * The parts on the fewest hosts come first.
      */
     static Map<NodeInfo, Transfer> planTransfers(
             List<Part> parts, Collection<NodeInfo> stores, Set<String> failedAddresses) {
         Map<NodeInfo, Transfer> transfers = new LinkedHashMap<>();
         Set<NodeInfo> busySources = new HashSet<>();
-        for (Part part : parts) {
+        for (Part part : parts.stream()
+                .sorted(Comparator.comparingInt(each -> CopyPlacement.countHosts(each.holders())))
+                .toList()) {
             NodeInfo source = part.holders().getFirst();
-            int currentRank = findLowestRank(source, part.holders());
-            boolean canLowerRank = findLowestRank(source, stores) < currentRank;
-            Optional<NodeInfo> target = stores.stream()
-                    .filter(store -> !part.holders().contains(store))
-                    .filter(store -> !canLowerRank || source.rankSharedFailure(store) < currentRank)
-                    .min(Comparator.comparing((NodeInfo store) -> failedAddresses.contains(store.peerAddress()))
-                            .thenComparing(store -> store.role() == NodeInfo.Role.WALLET)
-                            .thenComparingInt(source::rankSharedFailure)
-                            // Rendezvous hashing spreads the sources, and keeps each one's target between rounds.
-                            .thenComparingLong(store ->
-                                    new SplittableRandom(Objects.hash(source.name(), store.name())).nextLong()));
+            // Rendezvous hashing spreads the sources, and keeps each one's target between rounds.
+            List<NodeInfo> candidates = stores.stream()
+                    .sorted(Comparator.comparingLong(
+                            store -> new SplittableRandom(Objects.hash(source.name(), store.name())).nextLong()))
+                    .toList();
+            List<NodeInfo> workingCandidates = candidates.stream()
+                    .filter(store -> !failedAddresses.contains(store.peerAddress()))
+                    .toList();
+            Optional<NodeInfo> target = CopyPlacement.selectNextStore(part.holders(), workingCandidates)
+                    .or(() -> CopyPlacement.selectNextStore(part.holders(), candidates));
             if (target.isEmpty()) {
                 continue;
             }
@@ -66,9 +68,5 @@ final class RepairPlanner {
             }
         }
         return transfers;
-    }
-
-    private static int findLowestRank(NodeInfo source, Collection<NodeInfo> stores) {
-        return stores.stream().mapToInt(source::rankSharedFailure).min().orElseThrow();
     }
 }

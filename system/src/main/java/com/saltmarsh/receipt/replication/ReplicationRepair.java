@@ -20,7 +20,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * On the wallet leader, keeps every record on two hosts and in two zones, and has the stores delete pruned records. Each round starts
+ * On the wallet leader, keeps every record on three hosts and in two zones, and has the stores delete pruned records. Each round starts
  * from what the stores say that they hold, so it also repairs a wiped disk, and a new leader needs no state.
  */
 public final class ReplicationRepair implements AutoCloseable {
@@ -105,14 +105,16 @@ public final class ReplicationRepair implements AutoCloseable {
         List<Part> parts = allParts.stream()
                 .filter(part -> RepairPlanner.isUnderReplicated(part, stores))
                 .toList();
-        // Two rounds must agree, which excludes the newest records: they are on their way to the backup.
+        // Two rounds must agree, which excludes the newest records: they are on their way to the backups.
         List<Part> confirmedParts =
                 parts.stream().filter(this::wasUnderReplicated).toList();
         previousParts = parts;
         if (underReplicatedCount == 0 && !confirmedParts.isEmpty()) {
-            LOG.warn("Replicating recordCount={} receipt records that have one copy", countRecords(confirmedParts));
+            LOG.warn(
+                    "Replicating recordCount={} receipt records that have too few copies",
+                    countRecords(confirmedParts));
         } else if (underReplicatedCount > 0 && confirmedParts.isEmpty()) {
-            LOG.info("Every reachable receipt record has two copies again");
+            LOG.info("Every reachable receipt record has enough copies again");
             failedAddresses.clear();
         }
         underReplicatedCount = countRecords(confirmedParts);

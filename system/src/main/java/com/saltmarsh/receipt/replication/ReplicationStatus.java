@@ -15,7 +15,7 @@ public record ReplicationStatus(
         Map<String, String> archiveFailures) {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
 
-    /** Asks the stores. Records that no backup has acknowledged yet are not counted: their bidders retain them. */
+    /** Asks the stores. Records that the backups have not acknowledged yet are not counted: their bidders retain them. */
     public static ReplicationStatus fetchStatus(Ledger ledger, StoreClients clients) {
         Inventory inventory = clients.fetchInventory(ledger.getNodes(), REQUEST_TIMEOUT);
         long underReplicatedCount = 0;

@@ -10,6 +10,7 @@ import com.saltmarsh.wire.WireReader;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -20,6 +21,8 @@ public final class StoreClient implements AutoCloseable {
     private final Transport transport;
     private final String address;
     private @Nullable Session session;
+    private Duration timeout = Duration.ZERO;
+    private long deadlineNanos;
 
     private record Session(FramedConnection connection, BlockingQueue<StoreMessage> replies) {}
 
@@ -38,20 +41,28 @@ public final class StoreClient implements AutoCloseable {
                 .page();
     }
 
-    public void storeBlocks(long leaseId, List<Block> blocks, Duration timeout) throws IOException {
-        sendRequest(
-                new StoreMessage.Blocks(leaseId, Block.concatenateBlocks(blocks)), StoreMessage.Done.class, timeout);
-    }
-
     public <T extends StoreMessage> T sendRequest(StoreMessage request, Class<T> replyType, Duration timeout)
             throws IOException {
+        startRequest(request, timeout);
+        return awaitReply(replyType);
+    }
+
+    /** Sends {@code request} without blocking. {@link #awaitReply} must precede the next request. */
+    void startRequest(StoreMessage request, Duration timeout) {
+        this.timeout = timeout;
+        deadlineNanos = System.nanoTime() + timeout.toNanos();
         if (session == null || session.connection().isClosed()) {
             session = openSession();
         }
         session.connection().send(StoreMessage.CODEC.encode(request));
+    }
+
+    <T extends StoreMessage> T awaitReply(Class<T> replyType) throws IOException {
         StoreMessage reply;
         try {
-            reply = session.replies().poll(timeout.toNanos(), TimeUnit.NANOSECONDS);
+            reply = Objects.requireNonNull(session)
+                    .replies()
+                    .poll(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
             reply = new StoreMessage.Failure("the request was interrupted");

@@ -25,7 +25,7 @@ class LogReaderTest {
         try (var gateway = new TestNode(root, "gateway", NodeInfo.Role.GATEWAY);
                 var backup = new TestNode(root, "backup", NodeInfo.Role.GATEWAY);
                 var clients = backup.node.createClients()) {
-            gateway.log.assignBackups(List.of(backup.info));
+            gateway.assignBackups(List.of(backup.info));
             gateway.log.openLog(1);
             for (int sequence = 0; sequence < BID_COUNT; sequence += 10_000) {
                 gateway.appendBids(2, sequence, sequence + 10_000);

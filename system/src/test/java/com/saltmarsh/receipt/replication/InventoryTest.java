@@ -10,6 +10,7 @@ import com.saltmarsh.protocol.ledger.LedgerSnapshot;
 import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.receipt.replication.Inventory.Part;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -68,6 +69,21 @@ class InventoryTest {
                 .containsExactly(GAP);
         assertThat(listMissingExtents(createLedger(10, Closer.BIDDER, Closer.OPERATOR)))
                 .containsExactly(GAP);
+    }
+
+    @Test
+    void omitsGapOnlyWhileOneOfTwoBackupsMustBeReachable() {
+        Ledger ledger = createLedger(10, Closer.BIDDER);
+        NodeInfo backup = createGateway("backup");
+        ledger.applyCommand(2, 1, new AdminCommand.RegisterNode(backup));
+        ledger.applyCommand(3, 1, new AdminCommand.RegisterNode(createGateway("destroyed")));
+        assertThat(listMissingExtents(ledger)).containsExactly(GAP);
+
+        var extentsByStore = new HashMap<>(INVENTORY.extentsByStore());
+        extentsByStore.put(backup, new StoreMessage.Extents(List.of(BEFORE_GAP), List.of(), false, ""));
+        assertThat(new Inventory(extentsByStore).listParts(ledger))
+                .extracting(Part::extent)
+                .containsExactly(BEFORE_GAP, AFTER_GAP);
     }
 
     @Test

@@ -53,7 +53,8 @@ class ReplicationRepairTest {
             for (int round = 0; round < 4; round++) {
                 TestNode.waitUntil(() -> {
                     repair.runRound(ledger);
-                    return firstPart.get().holders().size() >= 2 && repair.getUnderReplicatedCount() == 0;
+                    return firstPart.get().holders().size() >= Math.min(3, nodes.size())
+                            && repair.getUnderReplicatedCount() == 0;
                 });
                 assertThat(firstPart.get().extent()).isEqualTo(LOG);
                 nodes.remove(olderHolder).close();
@@ -71,6 +72,25 @@ class ReplicationRepairTest {
         assertThat(RepairPlanner.isUnderReplicated(
                         part, List.of(holders.getFirst(), createNode(WALLET, "c", "host-1"))))
                 .isTrue();
+    }
+
+    @Test
+    void copiesToThirdHostAndRepairsSingleCopiesFirst() {
+        List<NodeInfo> stores = Stream.of("a", "b", "c")
+                .map(name -> createNode(GATEWAY, name, name))
+                .toList();
+        var onTwoHosts = new Part(LOG, stores.subList(0, 2), false);
+        assertThat(RepairPlanner.planTransfers(List.of(onTwoHosts), stores, Set.of()))
+                .containsOnlyKeys(stores.getLast());
+        assertThat(RepairPlanner.isUnderReplicated(
+                        new Part(LOG, stores, false), List.of(createNode(GATEWAY, "d", "d"))))
+                .isFalse();
+
+        var onOneHost = new Part(new Extent(9, 1, 5), stores.subList(0, 1), false);
+        assertThat(RepairPlanner.planTransfers(List.of(onTwoHosts, onOneHost), stores, Set.of())
+                        .values())
+                .extracting(transfer -> transfer.extents().getFirst())
+                .containsExactly(onOneHost.extent());
     }
 
     @Test

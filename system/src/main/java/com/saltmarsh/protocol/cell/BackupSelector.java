@@ -1,0 +1,90 @@
+package com.saltmarsh.protocol.cell;
+
+import com.saltmarsh.protocol.model.CopyPlacement;
+import com.saltmarsh.protocol.model.NodeInfo;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Selects the stores that must all have a record of a gateway's log before it counts as backed up. Immutable. */
+public final class BackupSelector {
+    /** The state before the wallet's first assignment. */
+    public static final BackupSelector UNASSIGNED =
+            new BackupSelector(new NodeInfo(NodeInfo.Role.GATEWAY, "", 0, "", "", "", ""), List.of(), Set.of());
+
+    private final NodeInfo gateway;
+
+    /** In the wallet's order, except that each failure moves a store to the end. */
+    private final List<NodeInfo> stores;
+
+    private final Set<NodeInfo> failedStores;
+    private final List<NodeInfo> backups;
+
+    private BackupSelector(NodeInfo gateway, List<NodeInfo> stores, Set<NodeInfo> failedStores) {
+        this.gateway = gateway;
+        this.stores = List.copyOf(stores);
+        this.failedStores = new HashSet<>(failedStores);
+        this.failedStores.retainAll(stores);
+        List<NodeInfo> workingStores =
+                stores.stream().filter(store -> !failedStores.contains(store)).toList();
+        backups = selectBackups(
+                gateway, workingStores.isEmpty() ? stores.stream().limit(1).toList() : workingStores);
+    }
+
+    private static List<NodeInfo> selectBackups(NodeInfo gateway, List<NodeInfo> candidates) {
+        List<NodeInfo> holders = new ArrayList<>(List.of(gateway));
+        for (int count = 1; count < CopyPlacement.HOST_COUNT; count++) {
+            CopyPlacement.selectNextStore(holders, candidates).ifPresent(holders::add);
+        }
+        return List.copyOf(holders.subList(1, holders.size()));
+    }
+
+    public BackupSelector withStores(NodeInfo assignedGateway, List<NodeInfo> assignedStores) {
+        return new BackupSelector(assignedGateway, assignedStores, failedStores);
+    }
+
+    public BackupSelector withFailedStore(NodeInfo store) {
+        List<NodeInfo> reordered = new ArrayList<>(stores);
+        if (reordered.remove(store)) {
+            reordered.add(store);
+        }
+        Set<NodeInfo> failed = new HashSet<>(failedStores);
+        failed.add(store);
+        return new BackupSelector(gateway, reordered, failed);
+    }
+
+    public BackupSelector withWorkingStore(NodeInfo store) {
+        Set<NodeInfo> failed = new HashSet<>(failedStores);
+        return failed.remove(store) ? new BackupSelector(gateway, stores, failed) : this;
+    }
+
+    /**
+     * Returns two stores, or one if the working stores are on too few hosts: waiting for a second would stop bidding. If
+     * all stores have failed, they are returned in turn.
+     */
+    public List<NodeInfo> getBackups() {
+        return backups;
+    }
+
+    public List<NodeInfo> getStores() {
+        return stores;
+    }
+
+    public List<NodeInfo> listFailedStores() {
+        return stores.stream().filter(failedStores::contains).toList();
+    }
+
+    public boolean hasWorkingStore() {
+        return failedStores.size() < stores.size();
+    }
+
+    /** Returns by how many hosts the gateway and its working backups fall short of {@link CopyPlacement#HOST_COUNT}. */
+    public int countMissingHosts() {
+        return CopyPlacement.HOST_COUNT
+                - CopyPlacement.countHosts(Stream.concat(Stream.of(gateway), backups.stream())
+                        .filter(store -> !failedStores.contains(store))
+                        .toList());
+    }
+}

@@ -1,0 +1,51 @@
+package com.saltmarsh.protocol.model;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Where the copies of a receipt belong: on {@link #HOST_COUNT} hosts and in two zones, as far as the stores allow, and on
+ * two stores even if there is only one host. A gateway's backups and the leader's repair both follow this rule.
+ */
+public final class CopyPlacement {
+    /** One copy survives the loss of any two hosts. */
+    public static final int HOST_COUNT = 3;
+
+    private CopyPlacement() {}
+
+    /**
+     * Returns the candidate whose copy protects most against the failures of {@code holders}, or nothing if none adds
+     * protection. Among equals, a gateway precedes a wallet replica, whose disk serves the Raft log; then a further zone
+     * counts, and then the order of {@code candidates}.
+     */
+    public static Optional<NodeInfo> selectNextStore(List<NodeInfo> holders, Collection<NodeInfo> candidates) {
+        int currentScore = scoreProtection(holders);
+        return candidates.stream()
+                .filter(store -> holders.stream()
+                        .noneMatch(holder -> holder.peerAddress().equals(store.peerAddress())))
+                .filter(store -> scoreProtection(holders, store) > currentScore)
+                .min(Comparator.comparingInt((NodeInfo store) -> -scoreProtection(holders, store))
+                        .thenComparing(store -> store.role() == NodeInfo.Role.WALLET)
+                        .thenComparingInt(store -> holders.stream()
+                                .mapToInt(store::rankSharedFailure)
+                                .sum()));
+    }
+
+    public static int countHosts(Collection<NodeInfo> nodes) {
+        return (int) nodes.stream().map(NodeInfo::hostId).distinct().count();
+    }
+
+    private static int scoreProtection(List<NodeInfo> holders, NodeInfo addedStore) {
+        List<NodeInfo> stores = new ArrayList<>(holders);
+        stores.add(addedStore);
+        return scoreProtection(stores);
+    }
+
+    private static int scoreProtection(List<NodeInfo> holders) {
+        boolean spansZones = holders.stream().anyMatch(store -> store.rankSharedFailure(holders.getFirst()) == 0);
+        return Math.min(2, holders.size()) + Math.min(HOST_COUNT, countHosts(holders)) + (spansZones ? 1 : 0);
+    }
+}
