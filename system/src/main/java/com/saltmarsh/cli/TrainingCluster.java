@@ -53,7 +53,7 @@ final class TrainingCluster {
         var _ = startNode("bidder", 0, walletsOption, "--warm-up-ms=0");
         var client = new TrainingClient(wallets.stream().map(Node::client).toList(), gateway.httpPort(), bidSecret);
         for (Node node : List.of(wallets.getFirst(), wallets.getLast(), gateway)) {
-            node.waitUntilReady();
+            node.waitForSuccess("/readyz");
         }
         client.importCampaigns();
         for (int round = 0; round < roundCount; round++) {
@@ -63,6 +63,11 @@ final class TrainingCluster {
 
     private Address takeAddress() {
         return new Address(LoopbackPorts.HOST, nextPort++);
+    }
+
+    /** Starts a gateway or a bidder that finds no wallet, so that the cache has the classes of its command and its HTTP port. */
+    void startIsolatedNode(String role) throws InterruptedException {
+        startNode(role, 0, "--wallets=" + takeAddress(), "--warm-up-ms=0").waitForSuccess("/healthz");
     }
 
     private String addToken(Scope scope) throws IOException {
@@ -98,10 +103,10 @@ final class TrainingCluster {
     }
 
     private record Node(AdminClient client, int httpPort, Address peerAddress) {
-        void waitUntilReady() throws InterruptedException {
+        void waitForSuccess(String path) throws InterruptedException {
             while (true) {
                 try {
-                    client.openStream("/readyz").close();
+                    client.openStream(path).close();
                     return;
                 } catch (IOException _) {
                     Thread.sleep(POLL_INTERVAL);

@@ -28,13 +28,15 @@ public final class TrainingRun {
     public static void main(String[] arguments) throws IOException, InterruptedException {
         String role = arguments[0];
         Path directory = Path.of(arguments[1]);
-        Main.createCommandLine(role);
+
         Path secretsDirectory = directory.resolve("secrets");
         SecretsDirectory.initialize(secretsDirectory);
+        var cluster = new TrainingCluster(directory, secretsDirectory);
         if (role.equals("wallet")) {
-            new TrainingCluster(directory, secretsDirectory).runRounds(WALLET_ROUND_COUNT);
+            cluster.runRounds(WALLET_ROUND_COUNT);
         } else {
             runWarmUp(role, directory, secretsDirectory);
+            cluster.startIsolatedNode(role);
         }
         // An exit would drain the temporary nodes.
         Runtime.getRuntime().halt(0);
