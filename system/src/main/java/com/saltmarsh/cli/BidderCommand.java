@@ -3,6 +3,7 @@ package com.saltmarsh.cli;
 import com.saltmarsh.http.HealthEndpoints;
 import com.saltmarsh.http.HttpServer;
 import com.saltmarsh.http.Router;
+import com.saltmarsh.node.NativeLibraries;
 import com.saltmarsh.node.NodeContext;
 import com.saltmarsh.node.NodeOptions;
 import com.saltmarsh.node.NodeProcess;
@@ -67,12 +68,14 @@ final class BidderCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         Timeouts timeouts = timeoutOptions.toTimeouts();
-        Duration warmUpLimit = memberOptions.getWarmUpLimit(Duration.ofMillis(700));
+        Duration warmUpLimit = memberOptions.getWarmUpLimit(Duration.ofMillis(500));
         Duration drainTimeout = memberOptions.getDrainTimeout();
         if (count != null) {
             return runProcesses(count);
         }
         HeapToucher.startTouching();
+        NativeLibraries.startLoading();
+        var warmUp = new WarmUp(warmUpLimit);
         CompilerPriority.lowerPriority();
         NodeProcess process = NodeProcess.start(nodeOptions, /* offersHttp2= */ false);
         NodeContext context = NodeContext.create(process, "bidder", memberOptions.getWalletAddresses());
@@ -93,10 +96,11 @@ final class BidderCommand implements Callable<Integer> {
         });
         bidder.joinCluster();
 
-        new WarmUp(context, warmUpLimit).warmBidder();
+        warmUp.warmBidder(context);
 
         HeapCompactor.startChecks(bidder::isReady, bidder::estimateIndexBytes);
         bidder.setWarmingUp(false);
+        warmUp.startWarmingAuctions(bidder::isReady);
 
         process.awaitExit();
         return 0;

@@ -1,6 +1,7 @@
 package com.saltmarsh.cli;
 
 import com.saltmarsh.admin.TokenService;
+import com.saltmarsh.node.NativeLibraries;
 import com.saltmarsh.node.NodeContext;
 import com.saltmarsh.node.NodeOptions;
 import com.saltmarsh.node.NodeProcess;
@@ -93,6 +94,8 @@ final class GatewayCommand implements Callable<Integer> {
         Duration drainGrace = CellMemberOptions.toDuration("--drain-grace-ms", drainGraceMillis, 0);
         Duration warmUpLimit = memberOptions.getWarmUpLimit(Duration.ofSeconds(4));
         Duration drainTimeout = memberOptions.getDrainTimeout();
+        NativeLibraries.startLoading();
+        var warmUp = new WarmUp(warmUpLimit);
         FileDescriptors.growTable();
         ArchiveConfig archive = archiveOptions.createConfig();
         NodeProcess process = NodeProcess.start(nodeOptions, /* offersHttp2= */ true);
@@ -120,7 +123,7 @@ final class GatewayCommand implements Callable<Integer> {
             }
         });
         cell.joinCluster();
-        new WarmUp(context, warmUpLimit).warmGateway(process, durability);
+        warmUp.warmGateway(context, process, durability);
         cell.setWarmingUp(false);
         process.awaitExit();
         return 0;

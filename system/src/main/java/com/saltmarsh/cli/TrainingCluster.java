@@ -12,8 +12,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Two wallet replicas, a gateway and a bidder inside this process. The wallet's cache thereby has the profiles of a leader and
- * of a follower, which a replica's short warm-up cannot collect.
+ * Two wallet replicas, a gateway and a bidder inside this process. The wallet's cache thereby has the classes of a leader, of
+ * a follower and of the admin API.
  */
 final class TrainingCluster {
 

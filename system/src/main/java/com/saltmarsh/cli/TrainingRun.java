@@ -18,9 +18,10 @@ public final class TrainingRun {
     private static final Duration WARM_UP_DURATION = Duration.ofSeconds(2);
 
     /** Enough for the optimizing compiler, also on a slow machine. A node then compiles the same methods at once. */
-    private static final int ROUND_COUNT = 60;
+    private static final int BIDDER_ROUND_COUNT = 60;
 
-    private static final int WALLET_ROUND_COUNT = 20;
+    /** JDK 25 stores no profiles under ZGC, so gateways and wallets only have to load their classes. */
+    private static final int CLASS_LOADING_ROUND_COUNT = 4;
 
     private TrainingRun() {}
 
@@ -33,7 +34,7 @@ public final class TrainingRun {
         SecretsDirectory.initialize(secretsDirectory);
         var cluster = new TrainingCluster(directory, secretsDirectory);
         if (role.equals("wallet")) {
-            cluster.runRounds(WALLET_ROUND_COUNT);
+            cluster.runRounds(CLASS_LOADING_ROUND_COUNT);
         } else {
             runWarmUp(role, directory, secretsDirectory);
             cluster.startIsolatedNode(role);
@@ -53,13 +54,13 @@ public final class TrainingRun {
         NodeProcess process = NodeProcess.start(options, /* offersHttp2= */ true);
         NodeContext context = NodeContext.create(process, "training", List.of());
         var _ = new HealthEndpoints(process.getRegistry(), () -> true).createResponse("/metrics");
-        var warmUp = new WarmUp(context, WARM_UP_DURATION, ROUND_COUNT);
+
         if (role.equals("gateway")) {
-            warmUp.warmGateway(process, Durability.LOCAL);
-            // Those rounds leave no time for the later stages.
-            new WarmUp(context, WARM_UP_DURATION).warmGateway(process, Durability.LOCAL);
+            new WarmUp(WARM_UP_DURATION, CLASS_LOADING_ROUND_COUNT).warmGateway(context, process, Durability.LOCAL);
+            // Those rounds can leave no time for the later stages.
+            new WarmUp(WARM_UP_DURATION).warmGateway(context, process, Durability.LOCAL);
         } else {
-            warmUp.warmBidder();
+            new WarmUp(WARM_UP_DURATION, BIDDER_ROUND_COUNT).warmBidder(context);
         }
     }
 }

@@ -1,5 +1,6 @@
 package com.saltmarsh.cli;
 
+import com.saltmarsh.node.NativeLibraries;
 import com.saltmarsh.node.NodeOptions;
 import com.saltmarsh.node.NodeProcess;
 import com.saltmarsh.node.TimeoutOptions;
@@ -83,6 +84,7 @@ final class WalletCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         TemporaryDirectory.requireExecutable();
+        NativeLibraries.startLoading();
         RaftLibraries.startLoading();
         FileDescriptors.growTable();
         ArchiveConfig archive = archiveOptions.createConfig();

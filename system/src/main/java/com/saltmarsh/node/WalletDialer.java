@@ -117,7 +117,7 @@ public final class WalletDialer implements AutoCloseable {
             if (isClosed) {
                 return;
             }
-            if (failedAddresses.add(address)) {
+            if (!transport.isIsolated() && failedAddresses.add(address)) {
                 LOG.warn("No connection to wallet address={}; retrying", address);
             }
             driver.getLoop()

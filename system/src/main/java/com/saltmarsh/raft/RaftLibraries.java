@@ -1,7 +1,6 @@
 package com.saltmarsh.raft;
 
 import com.alipay.sofa.jraft.rpc.ProtobufMsgFactory;
-import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -15,10 +14,9 @@ public final class RaftLibraries {
 
     private RaftLibraries() {}
 
-    /** Does on other threads what the first {@link RaftLog} would do, which shortens a start. See journal/failover.md. */
+    /** Does on another thread what the first {@link RaftLog} would do, which shortens a start. See journal/failover.md. */
     public static void startLoading() {
         Thread.ofPlatform().daemon().name("load-jraft").start(RaftLibraries::loadJRaft);
-        Thread.ofPlatform().daemon().name("load-zstd").start(ZstdInputStreamNoFinalizer::recommendedDInSize);
     }
 
     /** Must run before any JRaft class is initialized. */

@@ -54,6 +54,10 @@ public final class Transport {
         return new Transport(group, tls, UUID.randomUUID() + "/");
     }
 
+    public boolean isIsolated() {
+        return !servicePrefix.isEmpty();
+    }
+
     /** Blocks until {@code address} is bound. Each accepted connection gets a listener from its service's supplier. */
     public ServerSocket listen(Address address, Map<Service, Supplier<ConnectionListener>> services)
             throws IOException {

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.condition.OS;
 class CompilerPriorityTest {
     @Test
     @EnabledOnOs(OS.LINUX)
-    void lowersOnlyTheCompilers() throws IOException {
+    void lowersOnlyTheOptimizingCompiler() throws IOException {
         Process process = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "-XX:CICompilerCount=2",
@@ -22,8 +22,7 @@ class CompilerPriorityTest {
                 .redirectError(ProcessBuilder.Redirect.DISCARD)
                 .start();
 
-        assertThat(process.inputReader().readAllLines())
-                .containsExactlyInAnyOrder("C1 CompilerThre", "C2 CompilerThre");
+        assertThat(process.inputReader().readAllLines()).containsExactly("C2 CompilerThre");
     }
 
     /** Prints the names of the threads with the low priority. */

@@ -5,6 +5,7 @@ import com.saltmarsh.node.HeapSizer;
 import com.saltmarsh.node.NodeContext;
 import com.saltmarsh.node.NodeProcess;
 import com.saltmarsh.node.gateway.GatewayNode;
+import com.saltmarsh.os.BackgroundPriority;
 import com.saltmarsh.protocol.cell.Caller;
 import com.saltmarsh.protocol.model.LeaseTerms.Durability;
 import com.saltmarsh.protocol.model.NoBidReason;
@@ -18,8 +19,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import org.apache.commons.io.FileUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,28 +53,31 @@ public final class WarmUp {
     /** The life of one {@link WarmUpCluster}, which ends at {@code endTime} after the start of the warm-up. */
     private record Stage(Duration deadline, Duration endTime, int minRoundCount) {}
 
-    private final NodeContext context;
+    private final CompletableFuture<WarmUpTraffic> pendingTraffic = new CompletableFuture<>();
     private final Duration duration;
     private final int minRoundCount;
-    private final long startNanos = System.nanoTime();
+    private long startNanos;
 
-    /** The warm-up ends {@code duration} from now, or later on a busy machine. Zero skips the warm-up. */
-    public WarmUp(NodeContext context, Duration duration) {
-        this(context, duration, MIN_ROUND_COUNT);
+    /** Generates the traffic while the caller starts its node. A {@code duration} of zero skips the warm-up. */
+    public WarmUp(Duration duration) {
+        this(duration, MIN_ROUND_COUNT);
     }
 
     /** A round has about 500 requests. {@code minRoundCount} applies for up to {@link WarmUpCluster#TIMEOUT}. */
-    public WarmUp(NodeContext context, Duration duration, int minRoundCount) {
+    public WarmUp(Duration duration, int minRoundCount) {
         this.minRoundCount = minRoundCount;
-        this.context = context;
         this.duration = duration;
+        if (!duration.isZero()) {
+            var _ = pendingTraffic.completeAsync(WarmUpTraffic::generate);
+        }
     }
 
-    public void warmBidder() throws InterruptedException {
+    public void warmBidder(NodeContext context) throws InterruptedException {
         if (duration.isZero()) {
             return;
         }
-        WarmUpTraffic traffic = WarmUpTraffic.generate();
+        startNanos = System.nanoTime();
+        WarmUpTraffic traffic = pendingTraffic.join();
         var caller = new ReleasingCaller(new Semaphore(MAX_IN_FLIGHT_REQUESTS));
         try (var cluster = new WarmUpCluster(
                 context,
@@ -94,26 +100,38 @@ public final class WarmUp {
         }
     }
 
+    /** Runs an {@link AuctionWarmUp} on a thread of low priority. */
+    public void startWarmingAuctions(BooleanSupplier isServing) {
+        if (!duration.isZero()) {
+            Thread.ofPlatform().daemon().name("warm-up").start(() -> {
+                BackgroundPriority.lowerCurrentThread();
+                LOG.debug("Warmed up with winnerCount={}", AuctionWarmUp.runAuctions(pendingTraffic.join(), isServing));
+            });
+        }
+    }
+
     /**
      * Uses up to three clusters in turn. The first close of a TLS connection, and the first handshake after compilation,
      * deoptimize the transport, which must not happen just before the first real request.
      */
-    public void warmGateway(NodeProcess process, Durability durability) throws InterruptedException {
+    public void warmGateway(NodeContext context, NodeProcess process, Durability durability)
+            throws InterruptedException {
         if (duration.isZero()) {
             return;
         }
-        WarmUpTraffic traffic = WarmUpTraffic.generate();
+        startNanos = System.nanoTime();
+        WarmUpTraffic traffic = pendingTraffic.join();
         Duration quarter = duration.dividedBy(4);
         try {
             int roundCount = runGatewayStage(
-                    process, durability, traffic, new Stage(WarmUpCluster.DEADLINE, quarter, minRoundCount));
+                    context, process, durability, traffic, new Stage(WarmUpCluster.DEADLINE, quarter, minRoundCount));
             // Any earlier, this would slow down the recovery of the gateway's money.
             var _ = HeapSizer.startTouching(quarter.multipliedBy(2));
             for (Stage stage : List.of(
                     new Stage(SHORT_DEADLINE, quarter.multipliedBy(2), 1),
                     new Stage(WarmUpCluster.DEADLINE, duration, 1))) {
                 if (System.nanoTime() - startNanos < stage.endTime().toNanos()) {
-                    roundCount += runGatewayStage(process, durability, traffic, stage);
+                    roundCount += runGatewayStage(context, process, durability, traffic, stage);
                 }
             }
             LOG.info("Warmed up with roundCount={}", roundCount);
@@ -122,7 +140,8 @@ public final class WarmUp {
         }
     }
 
-    private int runGatewayStage(NodeProcess process, Durability durability, WarmUpTraffic traffic, Stage stage)
+    private int runGatewayStage(
+            NodeContext context, NodeProcess process, Durability durability, WarmUpTraffic traffic, Stage stage)
             throws IOException, InterruptedException, TimeoutException {
         var token = new Token("warm-up", Scope.BID, UUID.randomUUID().toString());
         var binding = new HttpBinding(

@@ -21,6 +21,7 @@ import com.saltmarsh.transport.ServerSocket;
 import com.saltmarsh.transport.Transport;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,6 +46,10 @@ final class WarmUpCluster implements AutoCloseable {
     private final MemoryWallet wallet;
     private final ServerSocket peerSocket;
     private final Address peerAddress;
+
+    /** Bound, but not listening. It stands for a dead replica, whose redials would otherwise deoptimize the transport. */
+    private final Socket refusingSocket = new Socket();
+
     private final CellNode cell;
     private final List<BidderNode> bidders = new ArrayList<>();
 
@@ -57,6 +62,7 @@ final class WarmUpCluster implements AutoCloseable {
             BiFunction<Executor, LogListener, ReceiptLog> logFactory)
             throws IOException {
         this.nodeContext = nodeContext;
+        refusingSocket.bind(ANY_LOOPBACK_PORT.resolve());
         transport = nodeContext.transport().createIsolatedTransport();
         wallet = new MemoryWallet(nodeContext.loop(), TIMEOUTS, campaigns);
         peerSocket = transport.listen(
@@ -96,15 +102,21 @@ final class WarmUpCluster implements AutoCloseable {
     /** Returns a context whose metrics and events reach no operator. */
     NodeContext createContext() {
         return new NodeContext(
-                nodeContext.loop(), transport, List.of(peerAddress), new PrometheusRegistry(), (_, _) -> {}, _ -> {});
+                nodeContext.loop(),
+                transport,
+                List.of(peerAddress, new Address(ANY_LOOPBACK_PORT.host(), refusingSocket.getLocalPort())),
+                new PrometheusRegistry(),
+                (_, _) -> {},
+                _ -> {});
     }
 
     @Override
-    public void close() {
+    public void close() throws IOException {
         bidders.forEach(BidderNode::close);
         cell.close();
         wallet.stopPolling();
         peerSocket.close();
+        refusingSocket.close();
     }
 
     static NodeInfo createIdentity(Role role, Address peerAddress) {

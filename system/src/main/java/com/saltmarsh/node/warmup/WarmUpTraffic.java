@@ -23,6 +23,8 @@ public record WarmUpTraffic(List<Campaign> campaigns, List<byte[]> bodies) {
 
     private static final int MAX_ON_DEMAND_PRICES = 120;
 
+    private static final Creative BANNER_CREATIVE = new Creative(
+            "banner", Creative.Format.BANNER, 300, 250, 0, "", "<a href=\"é\">", "b.example", List.of("IAB1"));
     private static final String BANNER = "\"imp\":[{\"id\":\"1\",\"banner\":{\"w\":300,\"h\":250}}]";
 
     private static final List<String> IRREGULAR_BODIES = List.of(
@@ -94,8 +96,7 @@ public record WarmUpTraffic(List<Campaign> campaigns, List<byte[]> bodies) {
     }
 
     private static Campaign createBannerCampaign(String id, Targeting targeting, long priceMicros) {
-        var creative = new Creative(
-                "banner", Creative.Format.BANNER, 300, 250, 0, "", "<a href=\"é\">", "b.example", List.of("IAB1"));
+
         return new Campaign(
                 id,
                 "warm-up",
@@ -106,6 +107,6 @@ public record WarmUpTraffic(List<Campaign> campaigns, List<byte[]> bodies) {
                 Instant.EPOCH,
                 null,
                 targeting,
-                List.of(creative));
+                List.of(BANNER_CREATIVE));
     }
 }
