@@ -17,8 +17,14 @@ public final class SlicePolicy {
 
     /** One price to bid with, and one for the time until its refill. */
     private static final int MIN_CELL_STANDING_PRICES = 2;
-    /** Funds the cells that spend their slices first, until the others have spent theirs. */
-    private static final double MIN_WALLET_SHARE = 0.2;
+    /**
+     * Funds the cells that spend their slices first, until the others have spent theirs. It also leaves two stalled cells of
+     * 32 under P5's 5%.
+     */
+    private static final double MIN_WALLET_SHARE = 0.25;
+
+    /** Half of P5's 5%. Recalling this share of a budget would only turn more bids into grants, which can be late. */
+    private static final double TOLERATED_BUDGET_SHARE = 0.025;
 
     /** The wallet keeps money for this many times the grants of one recall's duration. */
     private static final int GRANT_DEMAND_MULTIPLIER = 6;
@@ -38,18 +44,17 @@ public final class SlicePolicy {
     private SlicePolicy() {}
 
     /**
-     * Returns the most unspent money that may be below the wallet. If all grants are in time, the wallet keeps a fifth of
+     * Returns the most unspent money that may be below the wallet. If all grants are in time, the wallet keeps a quarter of
      * {@code remaining} for them, or more if they need it. If none is, it keeps one maximum price.
      *
      * @param leased the part of {@code remaining} that the cells hold
-     * @param grantDemand the money that grant requests asked for in about the time that a recall takes
+     * @param grantReserve the money that the wallet needs for grants
      * @param lateShare the mean of the cells' shares of late grants
      */
     public static long computeCap(
-            long remaining, long leased, long grantDemand, double lateShare, long price, long maxPrice) {
+            long remaining, long leased, long grantReserve, double lateShare, long price, long maxPrice) {
         long available = Math.max(0, remaining);
-        double kept = Math.clamp(
-                (double) grantDemand * GRANT_DEMAND_MULTIPLIER, available * MIN_WALLET_SHARE, (double) available);
+        double kept = Math.clamp((double) grantReserve, available * MIN_WALLET_SHARE, (double) available);
         long cap = remaining - Math.max((long) (kept * (1 - lateShare)), maxPrice);
         if (cap >= price) {
             return cap - cap % price;
@@ -59,6 +64,16 @@ public final class SlicePolicy {
         return lateShare >= LAST_PRICE_LATE_SHARE && remaining >= price && isCollected ? remaining : 0;
     }
 
+    /** {@code grantDemand} is the money that grant requests asked for in about the time that a recall takes. */
+    public static long computeGrantReserve(long grantDemand) {
+        return Math.min(grantDemand, Long.MAX_VALUE / GRANT_DEMAND_MULTIPLIER) * GRANT_DEMAND_MULTIPLIER;
+    }
+
+    /** Returns the slices that are not recalled for the grant reserve while the wallet has money. */
+    public static long computeToleratedSlices(long budget) {
+        return (long) (budget * TOLERATED_BUDGET_SHARE);
+    }
+
     /** Divides {@code cap} in whole prices. The cells of the lowest {@code rank} get the rest of the division. */
     public static long computeCellLimit(long cap, int rank, int cellCount, long price) {
         long share = computeShare(cap, cellCount, price);
@@ -66,7 +81,7 @@ public final class SlicePolicy {
         return share + (extra < price ? 0 : price) + (rank == 0 ? cap % price : 0);
     }
 
-    /** Returns the time between a cell's reports. Refills, recalls and exhaustions wait for the reply to one. */
+    /** Returns the time between a cell's reports. Refills, exhaustions and most recalls wait for the reply to one. */
     public static long computeReportIntervalNanos(int cellCount) {
         return Math.clamp(
                 cellCount * FLEET_REPORT_INTERVAL_NANOS, MIN_REPORT_INTERVAL_NANOS, MAX_REPORT_INTERVAL_NANOS);

@@ -13,7 +13,7 @@ class SlicePolicyTest {
 
     @ParameterizedTest
     @CsvSource({
-        "1000, 0, 0, 800",
+        "1000, 0, 0, 750",
         "1000, 100, 0, 400",
         "1000, 200, 0, 0",
         "1000, 200, 0.5, 500",
@@ -25,7 +25,12 @@ class SlicePolicyTest {
     void leasesLessAsGrantsDrainTheWalletAndMoreAsTheyGetLate(
             long remainingPrices, long grantDemandPrices, double lateShare, long expectedPrices) {
         assertThat(SlicePolicy.computeCap(
-                        remainingPrices * PRICE, 0, grantDemandPrices * PRICE, lateShare, PRICE, PRICE))
+                        remainingPrices * PRICE,
+                        0,
+                        SlicePolicy.computeGrantReserve(grantDemandPrices * PRICE),
+                        lateShare,
+                        PRICE,
+                        PRICE))
                 .isEqualTo(expectedPrices * PRICE);
     }
 

@@ -153,6 +153,7 @@ final class BudgetReviewer {
             reserveDecrease(index, decreases);
         }
 
+        rankedCells.forEach(cell -> cell.session().sendUrgentRecalls());
         contended.andNot(batch);
         allocator.allowances.reviewCampaigns(batch, cellCount);
         if (!decreases.isEmpty()) {
@@ -174,6 +175,12 @@ final class BudgetReviewer {
         return batch;
     }
 
+    /** Announces the money that a committed report has freed, without waiting for the next tick. */
+    void reviewReturns(CellReport report) {
+        report.returns().forEach((campaignIndex, _) -> updateExhaustion(campaignIndex));
+        report.receivedGrants().forEach(grant -> updateExhaustion(grant.campaignIndex()));
+    }
+
     void updateExhaustion(int campaignIndex) {
         boolean isExhausted = allocator.isExhausted(campaignIndex);
         if (isExhausted != exhausted.get(campaignIndex)) {
@@ -188,13 +195,22 @@ final class BudgetReviewer {
         if (!definition.isActiveAt(nowMillis)) {
             return 0;
         }
+        long leasedMicros = slices.getTotalMicros(campaignIndex);
+        long remainingMicros = allocator.getRemainingMicros(campaignIndex, leasedMicros);
+        long toleratedMicros = exhausted.get(campaignIndex)
+                ? 0
+                : SlicePolicy.computeToleratedSlices(accounts.get(campaignIndex, Field.REQUESTED_BUDGET));
         return SlicePolicy.computeCap(
-                allocator.getRemainingMicros(campaignIndex, slices.getTotalMicros(campaignIndex)),
-                slices.getTotalMicros(campaignIndex),
-                grantDemand.get(campaignIndex),
+                remainingMicros,
+                leasedMicros,
+                Math.min(getGrantReserveMicros(campaignIndex), remainingMicros - toleratedMicros),
                 meanLateShare,
                 definition.bidPriceMicros(),
                 definition.maxPriceMicros());
+    }
+
+    private long getGrantReserveMicros(int campaignIndex) {
+        return SlicePolicy.computeGrantReserve(grantDemand.get(campaignIndex));
     }
 
     private void recallExcess(int campaignIndex, int cellCount) {
@@ -208,12 +224,14 @@ final class BudgetReviewer {
         }
         long priceMicros = definition.bidPriceMicros();
         long minLimitMicros = SlicePolicy.computeShare(capMicros, cellCount, priceMicros);
+        boolean isUrgent = allocator.getGrantableMicros(campaignIndex) < getGrantReserveMicros(campaignIndex);
         for (RankedCell cell : rankedCells) {
             long balanceMicros = cell.balances().get(campaignIndex);
             if (balanceMicros > minLimitMicros) {
                 long limitMicros = SlicePolicy.computeCellLimit(capMicros, cell.session().rank, cellCount, priceMicros);
                 if (balanceMicros > limitMicros) {
                     cell.session().recalls.put(campaignIndex, limitMicros);
+                    cell.session().hasUrgentRecall |= isUrgent;
                 }
             }
         }

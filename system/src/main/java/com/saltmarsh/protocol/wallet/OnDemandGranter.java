@@ -40,6 +40,7 @@ final class OnDemandGranter {
     }
 
     void onGrantBatch(CellSession session, CellLease lease, GrantBatch batch) {
+        session.hasRequestedGrants = true;
         boolean switched = lease.getGrantTerm() == pipeline.getTerm();
         long maxLagNanos = Math.max(MAX_COMMIT_LAG_NANOS, batch.timeoutNanos());
         if (pipeline.getCommitLagNanos() > (switched ? maxLagNanos : Math.min(maxLagNanos, 2 * batch.timeoutNanos()))) {
