@@ -118,26 +118,29 @@ final class BudgetChecker {
                 || incidentStalls.stream().anyMatch(Stall::isFinal)) {
             return OptionalLong.empty();
         }
-        return OptionalLong.of(
-                Math.max(firstExhaustionMicros.getAsLong(), findLastUnspendableMicros(incident, incidentStalls)));
-    }
-
-    /** Omits the stalls of money that the wallet had, which come from late grants and not from the fault's slices. */
-    long findLastStrandedMicros(Incident incident) {
-        return findLastUnspendableMicros(
-                incident,
-                findStalls(incident).stream()
-                        .filter(stall -> findLastReport(stall)
-                                .filter(report -> wasGrantable(stall, report))
-                                .isEmpty())
-                        .toList());
-    }
-
-    /** Returns the last time at which money was stalled or in doubt after the fault, or else the fault's start. */
-    private long findLastUnspendableMicros(Incident incident, List<Stall> incidentStalls) {
         return LongStream.concat(
-                        incidentStalls.stream().mapToLong(Stall::endMicros),
-                        findPollsInDoubt(incident).stream().mapToLong(SpendPoll::sentMicros))
+                        LongStream.of(firstExhaustionMicros.getAsLong(), findLastDoubtMicros(incident)),
+                        incidentStalls.stream().mapToLong(Stall::endMicros))
+                .max();
+    }
+
+    /**
+     * Returns the longest time for which money was seen in doubt, or stalled outside the wallet. A stall counts from its
+     * own start, because a late recall can cause one long after the fault's money has returned.
+     */
+    long computeStrandedMicros(Incident incident) {
+        return findStalls(incident).stream()
+                .filter(stall -> findLastReport(stall)
+                        .filter(report -> wasGrantable(stall, report))
+                        .isEmpty())
+                .mapToLong(stall -> stall.endMicros() - Math.max(stall.startMicros(), incident.getStartMicros()))
+                .reduce(findLastDoubtMicros(incident) - incident.getStartMicros(), Math::max);
+    }
+
+    /** Returns the last time at which money was in doubt after the fault, or else the fault's start. */
+    private long findLastDoubtMicros(Incident incident) {
+        return findPollsInDoubt(incident).stream()
+                .mapToLong(SpendPoll::sentMicros)
                 .reduce(incident.getStartMicros(), Math::max);
     }
 

@@ -60,8 +60,7 @@ public record VerificationReport(
      *
      * @param lostBidCount requests in the fault's window that got no correct answer
      * @param unansweredCount those of them that were sent and never answered
-     * @param moneyStrandedMillis a lower bound on the time until the money returned: when it was last seen unspendable
-     *     outside the wallet
+     * @param moneyStrandedMillis the longest time for which money was seen in doubt, or stalled outside the wallet
      * @param moneyReturnedMillis an upper bound; null if the run does not show that the money returned
      * @param leasesSettledMillis when reports showed a lost gateway's money back in the wallet; null if no gateway
      *     failed, or the run does not show it

@@ -180,7 +180,7 @@ public final class Verifier {
                 counts.byOutcome[RequestOutcome.LOST.ordinal()],
                 presumedMicros,
                 maxInDoubtMicros,
-                (budgets.findLastStrandedMicros(incident) - incident.getStartMicros()) / 1_000,
+                budgets.computeStrandedMicros(incident) / 1_000,
                 computeDelayMillis(incident, budgets.findReturnMicros(incident)),
                 incident.mayLoseGateway()
                         ? computeDelayMillis(

@@ -115,7 +115,10 @@ class VerifierTest {
                 ? replaceLease(original, Math.min(10_000, original.availableMicros()), original.asOfMicros())
                 : original;
         assertViolated(Name.P3, "leasedMicros=10000 and inDoubtMicros=0, so cells may hold");
-        assertThat(report.faults().getFirst().moneyStrandedMillis()).isBetween(32_000L, 33_000L);
+        VerificationReport.StallSummary stall = report.stalls().getFirst();
+        assertThat(stall.startMillis()).isGreaterThan(report.faults().getFirst().startMillis() + 1_000);
+        assertThat(report.faults().getFirst().moneyStrandedMillis() - (stall.endMillis() - stall.startMillis()))
+                .isBetween(-1L, 1L);
     }
 
     @Test
