@@ -11,6 +11,7 @@ import com.saltmarsh.protocol.model.LeaseTerms.GrantMode;
 import com.saltmarsh.protocol.model.NodeInfo.Role;
 import com.saltmarsh.simulator.cluster.ClusterConfig;
 import com.saltmarsh.simulator.cluster.ClusterObserver;
+import com.saltmarsh.simulator.cluster.GatewayProcess;
 import com.saltmarsh.simulator.cluster.Latencies;
 import com.saltmarsh.simulator.cluster.Scheduler;
 import com.saltmarsh.simulator.cluster.SimulatedCluster;
@@ -34,6 +35,7 @@ class RoutingScenarioTest {
 
     private record ReceivedBatch(SimulatedNode bidder, int requestCount) {}
 
+    private long networkDelayNanos = 1_200_000;
     private final Scheduler scheduler = new Scheduler(1);
     private final SimulatedCluster cluster = new SimulatedCluster(
             scheduler,
@@ -43,7 +45,7 @@ class RoutingScenarioTest {
                     GrantMode.MEMORY,
                     DEADLINE,
                     Timeouts.DEFAULT,
-                    new Latencies(_ -> 1_200_000, _ -> 2_500_000, _ -> 1_000_000, _ -> 0),
+                    new Latencies(_ -> networkDelayNanos, _ -> 2_500_000, _ -> 1_000_000, _ -> 0),
                     _ -> new SyntheticMatcher(),
                     true));
     private final List<String> answers = new ArrayList<>();
@@ -64,8 +66,10 @@ class RoutingScenarioTest {
         assertThat(sendRequestsWithSlowBidder(gateway, second)).containsOnly("bid");
     }
 
-    @Test
-    void steadyTrafficGoesToOneBidderInOneBatchPerMillisecond() {
+    @ParameterizedTest
+    @CsvSource({"100, 1000", "1200, 2000"})
+    void steadyTrafficGoesToOneBidderInOneBatchPerInterval(int networkDelayMicros, int expectedBatchCount) {
+        networkDelayNanos = 1000L * networkDelayMicros;
         SimulatedNode gateway = startGateway();
         for (int index = 0; index < 4; index++) {
             addBidder();
@@ -76,7 +80,7 @@ class RoutingScenarioTest {
         scheduler.runFor(DEADLINE);
 
         assertThat(answers).hasSize(8000).containsOnly("bid");
-        assertThat(batches).hasSizeBetween(800, 1001);
+        assertThat(batches).hasSizeBetween(expectedBatchCount * 8 / 10, expectedBatchCount + 1);
         assertThat(batches.stream().map(ReceivedBatch::bidder).distinct()).hasSize(1);
     }
 
@@ -125,6 +129,22 @@ class RoutingScenarioTest {
 
         assertThat(batches).extracting(ReceivedBatch::bidder).containsOnly(second);
         assertThat(answers).contains("bid").doesNotContain("timeout");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, 125, true", "1200, 125, false", "1200, 50, true"})
+    void eventsAreDelayedOnlyOnAFastNetworkOrAtAHighRate(
+            int networkDelayMicros, int requestIntervalMicros, boolean expectedCanDelay) {
+        networkDelayNanos = 1000L * networkDelayMicros;
+        SimulatedNode gateway = startGateway();
+        addBidder();
+        sendRequestsForMillis(gateway, 300, requestIntervalMicros);
+        scheduler.runFor(DEADLINE);
+
+        sendRequestsForMillis(gateway, 1, requestIntervalMicros);
+
+        assertThat(((GatewayProcess) gateway.getProcess()).getProtocol().canDelayEvents())
+                .isEqualTo(expectedCanDelay);
     }
 
     @Test

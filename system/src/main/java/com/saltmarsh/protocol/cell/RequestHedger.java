@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RequestHedger {
     /** A request is hedged once its batch has been unanswered for this many times the second bidder's estimated latency. */
-    private static final double MIN_LATENCY_RATIO = 1.5;
+    private static final double MIN_LATENCY_RATIO = 2;
 
     /** A larger request is itself the likely cause of its delay, and would occupy the second bidder too. */
     private static final int MAX_HEDGED_BYTES = 32 << 10;
