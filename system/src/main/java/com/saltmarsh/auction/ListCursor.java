@@ -5,7 +5,9 @@ final class ListCursor {
     /** The value of {@link #priceMicros} at the end. Every price is above it. */
     static final long NO_PRICE = 0;
 
-    PostingList list = new PostingList();
+    private final PostingList chunkView = new PostingList();
+
+    PostingList list = chunkView;
     Pricing pricing;
     int audienceDimension;
     int termIndex;
@@ -23,8 +25,8 @@ final class ListCursor {
         this.pricing = pricing;
     }
 
-    void open(PostingList newList, Pricing newPricing, int newAudienceDimension, int newTermIndex) {
-        list = newList;
+    void open(Object packedList, Pricing newPricing, int newAudienceDimension, int newTermIndex) {
+        list = PostingList.unpack(packedList, chunkView);
         pricing = newPricing;
         audienceDimension = newAudienceDimension;
         termIndex = newTermIndex;

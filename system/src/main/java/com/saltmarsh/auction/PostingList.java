@@ -23,6 +23,20 @@ final class PostingList {
     /** Parallel to {@link #chunks}, or empty until a match needs bitmaps. */
     private @Nullable ChunkBitmaps[] bitmaps = NO_BITMAPS;
 
+    /** Returns the form in which a table stores this list. Most lists are one chunk, which then stands alone. */
+    Object pack() {
+        return chunks.length == 1 ? chunks[0] : this;
+    }
+
+    /** Reverses {@link #pack}. A single chunk is put into {@code view}, a list with one chunk that is not in use. */
+    static PostingList unpack(Object packedList, PostingList view) {
+        if (packedList instanceof long[] chunk) {
+            view.chunks[0] = chunk;
+            return view;
+        }
+        return (PostingList) packedList;
+    }
+
     static int getSize(long[] chunk) {
         return (int) chunk[SIZE_OFFSET];
     }

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 
@@ -29,11 +30,12 @@ final class PostingTable {
 
     /** Receives the lists that a query reaches, each with the index of its audience term in the query. */
     interface ListVisitor {
-        void visitList(PostingList list, int audienceDimension, int termIndex);
+        void visitList(Object packedList, int audienceDimension, int termIndex);
     }
 
-    private final List<Long2ObjectOpenHashMap<PostingList>> shards = Stream.generate(
-                    () -> new Long2ObjectOpenHashMap<PostingList>())
+    /** The values are results of {@link PostingList#pack}. */
+    private final List<Long2ObjectOpenHashMap<Object>> shards = Stream.generate(
+                    () -> new Long2ObjectOpenHashMap<Object>())
             .limit(1 << SHARD_BITS)
             .toList();
 
@@ -57,12 +59,7 @@ final class PostingTable {
 
     void addPostings(IndexedCampaign campaign, long[] posting) {
         countPrefixes(campaign, 1);
-        visitKeys(campaign, key -> {
-            PostingList list = getShard(key).get(key);
-            if (list == null) {
-                list = new PostingList();
-                getShard(key).put(key, list);
-            }
+        editLists(campaign, list -> {
             list.addPosting(posting, chunkPool);
             postingCount++;
         });
@@ -70,18 +67,14 @@ final class PostingTable {
 
     void removePostings(IndexedCampaign campaign) {
         countPrefixes(campaign, -1);
-        visitKeys(campaign, key -> {
-            PostingList list = getList(key);
+        editLists(campaign, list -> {
             list.removePosting(getSortKey(campaign), chunkPool);
             postingCount--;
-            if (list.isEmpty()) {
-                getShard(key).remove(key);
-            }
         });
     }
 
     void flipSignatureBits(IndexedCampaign campaign, long bits) {
-        visitKeys(campaign, key -> getList(key).flipSignatureBits(getSortKey(campaign), bits));
+        editLists(campaign, list -> list.flipSignatureBits(getSortKey(campaign), bits));
     }
 
     /** Returns a word of the campaign's postings, which are all equal. */
@@ -109,9 +102,9 @@ final class PostingTable {
     }
 
     private void visitList(long key, int audienceDimension, int termIndex, ListVisitor visitor) {
-        PostingList list = getShard(key).get(key);
-        if (list != null) {
-            visitor.visitList(list, audienceDimension, termIndex);
+        Object packedList = getShard(key).get(key);
+        if (packedList != null) {
+            visitor.visitList(packedList, audienceDimension, termIndex);
         }
     }
 
@@ -125,11 +118,25 @@ final class PostingTable {
         }
     }
 
-    private PostingList getList(long key) {
-        return Objects.requireNonNull(getShard(key).get(key));
+    private void editLists(IndexedCampaign campaign, Consumer<PostingList> editor) {
+        visitKeys(campaign, key -> {
+            Object packedList = getShard(key).get(key);
+            PostingList list =
+                    packedList == null ? new PostingList() : PostingList.unpack(packedList, new PostingList());
+            editor.accept(list);
+            if (list.isEmpty()) {
+                getShard(key).remove(key);
+            } else if (!list.pack().equals(packedList)) {
+                getShard(key).put(key, list.pack());
+            }
+        });
     }
 
-    private Long2ObjectOpenHashMap<PostingList> getShard(long key) {
+    private PostingList getList(long key) {
+        return PostingList.unpack(Objects.requireNonNull(getShard(key).get(key)), new PostingList());
+    }
+
+    private Long2ObjectOpenHashMap<Object> getShard(long key) {
         return shards.get((int) (key >>> (Long.SIZE - SHARD_BITS)));
     }
 
