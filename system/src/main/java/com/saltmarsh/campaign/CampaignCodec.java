@@ -7,15 +7,19 @@ import java.time.DateTimeException;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The binary form of a campaign. Equal campaigns have equal bytes. Version 1 lacks the seat, and each creative's
- * metadata and markup facts.
+ * The binary form of a campaign. Equal campaigns have equal bytes. Version 1 lacks the targeting's length, the seat,
+ * and each creative's metadata and markup facts.
  */
 public final class CampaignCodec {
     private static final int FIRST_VERSION = 1;
     private static final int VERSION = 2;
+
+    /** The status, the budget and two prices. */
+    private static final int HEAD_NUMBER_COUNT = 4;
 
     private CampaignCodec() {}
 
@@ -30,7 +34,7 @@ public final class CampaignCodec {
         writer.writeLong(campaign.maxBidPriceMicros());
         writeTime(campaign.startTime(), writer);
         writeTime(campaign.endTime(), writer);
-        writeTargeting(campaign.targeting(), writer);
+        writer.writeBytes(encodeTargeting(campaign.targeting()));
         writer.writeList(campaign.creatives(), CampaignCodec::writeCreative);
         writer.writeString(campaign.seat());
         return writer.toByteArray();
@@ -47,7 +51,7 @@ public final class CampaignCodec {
     /** Decodes the result of {@link #encode}, and throws {@link WireFormatException} for malformed bytes. */
     public static Campaign decode(byte[] bytes) {
         var reader = new WireReader(bytes);
-        Campaign campaign = readCampaign(reader, reader, reader);
+        Campaign campaign = readCampaign(reader, Set.of());
         if (reader.hasRemaining()) {
             throw new WireFormatException(
                     "campaign ends at position=%d, before length=%d".formatted(reader.position(), bytes.length));
@@ -55,9 +59,9 @@ public final class CampaignCodec {
         return campaign;
     }
 
-    /** Reads the head from {@code reader}, and then each part from its own reader. Without one, the part is empty. */
-    static Campaign readCampaign(
-            WireReader reader, @Nullable WireReader targetingReader, @Nullable WireReader creativesReader) {
+    /** The {@code skippedParts} are empty in the result. */
+    static Campaign readCampaign(WireReader reader, Set<CampaignPart> skippedParts) {
+        boolean skipsCreatives = skippedParts.contains(CampaignPart.CREATIVES);
         int version = reader.readInt();
         if (version < FIRST_VERSION || version > VERSION) {
             throw new WireFormatException(
@@ -72,9 +76,21 @@ public final class CampaignCodec {
                 reader.readLong(),
                 readTime(reader),
                 readTime(reader),
-                targetingReader == null ? Targeting.ANY : readTargeting(targetingReader),
-                creativesReader == null ? List.of() : creativesReader.readList(input -> readCreative(input, version)),
-                creativesReader == null || version == FIRST_VERSION ? "" : creativesReader.readString());
+                readTargeting(reader, version, skippedParts.contains(CampaignPart.TARGETING)),
+                skipsCreatives ? List.of() : reader.readList(input -> readCreative(input, version)),
+                skipsCreatives || version == FIRST_VERSION ? "" : reader.readString());
+    }
+
+    /** Moves {@code reader} to the targeting's length. */
+    static void skipHead(WireReader reader) {
+        reader.readInt();
+        reader.skipString();
+        reader.skipString();
+        for (int index = 0; index < HEAD_NUMBER_COUNT; index++) {
+            reader.readLong();
+        }
+        readTime(reader);
+        readTime(reader);
     }
 
     /** Returns whether {@code bytes} are the campaign {@code id} in a version that {@link #encode} no longer writes. */
@@ -109,35 +125,30 @@ public final class CampaignCodec {
         }
     }
 
-    private static void writeTargeting(Targeting targeting, WireWriter writer) {
+    private static byte[] encodeTargeting(Targeting targeting) {
+        var writer = new WireWriter();
         writeStrings(targeting.dealIds(), writer);
         writeStrings(targeting.countries(), writer);
         writeStrings(targeting.domains(), writer);
         writeInts(targeting.deviceTypes(), writer);
         writeStrings(targeting.segments(), writer);
+        return writer.toByteArray();
     }
 
-    private static Targeting readTargeting(WireReader reader) {
+    private static Targeting readTargeting(WireReader reader, int version, boolean isSkipped) {
+        if (isSkipped) {
+            reader.skipString();
+            return Targeting.ANY;
+        }
+        if (version > FIRST_VERSION) {
+            reader.readCount();
+        }
         return new Targeting(
                 readStrings(reader),
                 readStrings(reader),
                 readStrings(reader),
                 reader.readList(WireReader::readInt),
                 readStrings(reader));
-    }
-
-    static void skipTargeting(WireReader reader) {
-        skipStrings(reader);
-        skipStrings(reader);
-        skipStrings(reader);
-        reader.readList(WireReader::readInt);
-        skipStrings(reader);
-    }
-
-    private static void skipStrings(WireReader reader) {
-        for (int remaining = reader.readCount(); remaining > 0; remaining--) {
-            reader.skipString();
-        }
     }
 
     private static void writeCreative(Creative creative, WireWriter writer) {

@@ -11,8 +11,8 @@ import java.util.function.Function;
  * marker can stand for an omitted part.
  */
 public final class EncodedCampaign {
-    /** Each part starts with a list's size. This one is above every limit, so {@link CampaignCodec} refuses it. */
-    private static final ByteBuffer OMITTED = ByteBuffer.wrap(new byte[] {-1, -1, -1, 0x7F});
+    /** A length or count of 0. No targeting has that length, and every campaign has a creative. */
+    private static final ByteBuffer OMITTED = ByteBuffer.allocate(1);
 
     private final byte[] bytes;
     private final int targetingOffset;
@@ -21,14 +21,10 @@ public final class EncodedCampaign {
     public EncodedCampaign(byte[] bytes) {
         this.bytes = bytes;
         var reader = new WireReader(bytes);
-        CampaignCodec.readCampaign(reader, null, null);
+        CampaignCodec.skipHead(reader);
         targetingOffset = reader.position();
-        if (ByteBuffer.wrap(bytes, targetingOffset, OMITTED.remaining()).equals(OMITTED)) {
-            creativesOffset = targetingOffset + OMITTED.remaining();
-        } else {
-            CampaignCodec.skipTargeting(reader);
-            creativesOffset = reader.position();
-        }
+        reader.skipString();
+        creativesOffset = reader.position();
     }
 
     public Set<CampaignPart> findOmittedParts() {
@@ -45,10 +41,7 @@ public final class EncodedCampaign {
 
     /** Decodes all but {@code skippedParts}, which must include the omitted ones, and are empty in the result. */
     public Campaign decodeWithout(Set<CampaignPart> skippedParts) {
-        return CampaignCodec.readCampaign(
-                createReader(0),
-                skippedParts.contains(CampaignPart.TARGETING) ? null : createReader(targetingOffset),
-                skippedParts.contains(CampaignPart.CREATIVES) ? null : createReader(creativesOffset));
+        return CampaignCodec.readCampaign(new WireReader(bytes), skippedParts);
     }
 
     public byte[] omitParts(Set<CampaignPart> parts) {
@@ -74,9 +67,5 @@ public final class EncodedCampaign {
             case TARGETING -> ByteBuffer.wrap(bytes, targetingOffset, creativesOffset - targetingOffset);
             case CREATIVES -> ByteBuffer.wrap(bytes, creativesOffset, bytes.length - creativesOffset);
         };
-    }
-
-    private WireReader createReader(int offset) {
-        return new WireReader(bytes, offset, bytes.length - offset);
     }
 }

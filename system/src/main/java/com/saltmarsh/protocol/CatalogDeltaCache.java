@@ -21,6 +21,9 @@ public final class CatalogDeltaCache {
      */
     private static final int DELTA_BYTES = 96 << 10;
 
+    /** A gateway copies the lists that an edit omits, which is this much faster than receiving them. */
+    private static final int COPIED_BYTES_PER_SENT_BYTE = 16;
+
     /** Past {@code maxCatalogVersion}, a new delta could carry more entries. */
     private record CachedDelta(CatalogDelta delta, int maxCatalogVersion) {}
 
@@ -57,8 +60,11 @@ public final class CatalogDeltaCache {
                 .iterator();
         List<CatalogEntry> changes = new ArrayList<>();
         for (int byteCount = 0; changes.size() < deltaSize && byteCount < DELTA_BYTES && iterator.hasNext(); ) {
-            changes.add(iterator.next());
-            byteCount += changes.getLast().definition().getByteCount();
+            CatalogEntry change = iterator.next();
+            changes.add(change);
+            int copiedByteCount =
+                    catalog.getEntry(change.campaignIndex()).definition().matchingBytes().length;
+            byteCount += Math.max(change.definition().getByteCount(), copiedByteCount / COPIED_BYTES_PER_SENT_BYTE);
         }
         int lastRevision = changes.getLast().revision();
         int alignedRevision = lastRevision - lastRevision % deltaSize;

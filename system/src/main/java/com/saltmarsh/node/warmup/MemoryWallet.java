@@ -20,16 +20,38 @@ final class MemoryWallet implements WalletConnection.Handler {
 
     private final WalletReplica replica;
     private final ProtocolDriver driver;
+    private final List<Campaign> campaigns;
     private long lastIndex;
 
     MemoryWallet(EventLoop loop, Timeouts timeouts, List<Campaign> campaigns) {
         replica = new WalletReplica(timeouts, new SystemClock(), (_, command) -> commitCommand(command), (_, _) -> {});
         driver = new ProtocolDriver(loop, replica);
-        List<CampaignChange> changes = campaigns.stream()
+        this.campaigns = campaigns;
+        putCampaigns(campaigns);
+        driver.execute(() -> replica.onLeaderStart(TERM));
+    }
+
+    /** Gives one campaign a new price, and in some edits the targeting or the creatives of another. */
+    void editCampaign(int editNumber) {
+        long priceMicros = 1L + editNumber;
+        putCampaigns(List.of(new Campaign(
+                "edited",
+                "warm-up",
+                editNumber % 5 == 1 ? Campaign.Status.PAUSED : Campaign.Status.ACTIVE,
+                campaigns.getFirst().budgetMicros(),
+                priceMicros,
+                priceMicros,
+                null,
+                null,
+                campaigns.get(editNumber / 3 % campaigns.size()).targeting(),
+                campaigns.get(editNumber / 2 % campaigns.size()).creatives())));
+    }
+
+    private void putCampaigns(List<Campaign> newCampaigns) {
+        List<CampaignChange> changes = newCampaigns.stream()
                 .map(campaign -> CampaignChange.of(campaign, CampaignChange.ANY_VERSION))
                 .toList();
         commitCommand(new PutCampaigns(0, 0, changes, "warm-up", 0));
-        driver.execute(() -> replica.onLeaderStart(TERM));
     }
 
     ConnectionListener createListener() {

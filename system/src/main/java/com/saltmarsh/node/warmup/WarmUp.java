@@ -170,6 +170,7 @@ public final class WarmUp {
         int roundCount = 0;
         while (elapsedNanos < endTime.toNanos()
                 || (roundCount < minRoundCount && elapsedNanos < WarmUpCluster.TIMEOUT.toNanos())) {
+            cluster.editCampaign(roundCount);
             round.sendRequests();
             roundCount++;
             elapsedNanos = System.nanoTime() - startNanos;

@@ -95,6 +95,10 @@ final class WarmUpCluster implements AutoCloseable {
         bidders.forEach(BidderNode::joinCluster);
     }
 
+    void editCampaign(int editNumber) {
+        wallet.editCampaign(editNumber);
+    }
+
     CellNode getCell() {
         return cell;
     }
