@@ -16,8 +16,8 @@ public final class CatalogDeltaCache {
     private static final int MAX_ENTRY_COUNT = 1 << 16;
 
     /**
-     * Leaves room for a last entry with a long list below 256 KiB. For a larger array, a gateway's collector commits 32
-     * MiB at once, which can stall requests for over 100 ms. See journal/catalog-deltas.md.
+     * A bidder indexes this much of long lists in about 1 ms. For an array over 256 KiB, a gateway's collector would commit
+     * 32 MiB at once. See journal/catalog-deltas.md.
      */
     private static final int DELTA_BYTES = 96 << 10;
 
@@ -31,7 +31,7 @@ public final class CatalogDeltaCache {
     private final UnaryOperator<CatalogEntry> entryMapper;
     private final LinkedHashMap<CatalogRequest, CachedDelta> deltasByRequest = new LinkedHashMap<>();
 
-    /** A delta has up to {@code deltaSize} results of {@code entryMapper}, and ends once it has {@link #DELTA_BYTES}. */
+    /** A delta has up to {@code deltaSize} results of {@code entryMapper}, and only a single one exceeds {@link #DELTA_BYTES}. */
     public CatalogDeltaCache(int deltaSize, UnaryOperator<CatalogEntry> entryMapper) {
         this.deltaSize = deltaSize;
         this.entryMapper = entryMapper;
@@ -59,12 +59,15 @@ public final class CatalogDeltaCache {
                 .map(entryMapper)
                 .iterator();
         List<CatalogEntry> changes = new ArrayList<>();
-        for (int byteCount = 0; changes.size() < deltaSize && byteCount < DELTA_BYTES && iterator.hasNext(); ) {
+        for (int byteCount = 0; changes.size() < deltaSize && iterator.hasNext(); ) {
             CatalogEntry change = iterator.next();
-            changes.add(change);
             int copiedByteCount =
                     catalog.getEntry(change.campaignIndex()).definition().matchingBytes().length;
             byteCount += Math.max(change.definition().getByteCount(), copiedByteCount / COPIED_BYTES_PER_SENT_BYTE);
+            if (byteCount > DELTA_BYTES && !changes.isEmpty()) {
+                break;
+            }
+            changes.add(change);
         }
         int lastRevision = changes.getLast().revision();
         int alignedRevision = lastRevision - lastRevision % deltaSize;

@@ -121,6 +121,19 @@ class CatalogReplicationTest {
     }
 
     @Test
+    void limitsADeltaByTheListsThatItCarriesOrKeeps() {
+        IntStream.range(0, 40).forEach(index -> putCampaign(index, Status.ACTIVE, 1000, 0, 5000));
+        var cache = new CatalogDeltaCache(256, UnaryOperator.identity());
+        assertThat(cache.getDelta(ledger.catalog, new CatalogRequest(0, 0)).getEntries())
+                .hasSize(1);
+
+        IntStream.range(0, 40).forEach(index -> putCampaign(index, Status.ACTIVE, 2000, 0, 5000));
+
+        assertThat(cache.getDelta(ledger.catalog, new CatalogRequest(40, 40)).getEntries())
+                .hasSizeBetween(16, 32);
+    }
+
+    @Test
     void bidderThatChangesItsGatewayEqualsTheLedgerAtItsVersion() {
         var random = new SplittableRandom(1);
         List<Replica> gateways = Stream.generate(Replica::new).limit(3).toList();
