@@ -2,9 +2,9 @@ package com.saltmarsh.campaign;
 
 import com.saltmarsh.wire.WireReader;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.Set;
-import java.util.function.Function;
 
 /**
  * A result of {@link CampaignCodec#encode}, split into its head (ids, status, prices and schedule) and its parts. A
@@ -12,7 +12,7 @@ import java.util.function.Function;
  */
 public final class EncodedCampaign {
     /** A length or count of 0. No targeting has that length, and every campaign has a creative. */
-    private static final ByteBuffer OMITTED = ByteBuffer.allocate(1);
+    private static final byte OMITTED = 0;
 
     private final byte[] bytes;
     private final int targetingOffset;
@@ -29,13 +29,14 @@ public final class EncodedCampaign {
 
     public Set<CampaignPart> findOmittedParts() {
         var parts = EnumSet.allOf(CampaignPart.class);
-        parts.removeIf(part -> !getPart(part).equals(OMITTED));
+        parts.removeIf(part -> getLength(part) != 1 || bytes[getStart(part)] != OMITTED);
         return parts;
     }
 
     public Set<CampaignPart> findEqualParts(EncodedCampaign other) {
         var parts = EnumSet.allOf(CampaignPart.class);
-        parts.removeIf(part -> !getPart(part).equals(other.getPart(part)));
+        parts.removeIf(part -> !Arrays.equals(
+                bytes, getStart(part), getEnd(part), other.bytes, other.getStart(part), other.getEnd(part)));
         return parts;
     }
 
@@ -44,28 +45,31 @@ public final class EncodedCampaign {
         return CampaignCodec.readCampaign(new WireReader(bytes), skippedParts);
     }
 
-    public byte[] omitParts(Set<CampaignPart> parts) {
-        return joinParts(part -> parts.contains(part) ? OMITTED.duplicate() : getPart(part));
+    public byte[] omitPart(CampaignPart part) {
+        return splicePart(part, new byte[] {OMITTED}, 0, 1);
     }
 
-    public byte[] replaceParts(Set<CampaignPart> parts, EncodedCampaign source) {
-        return joinParts(part -> (parts.contains(part) ? source : this).getPart(part));
+    public byte[] replacePart(CampaignPart part, EncodedCampaign source) {
+        return splicePart(part, source.bytes, source.getStart(part), source.getLength(part));
     }
 
-    private byte[] joinParts(Function<CampaignPart, ByteBuffer> partSource) {
-        ByteBuffer targeting = partSource.apply(CampaignPart.TARGETING);
-        ByteBuffer creatives = partSource.apply(CampaignPart.CREATIVES);
-        return ByteBuffer.allocate(targetingOffset + targeting.remaining() + creatives.remaining())
-                .put(bytes, 0, targetingOffset)
-                .put(targeting)
-                .put(creatives)
+    private byte[] splicePart(CampaignPart part, byte[] source, int sourceOffset, int sourceLength) {
+        return ByteBuffer.allocate(bytes.length - getLength(part) + sourceLength)
+                .put(bytes, 0, getStart(part))
+                .put(source, sourceOffset, sourceLength)
+                .put(bytes, getEnd(part), bytes.length - getEnd(part))
                 .array();
     }
 
-    private ByteBuffer getPart(CampaignPart part) {
-        return switch (part) {
-            case TARGETING -> ByteBuffer.wrap(bytes, targetingOffset, creativesOffset - targetingOffset);
-            case CREATIVES -> ByteBuffer.wrap(bytes, creativesOffset, bytes.length - creativesOffset);
-        };
+    private int getStart(CampaignPart part) {
+        return part == CampaignPart.TARGETING ? targetingOffset : creativesOffset;
+    }
+
+    private int getEnd(CampaignPart part) {
+        return part == CampaignPart.TARGETING ? creativesOffset : bytes.length;
+    }
+
+    private int getLength(CampaignPart part) {
+        return getEnd(part) - getStart(part);
     }
 }

@@ -76,17 +76,27 @@ public record CampaignDefinition(
     }
 
     public CampaignDefinition withoutParts(Set<CampaignPart> parts) {
-        return parts.isEmpty()
-                ? this
-                : withBytes(
-                        new EncodedCampaign(matchingBytes).omitParts(parts),
-                        parts.contains(CampaignPart.CREATIVES) ? new byte[0] : markupBytes);
+        byte[] bytes = matchingBytes;
+        for (CampaignPart part : parts) {
+            bytes = new EncodedCampaign(bytes).omitPart(part);
+        }
+        return withBytes(bytes, parts.contains(CampaignPart.CREATIVES) ? new byte[0] : markupBytes);
     }
 
+    /** Fills the omitted {@code parts}. The result is checked, because of the failure in journal/large-inputs.md. */
     public CampaignDefinition withPartsOf(CampaignDefinition source, Set<CampaignPart> parts) {
-        return withBytes(
-                new EncodedCampaign(matchingBytes).replaceParts(parts, new EncodedCampaign(source.matchingBytes)),
-                parts.contains(CampaignPart.CREATIVES) ? source.markupBytes : markupBytes);
+        byte[] bytes = matchingBytes;
+        for (CampaignPart part : List.copyOf(parts).reversed()) {
+            bytes = new EncodedCampaign(bytes).replacePart(part, new EncodedCampaign(source.matchingBytes));
+        }
+        CampaignDefinition joined =
+                withBytes(bytes, parts.contains(CampaignPart.CREATIVES) ? source.markupBytes : markupBytes);
+        if (!joined.findEqualParts(source).containsAll(parts)
+                || !joined.withoutParts(parts).hasSameContent(this)) {
+            throw new InvariantViolation(
+                    "campaign id=%s differs from its sources after joining parts=%s".formatted(id, parts));
+        }
+        return joined;
     }
 
     public Set<CampaignPart> findOmittedParts() {
