@@ -19,7 +19,7 @@ keeps the body now travels as its head: under 100 bytes on both hops, and no has
 | Zstandard with the previous revision as dictionary | A bidder would keep every list's bytes: 320 MB in this case. |
 | **The follower states the last version at which it was complete** | Kept. One number in each request and one in each delta. |
 
-The ledger's log entry still has the whole campaign, as the `PUT` has. A resumption and a creative's edit send the body.
+The ledger's log entry still has the whole campaign, as the `PUT` has. The body was [later split](large-inputs.md#edits) into targeting and creatives.
 
 ## Latency during the load
 

@@ -50,7 +50,7 @@ bidders of a cell get the same edits.
 In a running bidder the same catalog leaves 296 MiB in use, and the process has 434 MB resident, of which 382 MB are private.
 A full collection after each start would save about 40 MB, which does not repay its pause. A larger survivor space and a later
 promotion saved under 4 MB. `AlwaysPreTouch` made a private copy of the cache's read-only 25 MB in each process, so the bidder
-touches its heap itself.
+[touches its heap itself](large-inputs.md#the-bidders-collections).
 
 ## Warm-ups
 
