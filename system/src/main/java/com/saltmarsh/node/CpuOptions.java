@@ -19,6 +19,9 @@ public final class CpuOptions {
     /** The event loop is stopped while the VM thread runs a collector's pause, so its CPU is free for that. */
     private static final Pattern EVENT_LOOP_THREAD = Pattern.compile("(gateway|bidder|wallet)-\\d+-\\d+|VM Thread");
 
+    /** Every bid waits for the log writer, and after a start for the compilers. */
+    private static final Pattern FOREGROUND_THREAD = Pattern.compile("receipt-writer|C[12] Compiler.*");
+
     @Option(
             names = "--event-loop-cpus",
             paramLabel = "LIST",
@@ -33,17 +36,25 @@ public final class CpuOptions {
                     "Run the other threads only on these CPUs, such as 0-2,8. Default: all but --event-loop-cpus.")
     private CpuSet otherCpus = CpuSet.EMPTY;
 
+    @Option(
+            names = "--background-cpus",
+            paramLabel = "LIST",
+            description =
+                    "Run the threads that no bid waits for, such as collectors, only on these CPUs. Default: --cpus.")
+    private CpuSet backgroundCpus = CpuSet.EMPTY;
+
     private List<NativeThread> placedThreads = List.of();
 
     /** Tries each CPU on the calling thread, because a container can forbid one that the machine has. */
     void validate() {
         requireUsable("--event-loop-cpus", eventLoopCpus);
         requireUsable("--cpus", otherCpus);
+        requireUsable("--background-cpus", backgroundCpus);
     }
 
     /** A new thread inherits the CPUs of its creator, which may be the event loop, so the threads are listed every second. */
     void startPlacingThreads() {
-        if (eventLoopCpus.isEmpty() && otherCpus.isEmpty()) {
+        if (eventLoopCpus.isEmpty() && otherCpus.isEmpty() && backgroundCpus.isEmpty()) {
             return;
         }
         if (otherCpus.isEmpty()) {
@@ -59,12 +70,18 @@ public final class CpuOptions {
         List<NativeThread> threads = NativeThread.listThreads();
         for (NativeThread thread : threads) {
             if (!placedThreads.contains(thread)) {
-                boolean isEventLoop = EVENT_LOOP_THREAD.matcher(thread.name()).matches();
                 // An empty set leaves the thread where it is.
-                (isEventLoop && !eventLoopCpus.isEmpty() ? eventLoopCpus : otherCpus).trySetAffinity(thread.id());
+                selectCpus(thread.name()).trySetAffinity(thread.id());
             }
         }
         placedThreads = threads;
+    }
+
+    private CpuSet selectCpus(String threadName) {
+        if (EVENT_LOOP_THREAD.matcher(threadName).matches()) {
+            return eventLoopCpus.isEmpty() ? otherCpus : eventLoopCpus;
+        }
+        return backgroundCpus.isEmpty() || FOREGROUND_THREAD.matcher(threadName).matches() ? otherCpus : backgroundCpus;
     }
 
     private static void requireUsable(String optionName, CpuSet cpus) {

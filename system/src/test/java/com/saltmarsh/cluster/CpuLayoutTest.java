@@ -26,6 +26,15 @@ class CpuLayoutTest {
     }
 
     @Test
+    void keepsWalletsAndBackgroundThreadsOffHalfOfTheSharedCpus() {
+        var layout = new CpuLayout(CpuSet.parse("0-7"), 4, 12);
+
+        assertThat(layout.createOptions(NodeRole.BIDDER, 0)).containsExactly("--cpus=4,5,6,7", "--background-cpus=6");
+        assertThat(layout.createOptions(NodeRole.WALLET, 0))
+                .containsExactly("--cpus=4,5,6,7", "--background-cpus=7", "--event-loop-cpus=7");
+    }
+
+    @Test
     void refusesALayoutWithoutASharedCpu() {
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> new CpuLayout(CpuSet.parse("0-1"), 2, 2).createOptions(NodeRole.WALLET, 0))
