@@ -64,4 +64,4 @@ These changes were not measured on an idle machine.
 In one JVM that ran 808 tests, two deterministic tests got a wrongly joined campaign, and offsets that the bounds-checked reader cannot
 return. The same classes passed in over 100 other JVMs with varied compiler options. The code read `(condition ? source : this).getPart()`
 on two new objects, so I suspect C2's `ReduceAllocationMerges` in JDK 25.0.3, which has known defects. That is unproven. The join no longer
-selects between objects, and it checks its result. If an impossible value appears again, try `-XX:-ReduceAllocationMerges`.
+selects between objects, and it checks its result. `conf/common.jvm` also turns that optimization off, at a cost that was not measured.
