@@ -1,5 +1,11 @@
 package com.saltmarsh.receipt;
 
+import java.util.concurrent.Executor;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import com.saltmarsh.protocol.model.Receipt;
 import static com.saltmarsh.receipt.TestNode.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -107,6 +113,28 @@ class ReceiptBackupTest {
             waitUntil(() -> gateway.backedUpPosition == position);
         }
         assertThat(listExtents(second)).containsExactly(new Extent(7, 1, 21));
+    }
+
+    @Test
+    void replacesStoreThatAnswersButFallsBehind() throws Exception {
+        Executor delayedExecutor = CompletableFuture.delayedExecutor(400, TimeUnit.MILLISECONDS);
+        ConnectionListener slowListener = (connection, _, _, _) ->
+                delayedExecutor.execute(() -> connection.send(StoreMessage.CODEC.encode(new StoreMessage.Done())));
+        try (ServerSocket slow = first.transport.listen(
+                new Address("127.0.0.1", 0), Map.of(ReceiptNode.SERVICE, () -> slowListener))) {
+            var slowInfo = new NodeInfo(NodeInfo.Role.GATEWAY, "slow", 1, "slow", "", "127.0.0.1:" + slow.getPort(), "");
+            gateway.assignBackups(List.of(first.info, slowInfo, second.info));
+            gateway.log.openLog(7);
+            var sequence = new AtomicLong();
+            waitUntil(() -> {
+                // Each receipt fills one batch.
+                gateway.log.appendReceipt(new Receipt(8, sequence.getAndIncrement(), 0, 1000, 0, "x".repeat(300_000), "1"));
+                gateway.log.requestSync();
+                LockSupport.parkNanos(100_000_000);
+                return !listExtents(second).isEmpty();
+            });
+        }
+        assertThat(listExtents(second)).extracting(Extent::leaseId).containsOnly(7L);
     }
 
     @Test
