@@ -59,6 +59,7 @@ keeps no state. The gateway's shipper only moves forward, so a failover never wa
 at 15,000 requests/s, 249,000 records had two copies again 5.7 s after the kill.
 
 A gateway's backup is the next gateway, so a scale-in by two could remove both copies at once. Hence `receipts status`.
+Logs later got [a second backup](receipt-copies.md).
 
 ## Which receipts are bids
 

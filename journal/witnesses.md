@@ -129,4 +129,13 @@ a series until 10 s after the last, unless that would stop most cells. The price
 | Pauses | 277 | 263 | 31 | 6.3%, 0% |
 | Lost inbound packets | 6,460 | 13,016 | 1,277 | 46%, 0.2% |
 
+`experiments/PresumedSpend.java` repeats these comparisons with three gateways and nine bidders. Means of 30 seeds:
+
+| fault | offers presumed by one: 0.1.0, 0.2.0 | by 28 | the runner-up's loss from 28 |
+|---|---|---|---|
+| Kill | 10.2, 8.8 | | |
+| Pause | 10.2, 8.8 | 266, 27 | 5.2%, 0.08% |
+| Partition | 10.0, 9.0 | 274, 27 | 6.1%, 0.08% |
+| Lost inbound packets | 226, 256 | 6,354, 773 | 29%, 0.6% |
+
 The cost on real machines is in [fleet.md](fleet.md#comparisons).
