@@ -1,11 +1,5 @@
 package com.saltmarsh.receipt;
 
-import java.util.concurrent.Executor;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.LockSupport;
-import com.saltmarsh.protocol.model.Receipt;
 import static com.saltmarsh.receipt.TestNode.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +7,7 @@ import com.saltmarsh.protocol.message.CellMessage.LogOrigin;
 import com.saltmarsh.protocol.message.CellMessage.LogReport;
 import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.protocol.model.NodeInfo;
+import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
 import com.saltmarsh.receipt.replication.StoreClient;
 import com.saltmarsh.receipt.replication.StoreMessage;
@@ -26,6 +21,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -120,15 +120,17 @@ class ReceiptBackupTest {
         Executor delayedExecutor = CompletableFuture.delayedExecutor(400, TimeUnit.MILLISECONDS);
         ConnectionListener slowListener = (connection, _, _, _) ->
                 delayedExecutor.execute(() -> connection.send(StoreMessage.CODEC.encode(new StoreMessage.Done())));
-        try (ServerSocket slow = first.transport.listen(
-                new Address("127.0.0.1", 0), Map.of(ReceiptNode.SERVICE, () -> slowListener))) {
-            var slowInfo = new NodeInfo(NodeInfo.Role.GATEWAY, "slow", 1, "slow", "", "127.0.0.1:" + slow.getPort(), "");
+        try (ServerSocket slow =
+                first.transport.listen(new Address("127.0.0.1", 0), Map.of(ReceiptNode.SERVICE, () -> slowListener))) {
+            var slowInfo =
+                    new NodeInfo(NodeInfo.Role.GATEWAY, "slow", 1, "slow", "", "127.0.0.1:" + slow.getPort(), "");
             gateway.assignBackups(List.of(first.info, slowInfo, second.info));
             gateway.log.openLog(7);
             var sequence = new AtomicLong();
             waitUntil(() -> {
                 // Each receipt fills one batch.
-                gateway.log.appendReceipt(new Receipt(8, sequence.getAndIncrement(), 0, 1000, 0, "x".repeat(300_000), "1"));
+                gateway.log.appendReceipt(
+                        new Receipt(8, sequence.getAndIncrement(), 0, 1000, 0, "x".repeat(300_000), "1"));
                 gateway.log.requestSync();
                 LockSupport.parkNanos(100_000_000);
                 return !listExtents(second).isEmpty();
