@@ -53,6 +53,10 @@ once the wallet covered it was not enough: recalls stopped one price short, and 
 slices fill the holdback first, and that of many lost cells can exceed a small budget. So it does not count if it would
 take more than half of the slices, and the surviving cells spend what they hold.
 
+That exception is deleted. A leader grants only available money, and a lost grant stays part of it, so all lost grants together
+are at most the least that was available since the election. With that limit, recalled slices and top-ups never fill a
+holdback. Recovery can still presume more than the limit, and a later grant's spend then converts the excess.
+
 ## Reports
 
 - A report that broke an invariant halted every replica when it was applied. The leader now validates it before the
