@@ -59,6 +59,22 @@ several times above it.
 The 72% of seed 4302 was one 24 ms stall of a leader that had 12% of the budget. **That is a trade-off, not a bound:** a
 wallet with 4% avoids it, and breaks short-lived campaigns even on `uniform`. The two look alike until their first request.
 
+## Against release 0.1.0
+
+Misses plus timeouts, in thousands of 1,250,000 requests, at full size on the unused seeds 5301 and 5302. The simulator of 0.1.0
+got a counter of linearized misses for this. Its requests have no restrictions, and its bids no witnesses.
+
+| Network | Workload | 0.1.0 | Now | 0.1.0, strict | Now, strict |
+|---|---|---|---|---|---|
+| `stalling` | `zipf` | 31.3, 32.0 | 31.9, 33.4 | | |
+| `stalling` | `flash_5` | 30.5, 31.1 | 33.7, 32.2 | | |
+| `stalling` | `cascade` | 275, 281 | 147, 195 | 470, 467 | 549, 574 |
+| `congested` | `zipf` | 7.5, 11.2 | 6.4, 6.2 | | |
+| `congested` | `flash_5` | 11.4, 13.0 | 15.2, 6.9 | | |
+| `congested` | `cascade` | 769, 781 | 780, 784 | 869, 880 | 863, 866 |
+
+In the first two rows, misses fell from about 500 to about 20 or fewer, and timeouts rose. The cause of those is not traced.
+
 ## Also found
 
 - The last campaign of a cascade whose traffic stops broke P5 on 2 of 8 `uniform` seeds: no later request spends the other cells' slices.
