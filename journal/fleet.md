@@ -38,6 +38,24 @@ round 2, and 8 to 14% from then on. In the first two rounds `W = 2` cost 17 and 
 One of those runs violated P4 with `--clock-skew-ms 30`. The leader's clock was then measured to be 54 ms ahead of one
 generator's, and the run passes with 70.
 
+### With shorter waits
+
+A new quarter fleet, after the changes of [fleet-latency.md](fleet-latency.md). The third figure is the median gateway's steal time.
+
+| round | relay | no witnesses | `W = 2` |
+|---|---|---|---|
+| 1 | 96%, 4.3 ms, 1% | 66%, 8.4, 8% | 64%, 8.0, 10% |
+| 2 | 71%, 7.5, 14% | 57%, 9.1, 10% | 29%, 11.3, 12% |
+| 3 | 78%, 6.0, 13% | 41%, 10.4, 18% | 26%, 10.8, 23% |
+| Gateways in turn | 46%, 10.0, 14% | | 23%, 14.7, 14% |
+
+These are worse than the earlier quarter's, on more contended machines. The earlier build did not run on them, so they do not
+exclude a regression. Saltmarsh's own CPU use may raise the steal time: it was mostly higher than in the relay's runs.
+A previous fleet had 51 and 10% with `W = 2` at 11 and 27% steal time. It was replaced when its relay runs had failed to start.
+
+In rounds 2 and 3, 6 and 9% of the requests got `overload`. Callers move their traffic to the few fast gateways, which then pass
+14,000 requests/s, where timeouts lower the in-flight limit. Without the limit those requests were late instead.
+
 ## Where the time goes
 
 - **Packets.** A gateway handles 2.7 packets per request without witnesses, 2.9 with them, and 3.1 in release 0.1.0; the relay
@@ -53,8 +71,7 @@ generator's, and the run passes with 70.
   | in time | 72.9% | 74.1% | 72.4% | 72.1% | 69.6% | 68.8% |
 
   What a shorter wait saves, more packets cost. On the second fleet, 0.5, 1, 1.5 and 2 ms gave 61, 52, 58 and 42% in ten seconds
-  each, which is noise except perhaps for the last. The interval stays at 1 ms.
-- Not tried: answering from the sync thread as the relay does, which saves one wake-up.
+  each, which is noise except perhaps for the last. [Finer measurements](fleet-latency.md) later found 1 to 4 points in them.
 
 ## Demand
 
@@ -77,11 +94,19 @@ not exercised. There was no slow disk.
 | Power loss everywhere | 11.31 | 0 | 11.2 s | The first 13 s after the restart, and 22% after 20 s |
 
 A starting JVM took the CPUs of the four serving bidders on its machine. Bidders now start at a low priority.
-`verify` saw one campaign's money stranded for 34 s after the third event, and 28 s after the fourth. The records cannot
-tell a lost slice from late grants, and this was not traced.
+
+### Stranded money was the verifier's inference
+
+`verify` reported money stranded for 34 s after the third event, and 28 s after the fourth. It counted from the fault to the end
+of any later stall. That run's records are gone, but a quarter fleet reproduced the effect. A gateway was cut off, and no campaign
+stalled until the wallet was slowed by 8 ms, 58 s later. Two stalls of 2 and 4 s were then reported as 66 s. The figure now
+counts from a stall's own start, omits money that the wallet had, and is 2.2 s for that record. The P3 check is unchanged.
+
+On the last quarter fleet a gateway and one of its bidder machines were destroyed, a replica lost power 28 s later, and then a gateway's
+disk had 100 operations/s for 12 s. No money was stranded or in doubt, 263 campaigns ended within one price of their budget,
+0.37 USD was presumed, and every exercised check passed. The replica had just ceased to be the leader, so a leader's loss was not repeated.
 
 ## Not built
 
-The wallet does not place bidders by measured round trips. A gateway avoids its slow bidders, and the leadership
-[moves off a slow replica](leader-reachability.md#a-slow-leader). `deploy/haproxy.cfg` is tested on one machine, and was not
-compared with `--routing latency` on several.
+The wallet does not place bidders by measured round trips, which [gains nothing](fleet-latency.md#placement-by-round-trips-no-gain). A gateway avoids its slow bidders, and the leadership
+[moves off a slow replica](leader-reachability.md#a-slow-leader).

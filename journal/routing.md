@@ -123,7 +123,7 @@ table has the timeouts that were waiting for a bidder.
 | 10% | 0.32% | 0.57% | 0.46% |
 
 The last gateway's own stalls decide its figures. The hedge factor is now 1.5 in place of 2, because estimates no longer
-fall below the real round trip.
+fall below the real round trip. It later [returned to 2](fleet-latency.md#kept).
 
 A bidder whose oldest request was 5 deadlines old used to count as saturated. That gave `overload` when a cell's bidders
 were cut off, and after a pause of the gateway itself. Such a bidder is now not routable, so a cell with no other answers

@@ -138,4 +138,4 @@ a series until 10 s after the last, unless that would stop most cells. The price
 | Partition | 10.0, 9.0 | 274, 27 | 6.1%, 0.08% |
 | Lost inbound packets | 226, 256 | 6,354, 773 | 29%, 0.6% |
 
-The cost on real machines is in [fleet.md](fleet.md#comparisons).
+The cost on real machines is in [fleet.md](fleet.md#comparisons) and [fleet-latency.md](fleet-latency.md#witnesses).
