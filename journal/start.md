@@ -30,7 +30,7 @@ An [earlier trial](speed.md#cold-start) had rejected the cache, because a warm-u
 | **The launcher, before the first start** | Kept. That start takes 10 to 30 s longer. |
 
 The collectors of the two roles use different object layouts, so each role has its own cache. By default JDK 25 can also store
-call adapters, which are machine code for the CPU that trained. That is turned off. Wallets have no cache.
+call adapters, which are machine code for the CPU that trained. That is turned off.
 
 ## Memory
 
@@ -81,3 +81,40 @@ event loop. Initialization and the catalog's indexing keep the normal priority.
 Nice values act only inside a session, so a bidder that leads its session also lowers that, which can be undone. With both bidders
 on one CPU in different sessions, the serving loop waited for the CPU 3% of the time in two starts with that, 7 and 13% in two
 without, and 4% with no start. A session that another process leads is left alone, because it may be a user's shell.
+
+### The low priorities made a restart of everything slow
+
+With twelve nodes on four CPUs, bidders warmed up for 18 s, and five fault scenarios failed. The temporary event loop and the
+session's priority are gone, and a warm-up now exceeds its duration only for its first round. That passed the scenarios, but
+one round still took 12 s. The cause was the first-tier compiler at nice 10: without a free CPU, the bidder interpreted its code.
+Four bidders that start together on two CPUs, with 40,000 campaigns, in two alternating rounds:
+
+| variant | all ready, s | event loop, CPU s each |
+|---|---|---|
+| Both compilers at nice 10 | 21.1; 19.9 | 5.1; 4.8 |
+| **Only the optimizing compiler** | 11.6; 13.6 | 2.2; 2.6 |
+| Also `Tier0ProfileDelayFactor=1` | 11.6; 14.1 | 2.1; 2.6 |
+| Also no warm-up | 9.8; 11.4 | 1.9; 2.1 |
+| No optimizing compiler | 10.3; 10.3 | 2.2; 2.1 |
+
+What a start now costs the bidders that serve on the same machine was not measured again. Indexing the catalog is half of the
+loop's remaining time, and interning creative classes over a quarter of that.
+
+## No profiles under ZGC
+
+A compilation log showed that a gateway profiles every method anew. JDK 25 links classes and stores profiles only with an
+archived heap, which ZGC lacks. So the caches of gateways and wallets save only class loading, and their training is now short.
+
+Shenandoah can archive its heap (`experiments/shenandoah.patch`). With `-Xmx30g` it collected continuously, until its evacuation
+reserve was lowered from 5% of that maximum, which is the whole soft limit. In one run on a noisy machine, its pauses were then at most 1.1 ms,
+but a gateway took 12.4 s of CPU time to start against 11.2, and its first seconds were no better. It was not adopted. Nor was
+`AOTCompileEagerly`, which doubled the first-tier compiler's time, in the run with the continuous collections.
+
+## The first traffic
+
+- A bidder with cached profiles still optimized 220 methods in its first 2 s of traffic, because that waits for 5,000 calls. It
+  now runs up to 8,000 auctions on a thread of low priority while it loads the catalog.
+- After a leader's death, gateways and bidders deoptimized Netty's promises and write path at their first refused connection.
+  The warm-up now redials a closed port.
+
+Neither change was timed apart. [Performance](../docs/performance.md#starts) has the results.
