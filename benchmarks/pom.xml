@@ -17,13 +17,17 @@
   <dependencies>
     <dependency>
       <groupId>com.saltmarsh</groupId>
-      <artifactId>saltmarsh</artifactId>
+      <artifactId>saltmarsh-node</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.saltmarsh</groupId>
+      <artifactId>saltmarsh-tools</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>com.alibaba.fastjson2</groupId>
       <artifactId>fastjson2</artifactId>
-      <version>2.0.66</version>
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>

@@ -12,8 +12,17 @@
   <dependencies>
     <dependency>
       <groupId>com.saltmarsh</groupId>
-      <artifactId>saltmarsh</artifactId>
+      <artifactId>saltmarsh-protocol</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.saltmarsh</groupId>
+      <artifactId>saltmarsh-tools</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
     </dependency>
   </dependencies>
 

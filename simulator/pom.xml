@@ -12,7 +12,12 @@
   <dependencies>
     <dependency>
       <groupId>com.saltmarsh</groupId>
-      <artifactId>saltmarsh</artifactId>
+      <artifactId>saltmarsh-node</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.saltmarsh</groupId>
+      <artifactId>saltmarsh-tools</artifactId>
       <version>${project.version}</version>
     </dependency>
   </dependencies>

@@ -17,7 +17,7 @@ import org.HdrHistogram.Recorder;
  * Drives one receipt log and its backups open loop. Prints the time from a receipt's intended append to its sync, the
  * CPU of the receipt threads, and the bytes per bid. The results are in journal/receipt-log.md.
  *
- * <p>Usage: java -cp 'system/target/classes:system/target/lib/*' LogThroughput.java NEW_DIRECTORY RATE SECONDS BACKUP_COUNT
+ * <p>Usage: java -cp 'system/target/saltmarsh.jar:system/target/lib/*' LogThroughput.java NEW_DIRECTORY RATE SECONDS BACKUP_COUNT
  */
 static final int WARM_UP_SECONDS = 3;
 

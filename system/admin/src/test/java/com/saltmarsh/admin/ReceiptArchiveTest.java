@@ -1,0 +1,255 @@
+package com.saltmarsh.admin;
+
+import static com.saltmarsh.receipt.TestNode.createReceipt;
+import static com.saltmarsh.receipt.TestNode.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.saltmarsh.protocol.ledger.AdminCommand;
+import com.saltmarsh.protocol.message.CellMessage.LogOrigin;
+import com.saltmarsh.protocol.message.CellMessage.LogReport;
+import com.saltmarsh.protocol.model.NodeInfo;
+import com.saltmarsh.protocol.model.Receipt;
+import com.saltmarsh.receipt.TestNode;
+import com.saltmarsh.receipt.archive.ArchiveConfig;
+import com.saltmarsh.receipt.archive.ObjectStore;
+import com.saltmarsh.receipt.storage.DirectoryObjectStore;
+import com.saltmarsh.receipt.storage.LogRecovery;
+import com.saltmarsh.receipt.storage.ReceiptStore;
+import com.saltmarsh.receipt.storage.SegmentCompressor;
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** Each test starts with a log of several segments, whose copy on the backup has other boundaries. */
+@Execution(ExecutionMode.CONCURRENT) // Each test mostly waits for passes of the compressor.
+class ReceiptArchiveTest extends ReceiptApiFixture {
+    private static final int BID_COUNT = 25;
+    private static final String RESCAN = "/v1/receipts:rescan-archive";
+
+    private volatile boolean corruptsUploads;
+
+    @Override
+    ArchiveConfig createArchiveConfig() {
+        ObjectStore directory = new DirectoryObjectStore(root.resolve("archive"));
+        var faulty = new ObjectStore() {
+            @Override
+            public void putObject(String parent, String name, Path source) throws IOException {
+                byte[] content = Files.readAllBytes(source);
+                directory.putObject(
+                        parent,
+                        name,
+                        corruptsUploads
+                                ? Files.write(root.resolve("truncated"), Arrays.copyOf(content, content.length - 1))
+                                : source);
+            }
+
+            @Override
+            public InputStream openObject(String parent, String name) throws IOException {
+                return directory.openObject(parent, name);
+            }
+
+            @Override
+            public List<String> listNames(String parent, String afterName) throws IOException {
+                return directory.listNames(parent, afterName).stream().limit(2).toList();
+            }
+
+            @Override
+            public void deleteObject(String parent, String name) throws IOException {
+                directory.deleteObject(parent, name);
+            }
+        };
+        // The receipts' times are not related to the real clock.
+        return new ArchiveConfig(faulty, Duration.ofDays(-36_500));
+    }
+
+    @BeforeEach
+    void createArchiveDirectory() throws IOException {
+        Files.createDirectory(root.resolve("archive"));
+    }
+
+    private void appendLargeBids() throws Exception {
+        for (long sequence = 10; sequence < BID_COUNT - 1; sequence++) {
+            gateway.log.appendReceipt(new Receipt(
+                    STREAM_ID,
+                    sequence,
+                    0,
+                    1000,
+                    createReceipt(STREAM_ID, sequence).timeMillis(),
+                    "x".repeat(600_000),
+                    "1"));
+            long position = gateway.log.appendOutcome(STREAM_ID, sequence, true);
+            gateway.log.requestSync();
+            waitUntil(() -> gateway.backedUpPosition == position);
+        }
+        long position = gateway.appendBids(STREAM_ID, BID_COUNT - 1, BID_COUNT);
+        waitUntil(() -> gateway.backedUpPosition == position);
+        reportRange(BID_COUNT, (BID_COUNT - 10) * 1000);
+    }
+
+    private List<File> listFiles(String directory) {
+        File[] files =
+                root.resolve(directory).resolve("lease-1").toFile().listFiles((_, name) -> name.endsWith(".segment"));
+        return files == null ? List.of() : Stream.of(files).sorted().toList();
+    }
+
+    private void runRoundsUntil(BooleanSupplier condition) {
+        waitUntil(() -> {
+            receiptApi.runArchiveRound();
+            LockSupport.parkNanos(50_000_000);
+            return condition.getAsBoolean();
+        });
+    }
+
+    /** Closes the lease, and archives all but the last segment. */
+    private void archiveLog() throws Exception {
+        recoverStream(List.of());
+        restartNode();
+        removeBackup();
+        runRoundsUntil(() -> listFiles("gateway/receipts").size() == 1);
+        assertThat(listFiles("archive")).hasSizeGreaterThan(1);
+    }
+
+    private void restartNode() throws Exception {
+        gateway.close();
+        gateway = new TestNode(root, "gateway", NodeInfo.Role.GATEWAY, createArchiveConfig());
+        wallet.applyCommand(new AdminCommand.RegisterNode(gateway.info));
+    }
+
+    /** Leaves the archive as the only holder of the start of the log. */
+    private void removeBackup() {
+        wallet.applyCommand(new AdminCommand.RemoveNode("backup"));
+    }
+
+    private JsonNode getStatus() {
+        return admin.getJson("/v1/receipts:status");
+    }
+
+    @Test
+    void scansArchivedSegmentsAndPrunesThem() throws Exception {
+        appendLargeBids();
+        archiveLog();
+        assertThat(exportBids("")).isEqualTo(listConfirmedBids(0, BID_COUNT));
+        assertThat(exportBids("from=" + getBidTime(12) + "&to=" + getBidTime(14)))
+                .isEqualTo(listConfirmedBids(12, 14));
+        assertReconciled(BID_COUNT * 1000, 0);
+        long archivedCount = getStatus().path("archived_records").asLong();
+        assertThat(getStatus().path("under_replicated_records").asLong()).isEqualTo(1 + 2 * BID_COUNT - archivedCount);
+
+        sendPost("/v1/receipts:prune?before=" + getBidTime(1000), 200);
+        runRoundsUntil(() -> listFiles("archive").isEmpty());
+        assertThat(getStatus().path("archived_records").asLong()).isZero();
+        assertReconciled(0, BID_COUNT * 1000);
+    }
+
+    @Test
+    void keepsLocalSegmentsUntilArchivedCopyIsVerified() throws Exception {
+        appendLargeBids();
+        recoverStream(List.of());
+        restartNode();
+        removeBackup();
+        List<File> localFiles = listFiles("gateway/receipts");
+        Files.delete(root.resolve("archive"));
+        runRoundsUntil(
+                () -> getStatus().at("/archive_failures/gateway").asText().contains("does not exist"));
+
+        createArchiveDirectory();
+        corruptsUploads = true;
+        runRoundsUntil(
+                () -> getStatus().at("/archive_failures/gateway").asText().contains("is damaged"));
+        assertThat(getStatus().path("archived_records").asLong()).isZero();
+        assertThat(listFiles("archive")).isEmpty();
+
+        corruptsUploads = false;
+        runRoundsUntil(() -> getStatus().path("archived_records").asLong() > 0);
+        Path object = listFiles("archive").getFirst().toPath();
+        Files.write(object, Arrays.copyOf(Files.readAllBytes(object), 50));
+        runRoundsUntil(
+                () -> getStatus().at("/archive_failures/gateway").asText().contains("is damaged"));
+        assertThat(localFiles.getFirst()).exists();
+
+        Files.delete(object);
+        assertThat(sendPost(RESCAN, 200).path("removed_extents")).hasSize(1);
+        runRoundsUntil(() -> listFiles("gateway/receipts").size() == 1);
+        assertReconciled(BID_COUNT * 1000, 0);
+    }
+
+    @Test
+    void reportsLostObjectAsMissingAfterRescan() throws Exception {
+        appendLargeBids();
+        archiveLog();
+        Path object = listFiles("archive").getFirst().toPath();
+        Files.move(object, root.resolve("moved"));
+        assertThat(admin.sendGet(RECONCILE).expectStatus(503).toString()).contains("the archive has no object");
+        sendPost(RESCAN, 200);
+        assertThat(admin.getJson(RECONCILE)
+                        .at("/missing_extents/0/first_position")
+                        .asLong())
+                .isOne();
+
+        Files.move(root.resolve("moved"), object);
+        assertThat(sendPost(RESCAN, 200).path("added_extents")).hasSize(1);
+        assertReconciled(BID_COUNT * 1000, 0);
+    }
+
+    @Test
+    void restoresBackupThatPredatesArchiving() throws Exception {
+        byte[] bytes = createBackup();
+        appendLargeBids();
+        archiveLog();
+        backup.close();
+        PathUtils.deleteDirectory(root.resolve("backup"));
+        restoreBackup(bytes);
+        backup = new TestNode(root, "backup", NodeInfo.Role.GATEWAY);
+        wallet.applyCommand(new AdminCommand.RegisterNode(backup.info));
+        restartGateway();
+        assertThat(sendPost(FINISH_RESTORE, 200).path("confirmed_micros").asLong())
+                .isEqualTo((BID_COUNT - 10) * 1000);
+        assertReconciled(BID_COUNT * 1000, 0);
+    }
+
+    @Test
+    void keepsWhatRecoveryOfOpenLeaseReads() throws Exception {
+        appendLargeBids();
+        long replayPosition = gateway.syncedPosition;
+        gateway.appendBids(STREAM_ID, BID_COUNT, BID_COUNT + 1);
+        restartNode();
+        removeBackup();
+        int segmentCount = listFiles("gateway/receipts").size();
+        runRoundsUntil(() -> listFiles("gateway/receipts").size() < segmentCount);
+        LogReport report = LogRecovery.createReport(
+                ReceiptStore.open(root.resolve("gateway/receipts")), LEASE_ID, replayPosition, 0);
+        assertThat(report.origin()).isEqualTo(LogOrigin.ORIGINAL);
+        assertThat(report.receipts()).hasSize(1);
+    }
+
+    @Test
+    void refusesArchiveOfAnotherCluster() throws Exception {
+        try (var other = new TestNode(root, "other", NodeInfo.Role.GATEWAY)) {
+            other.log.openLog(LEASE_ID);
+            other.appendBids(9, 0, 100);
+        }
+        File foreign = listFiles("other/receipts").getFirst();
+        long plainBytes = foreign.length();
+        try (var _ = SegmentCompressor.start(ReceiptStore.open(root.resolve("other/receipts")))) {
+            waitUntil(() -> foreign.length() < plainBytes);
+        }
+        createArchiveConfig().objects().putObject("lease-1", "0000000000000201_" + foreign.getName(), foreign.toPath());
+        appendLargeBids();
+        removeBackup();
+        runRoundsUntil(() -> getStatus().path("archive_failures").toString().contains("another cluster"));
+    }
+}

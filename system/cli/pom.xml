@@ -1,0 +1,124 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>com.saltmarsh</groupId>
+    <artifactId>saltmarsh-system</artifactId>
+    <version>0.2.0</version>
+  </parent>
+  <artifactId>saltmarsh-cli</artifactId>
+  <description>The commands, and the tests that start real processes. It merges all modules into system/target/saltmarsh.jar.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>com.saltmarsh</groupId>
+      <artifactId>saltmarsh-node</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.saltmarsh</groupId>
+      <artifactId>saltmarsh-tools</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.saltmarsh</groupId>
+      <artifactId>saltmarsh-receipts</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>com.saltmarsh</groupId>
+      <artifactId>saltmarsh-admin</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>com.tngtech.archunit</groupId>
+      <artifactId>archunit</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>com.networknt</groupId>
+      <artifactId>json-schema-validator</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+
+  <properties>
+    <product.directory>${project.parent.basedir}/target</product.directory>
+    <!-- A manifest separates paths by one space, which Maven would trim from a literal value. -->
+    <empty/>
+    <mdep.pathSeparator>${empty} ${empty}</mdep.pathSeparator>
+  </properties>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+        <executions>
+          <execution>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>copy-dependencies</goal>
+              <goal>build-classpath</goal>
+            </goals>
+            <configuration>
+              <includeScope>runtime</includeScope>
+              <excludeGroupIds>com.saltmarsh</excludeGroupIds>
+              <outputDirectory>${product.directory}/lib</outputDirectory>
+              <prefix>lib</prefix>
+              <outputProperty>product.classPath</outputProperty>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
+        <artifactId>maven-shade-plugin</artifactId>
+        <version>3.6.2</version>
+        <executions>
+          <execution>
+            <goals>
+              <goal>shade</goal>
+            </goals>
+            <configuration>
+              <outputFile>${product.directory}/saltmarsh.jar</outputFile>
+              <createDependencyReducedPom>false</createDependencyReducedPom>
+              <artifactSet>
+                <includes>
+                  <include>com.saltmarsh:*</include>
+                </includes>
+              </artifactSet>
+              <filters>
+                <filter>
+                  <artifact>*:*</artifact>
+                  <excludes>
+                    <exclude>META-INF/MANIFEST.MF</exclude>
+                  </excludes>
+                </filter>
+              </filters>
+              <transformers>
+                <transformer implementation="org.apache.maven.plugins.shade.resource.ManifestResourceTransformer">
+                  <mainClass>com.saltmarsh.cli.Main</mainClass>
+                  <manifestEntries>
+                    <Class-Path>${product.classPath}</Class-Path>
+                    <Implementation-Title>saltmarsh</Implementation-Title>
+                    <Implementation-Version>${project.version}</Implementation-Version>
+                  </manifestEntries>
+                </transformer>
+              </transformers>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
+        <artifactId>maven-failsafe-plugin</artifactId>
+        <configuration>
+          <classesDirectory>${product.directory}/saltmarsh.jar</classesDirectory>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
+</project>

@@ -1,0 +1,50 @@
+package com.saltmarsh.process;
+
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Builds the command that starts a node, with the JVM options and the cache that {@code bin/saltmarsh} uses. */
+public final class JvmCommand {
+    private static final String COMMON_OPTIONS = "conf/common.jvm";
+
+    private JvmCommand() {}
+
+    /** Returns the arguments up to and including {@code role}. The caller appends the node's options. */
+    public static List<String> createCommand(String role) {
+        Path codeSource = Path.of(URI.create(JvmCommand.class
+                .getProtectionDomain()
+                .getCodeSource()
+                .getLocation()
+                .toString()));
+        Path root = findInstallationRoot(codeSource);
+        List<String> command = new ArrayList<>(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "@" + root.resolve(COMMON_OPTIONS),
+                "@" + root.resolve("conf/" + role + ".jvm")));
+        String cacheDirectory = System.getenv().getOrDefault("SALTMARSH_CACHE_DIR", "");
+        Path cache = Path.of(cacheDirectory, role + ".aot").toAbsolutePath();
+        if (!cacheDirectory.isEmpty() && Files.exists(cache)) {
+            command.add("-XX:AOTCache=" + cache);
+        }
+        command.addAll(List.of(
+                "-Djava.io.tmpdir="
+                        + Path.of(System.getProperty("java.io.tmpdir")).toAbsolutePath(),
+                "-cp",
+                codeSource.endsWith("saltmarsh.jar") ? codeSource.toString() : System.getProperty("java.class.path"),
+                "com.saltmarsh.cli.Main",
+                role));
+        return command;
+    }
+
+    private static Path findInstallationRoot(Path codeSource) {
+        for (Path directory = codeSource.getParent(); directory != null; directory = directory.getParent()) {
+            if (Files.exists(directory.resolve(COMMON_OPTIONS))) {
+                return directory;
+            }
+        }
+        throw new IllegalStateException("no directory above %s contains %s".formatted(codeSource, COMMON_OPTIONS));
+    }
+}
