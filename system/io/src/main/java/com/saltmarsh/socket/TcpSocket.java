@@ -218,6 +218,9 @@ final class TcpSocket implements DuplexSocket, EpollIoHandle {
             } else {
                 socket.shutdown(/* read= */ false, /* write= */ true);
             }
+        } catch (NotYetConnectedException _) {
+            // Netty's exception for ENOTCONN, which shutdown returns after the peer's reset.
+            close();
         } catch (IOException exception) {
             closeAfterFailure(exception);
         }
@@ -260,8 +263,7 @@ final class TcpSocket implements DuplexSocket, EpollIoHandle {
     }
 
     private void closeAfterFailure(Exception cause) {
-        // Netty throws NotYetConnectedException for ENOTCONN, which shutdown returns after the peer's reset.
-        if (cause instanceof IOException || cause instanceof NotYetConnectedException) {
+        if (cause instanceof IOException) {
             LOG.debug("Closing socket={}", socket, cause);
         } else {
             LOG.warn("Closing socket={} after an unexpected failure", socket, cause);
