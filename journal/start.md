@@ -100,6 +100,12 @@ Four bidders that start together on two CPUs, with 40,000 campaigns, in two alte
 What a start now costs the bidders that serve on the same machine was not measured again. Indexing the catalog is half of the
 loop's remaining time, and interning creative classes over a quarter of that.
 
+### One round is too few
+
+With that minimum, 7 of 85 fault scenarios timed out requests within seconds of a start, at 1 to 9% steal time. The compiler's
+priority had been the cause of the slow starts, so the minimum is now five rounds. Six rounds for gateways alone still failed a
+rolling restart. `kill-all` has its money back after 1.5 s instead of 0, against a limit of 5.
+
 ## No profiles under ZGC
 
 A compilation log showed that a gateway profiles every method anew. JDK 25 links classes and stores profiles only with an

@@ -58,7 +58,7 @@ public final class TrainingRun {
         if (role.equals("gateway")) {
             new WarmUp(WARM_UP_DURATION, CLASS_LOADING_ROUND_COUNT).warmGateway(context, process, Durability.LOCAL);
             // Those rounds can leave no time for the later stages.
-            new WarmUp(WARM_UP_DURATION).warmGateway(context, process, Durability.LOCAL);
+            new WarmUp(WARM_UP_DURATION, 1).warmGateway(context, process, Durability.LOCAL);
         } else {
             new WarmUp(WARM_UP_DURATION, BIDDER_ROUND_COUNT).warmBidder(context);
         }

@@ -34,8 +34,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class WarmUp {
     private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
-    /** One round loads and links all code. More would keep a node on a busy machine from serving. */
-    private static final int MIN_ROUND_COUNT = 1;
+    /** After a single round, a node on busy CPUs times out requests in its first second. See journal/start.md. */
+    private static final int MIN_ROUND_COUNT = 5;
 
     private static final int MAX_IN_FLIGHT_REQUESTS = 10;
 
