@@ -70,3 +70,58 @@ host waits in 225 s, and were cut off before the unpinned windows. Goodput in th
 | 16,000 connections in turn | 15; 27; 73 | 13; 35; 68 | -; 43; 18 |
 
 HTTPS gave 25 and 11 at 136,000. In its first 10 s at 80,000 requests/s, a new cluster with HTTP was only 32 to 78% good.
+
+## On an idle machine
+
+Commit `7ac4446` with the changes of `02029f6` and `aeccdad`, deal traffic, verified.
+The virtual CPUs waited 3, 13 and 2 s for the host in rounds of 817, 585 and 587 s. Round 1
+searched the rates, and the others reused them. The generator took 31 to 35 µs per request below saturation, against 21 when the
+prototype reached 229,000 requests/s. The prototype did not run here.
+
+| series | round | offered | goodput | p50, ms | p99, ms | CPU µs per request |
+|---|---|---|---|---|---|---|
+| saltmarsh | 1 | 97000 | 95621 | 3.83 | 9.62 | 58.4 |
+| saltmarsh | 1 | 121000 | 106043 | 4.48 | 44.10 | 54.7 |
+| saltmarsh | 1 | 145000 | 113118 | 5.07 | 58.43 | 48.0 |
+| saltmarsh | 1 | 242000 | 77625 | 65.15 | 2000 | 28.8 |
+| saltmarsh | 2 | 97000 | 94474 | 3.76 | 9.91 | 57.1 |
+| saltmarsh | 2 | 121000 | 113874 | 4.36 | 9.91 | 53.7 |
+| saltmarsh | 2 | 145000 | 123647 | 4.97 | 42.94 | 47.3 |
+| saltmarsh | 2 | 242000 | 79268 | 58.85 | 2000 | 29.4 |
+| saltmarsh | 3 | 97000 | 93072 | 4.06 | 11.04 | 62.2 |
+| saltmarsh | 3 | 121000 | 101745 | 4.86 | 10.32 | 56.6 |
+| saltmarsh | 3 | 145000 | 102099 | 5.56 | 89.15 | 49.0 |
+| saltmarsh | 3 | 242000 | 81609 | 59.10 | 2000 | 29.4 |
+| 0.1.0 | 1 | 97000 | 94822 | 3.34 | 10.02 | 62.0 |
+| 0.1.0 | 1 | 121000 | 106138 | 4.73 | 150.02 | 56.4 |
+| 0.1.0 | 1 | 145000 | 112942 | 5.64 | 248.70 | 48.9 |
+| 0.1.0 | 2 | 97000 | 94155 | 3.36 | 10.14 | 61.4 |
+| 0.1.0 | 2 | 121000 | 89395 | 6.08 | 155.14 | 56.4 |
+| 0.1.0 | 2 | 145000 | 90005 | 7.39 | 2000 | 48.9 |
+| 0.1.0 | 3 | 97000 | 95376 | 3.37 | 10.01 | 62.0 |
+| 0.1.0 | 3 | 121000 | 112309 | 4.06 | 52.29 | 54.6 |
+| 0.1.0 | 3 | 145000 | 119211 | 5.30 | 292.10 | 48.5 |
+| stock_peer | 1 | 74000 | 73903 | 3.36 | 6.43 | 84.7 |
+| stock_peer | 1 | 86000 | 85626 | 3.07 | 7.48 | 71.8 |
+| stock_peer | 2 | 73000 | 70045 | 3.45 | 30.96 | 84.1 |
+| stock_peer | 2 | 86000 | 80380 | 3.67 | 36.16 | 76.9 |
+| stock_peer | 3 | 73000 | 69448 | 4.00 | 25.28 | 82.7 |
+| stock_peer | 3 | 86000 | 69610 | 5.00 | 33.82 | 77.5 |
+| replicated_peer | 1 | 53000 | 33144 | 9.28 | 16.62 | 104.8 |
+| replicated_peer | 1 | 62000 | 36512 | 9.41 | 18.22 | 92.7 |
+| replicated_peer | 2 | 53000 | 49397 | 6.63 | 17.86 | 99.0 |
+| replicated_peer | 2 | 62000 | 55942 | 7.18 | 13.48 | 90.9 |
+| replicated_peer | 3 | 53000 | 20312 | 10.86 | 21.36 | 99.6 |
+| replicated_peer | 3 | 62000 | 18883 | 11.57 | 22.46 | 90.8 |
+| fast_peer | 1 | 87000 | 85882 | 3.92 | 11.77 | 68.0 |
+| fast_peer | 1 | 102000 | 26763 | 27.47 | 2000 | 64.5 |
+| fast_peer | 2 | 87000 | 86004 | 2.73 | 10.57 | 64.3 |
+| fast_peer | 2 | 102000 | 74499 | 3.79 | 50.30 | 61.0 |
+| fast_peer | 3 | 87000 | 80911 | 3.02 | 40.13 | 66.8 |
+| fast_peer | 3 | 102000 | 4127 | 31.95 | 2000 | 63.8 |
+| bare | 1 | 100000 | 95832 | 0.83 | 24.06 | 15.9 |
+| bare | 2 | 100000 | 98002 | 0.81 | 21.97 | 15.5 |
+| bare | 3 | 100000 | 68370 | 1.02 | 2000 | 17.8 |
+
+At 145,000 requests/s, the medians of Saltmarsh's gateways, bidders and wallets were 30.1, 13.8 and 4.8 µs, and those of release 0.1.0
+were 29.9, 15.7 and 3.2. [The profile](request-cost.md) shows what remains of the gap to the prototype.
