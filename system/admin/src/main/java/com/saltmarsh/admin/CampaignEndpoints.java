@@ -89,7 +89,10 @@ final class CampaignEndpoints {
                 throw new HttpProblem(409, submitted.describeConflict());
             }
         }
-        writeCampaign(exchange, campaign, expectedVersion);
+        List<CampaignChange> changes = List.of(CampaignChange.of(campaign, expectedVersion));
+        CampaignsPut result = writer.commitChanges(exchange, changes);
+        writer.awaitBinding(changes, result);
+        sendWrittenCampaign(exchange, campaign, result);
     }
 
     void pauseCampaign(HttpExchange exchange) throws InterruptedException {
@@ -106,15 +109,17 @@ final class CampaignEndpoints {
         CampaignWriter.retryOnVersionMismatch(() -> {
             StoredCampaign stored = readCampaign(index);
             checkPreconditions(exchange, stored.version());
-            writeCampaign(exchange, stored.decodeCampaign().withStatus(status), stored.version());
+            Campaign campaign = stored.decodeCampaign().withStatus(status);
+            List<CampaignChange> changes = List.of(CampaignChange.of(campaign, stored.version()));
+            CampaignsPut result = writer.commitChanges(exchange, changes);
+            writer.awaitStatusBinding(changes);
+            // An earlier decrease may have been refused meanwhile.
+            long budgetMicros = readCampaign(index).budgetMicros();
+            sendWrittenCampaign(exchange, changes.getFirst().definition().toCampaign(budgetMicros), result);
         });
     }
 
-    private void writeCampaign(HttpExchange exchange, Campaign campaign, long expectedVersion)
-            throws InterruptedException {
-        List<CampaignChange> changes = List.of(CampaignChange.of(campaign, expectedVersion));
-        CampaignsPut result = writer.commitChanges(exchange, changes);
-        writer.awaitBinding(changes, result);
+    private void sendWrittenCampaign(HttpExchange exchange, Campaign campaign, CampaignsPut result) {
         List<AuditEntry> entries = result.changes();
         if (entries.isEmpty()) {
             StoredCampaign stored = readCampaign(ledgerClient.requireLocalCampaignIndex(campaign.id()));

@@ -97,7 +97,6 @@ final class CampaignWriter {
      * change may repeat one that is still pending.
      */
     void awaitBinding(List<CampaignChange> requestedChanges, CampaignsPut result) throws InterruptedException {
-        long deadlineNanos = clock.getNanos() + BIND_TIMEOUT.toNanos();
         // No cell has older values of a new campaign.
         Set<String> createdIds = result.changes().stream()
                 .filter(entry -> entry.previousVersion() == 0)
@@ -106,28 +105,44 @@ final class CampaignWriter {
         List<CampaignChange> updates = requestedChanges.stream()
                 .filter(change -> !createdIds.contains(change.definition().id()))
                 .toList();
-        List<CampaignChange> pendingChanges = filterChanges(updates, this::isPending);
-        while (!pendingChanges.isEmpty() && clock.getNanos() - deadlineNanos < 0) {
-            Thread.sleep(POLL_INTERVAL);
-            pendingChanges = filterChanges(pendingChanges, this::isPending);
-        }
+        List<CampaignChange> pendingChanges = pollPendingChanges(updates);
         List<String> refusedIds = listIds(filterChanges(updates, CampaignWriter::isBudgetRefused));
         if (!refusedIds.isEmpty()) {
             revertChanges(result, new HashSet<>(refusedIds));
         }
-        if (!pendingChanges.isEmpty()) {
-            throw createProblem(
-                    503,
-                    listIds(pendingChanges),
-                    "a cell did not confirm the change within %d s; it stays pending, and every reachable cell enforces it"
-                            .formatted(BIND_TIMEOUT.toSeconds()));
-        }
+        requireNoPendingChange(pendingChanges);
         if (!refusedIds.isEmpty()) {
             throw createProblem(
                     409,
                     refusedIds,
                     "spend passed budget_micros before it could bind, so the change is not in effect"
                             + (requestedChanges.size() > refusedIds.size() ? "; all other changes are" : ""));
+        }
+    }
+
+    /** A change of the status only repeats the stored budget, so the refusal of an earlier decrease does not affect it. */
+    void awaitStatusBinding(List<CampaignChange> changes) throws InterruptedException {
+        requireNoPendingChange(pollPendingChanges(changes));
+    }
+
+    /** Returns those of {@code changes} that are still pending after {@link #BIND_TIMEOUT}. */
+    private List<CampaignChange> pollPendingChanges(List<CampaignChange> changes) throws InterruptedException {
+        long deadlineNanos = clock.getNanos() + BIND_TIMEOUT.toNanos();
+        List<CampaignChange> pendingChanges = filterChanges(changes, this::isPending);
+        while (!pendingChanges.isEmpty() && clock.getNanos() - deadlineNanos < 0) {
+            Thread.sleep(POLL_INTERVAL);
+            pendingChanges = filterChanges(pendingChanges, this::isPending);
+        }
+        return pendingChanges;
+    }
+
+    private static void requireNoPendingChange(List<CampaignChange> pendingChanges) {
+        if (!pendingChanges.isEmpty()) {
+            throw createProblem(
+                    503,
+                    listIds(pendingChanges),
+                    "a cell did not confirm the change within %d s; it stays pending, and every reachable cell enforces it"
+                            .formatted(BIND_TIMEOUT.toSeconds()));
         }
     }
 

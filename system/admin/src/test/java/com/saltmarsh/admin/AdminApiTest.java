@@ -220,6 +220,38 @@ class AdminApiTest {
     }
 
     @Test
+    void acknowledgesPauseWhileSpendPassesAnEarlierDecrease() {
+        wallet.openCell(40_000);
+        putBudget(20_000).expectStatus(503);
+        wallet.afterNextProposal = () -> {
+            recallSlice(30_000, 10_000);
+            wallet.applyReport(
+                    0,
+                    0,
+                    wallet.readLedger(
+                                    ledger -> ledger.getCampaigns().getCatalog().getVersion())
+                            .join());
+        };
+        JsonNode paused =
+                admin.sendRequest("POST", "/v1/campaigns/sale:pause", "").expectStatus(200);
+        assertThat(paused.required("budget_micros").asLong()).isEqualTo(30_000);
+        assertThat(admin.getJson("/v1/campaigns/sale").required("status").asText())
+                .isEqualTo("paused");
+    }
+
+    @Test
+    void revertsRefusedEditWhoseEarlierBudgetIsSpentToo() {
+        wallet.openCell(40_000);
+        putBudget(25_000).expectStatus(503);
+        wallet.afterNextProposal = () -> recallSlice(30_000, 10_000);
+        admin.putCampaign("sale", DOMAIN, 20_000, 7_777).expectStatus(409);
+        assertThat(admin.sendGet("/v1/campaigns/sale").getBody())
+                .contains("2500")
+                .doesNotContain("7777");
+        assertThat(getSpend("budget_micros")).isEqualTo(30_000);
+    }
+
+    @Test
     void acknowledgesChangeThatConcurrentRaiseSupersedes() {
         var raise = CampaignChange.of(
                 CampaignJson.parse(formatCampaign("sale", DOMAIN, 3_000_000, 2_500)), CampaignChange.ANY_VERSION);

@@ -94,7 +94,7 @@ public final class CampaignTable {
                     Reason.DEFINITION_CHANGED,
                     "campaign %s no longer has revision=%d".formatted(campaignId, change.keptRevision()));
         }
-        long minimumMicros = index < 0 ? 0 : accounts.get(index, Field.SPENT) + accounts.get(index, Field.IN_DOUBT);
+        long minimumMicros = index < 0 ? 0 : getMinimumBudgetMicros(index);
         if (change.budgetMicros() < minimumMicros
                 && change.budgetMicros() != accounts.get(index, Field.REQUESTED_BUDGET)) {
             return new Refused(
@@ -123,12 +123,22 @@ public final class CampaignTable {
                 catalog.getEntry(index).revision());
     }
 
-    /** Returns the change that undoes {@code entry}, if that is still the campaign's latest. */
+    /**
+     * Returns the change that undoes {@code entry}, if that is still the campaign's latest. It keeps the current budget
+     * if the previous one was a pending decrease that spend has passed.
+     */
     public CampaignChange createReversal(AuditEntry entry) {
         CampaignDefinition definition = entry.definitions().isEmpty()
                 ? getDefinition(entry.campaignIndex())
                 : entry.definitions().getFirst();
-        return new CampaignChange(definition, entry.previousBudgetMicros(), entry.version());
+        long budgetMicros = entry.previousBudgetMicros() < getMinimumBudgetMicros(entry.campaignIndex())
+                ? accounts.get(entry.campaignIndex(), Field.REQUESTED_BUDGET)
+                : entry.previousBudgetMicros();
+        return new CampaignChange(definition, budgetMicros, entry.version());
+    }
+
+    private long getMinimumBudgetMicros(int campaignIndex) {
+        return accounts.get(campaignIndex, Field.SPENT) + accounts.get(campaignIndex, Field.IN_DOUBT);
     }
 
     /** Returns the ids of the campaigns that {@code command} writes, the staged ones included. */
