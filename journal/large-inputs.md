@@ -51,7 +51,18 @@ The first two were guesses. A profile then showed that lists in ascending price 
 
 ## After the published runs
 
-These changes were not measured on an idle machine.
+The first published runs left four windows at the target of 10 ms. The [current figures](../docs/performance.md#large-inputs) are from
+commit e995f45, with no steal time and a bid for every request of the other callers. Each column has three runs on an idle machine with 32 CPUs.
+
+| window | earlier | e995f45 |
+|---|---|---|
+| `load-domain-lists` | **10.0**; 8.7; 9.1 | 7.4; 5.7; 7.9 |
+| `edit-100-prices` | 9.9; 8.1; 8.0 | 4.3; 3.8; 4.7 |
+| `add-100-creatives` | 7.1; 9.1; 9.8 | 2.7; 4.9; 4.3 |
+| `pause-resume-100` | **14.3**; 6.9; 9.2 | 4.6; 4.3; 5.1 |
+
+The two builds did not alternate on one machine, and the worst control window also fell, from 4.2-5.0 to 3.7-4.7. The changes between
+them include the following, whose effects on the p99 were not measured separately.
 
 - The first edits kept the gateway's loop busy for about 20 ms. It read every list to find its end, 100 lists in one step, in cold code. The
   targeting now has a length prefix, kept lists count towards a delta's size, and the warm-up edits a campaign.
