@@ -23,5 +23,5 @@ Two full runs with timing checks on 32 CPUs. In each, every failure was a count 
 In the second run, `fill-leader-disk` and both rolling restarts began at 17% steal time, but also lost requests at about 1%.
 `kill-follower` and `quorum-kill-leader` lost them after the kill, mostly around the replica's restart. The other four lost them only
 in second 7, just before their fault, and `kill-leader` did so at 0.6% steal time. So steal time does not explain all of it.
-The cause was not traced; recompilation when the exhausting campaigns start is the first suspect. With four scenarios at a time,
+The cause was not traced; recompilation when the first campaigns near exhaustion is the first suspect. With four scenarios at a time,
 both rolling restarts passed in one run.
