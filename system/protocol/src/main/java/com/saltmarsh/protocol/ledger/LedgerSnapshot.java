@@ -31,7 +31,7 @@ public record LedgerSnapshot(
         PendingRestore pendingRestore,
         @Since(2) TokenTable tokens) {
     /** The version of the stored forms of the ledger: its snapshots, commands and backups. */
-    public static final int FORMAT_VERSION = 2;
+    public static final int FORMAT_VERSION = 3;
 
     public static final Codec<LedgerSnapshot> CODEC = Codecs.deriveCodec(LedgerSnapshot.class);
 

@@ -11,7 +11,7 @@ import java.util.List;
 
 /** The protocol of a receipt store. A connection carries one request at a time, and each request gets one reply. */
 public sealed interface StoreMessage {
-    Service SERVICE = new Service("receipt-store", 3);
+    Service SERVICE = new Service("receipt-store", 4);
 
     Codec<StoreMessage> CODEC = Codecs.deriveUnionCodec(List.of(
             Done.class,
