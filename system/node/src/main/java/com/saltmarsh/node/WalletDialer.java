@@ -1,6 +1,7 @@
 package com.saltmarsh.node;
 
 import com.saltmarsh.protocol.message.Message;
+import com.saltmarsh.protocol.message.Message.ReplicaIdentity;
 import com.saltmarsh.protocol.model.TokenTable;
 import com.saltmarsh.transport.Address;
 import com.saltmarsh.transport.FramedConnection;
@@ -16,7 +17,12 @@ import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps a connection to every configured wallet replica, and to every replica that another one announced. */
+/**
+ * Keeps a connection to every configured wallet replica, and to every replica that another one announced.
+ *
+ * <p>Several addresses can reach one replica. A connection is used only if no other one to its replica has been in use since
+ * it was dialed, so the node gets each replica's messages in the order of their sending.
+ */
 public final class WalletDialer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(WalletDialer.class);
     private static final long MIN_REDIAL_MILLIS = 100;
@@ -27,7 +33,8 @@ public final class WalletDialer implements AutoCloseable {
     private final Consumer<TokenTable> tokenListener;
     private final List<Address> configuredAddresses;
     private final Map<Address, FramedConnection> sockets = new HashMap<>();
-    private final Set<Address> connectedAddresses = new HashSet<>();
+    private final Set<ReplicaHandler> unidentifiedHandlers = new HashSet<>();
+    private final Map<ReplicaIdentity, ReplicaHandler> handlersByReplica = new HashMap<>();
     private final Set<Address> failedAddresses = new HashSet<>();
     private final Map<Address, List<Address>> announcementsBySender = new HashMap<>();
     private boolean isClosed;
@@ -45,7 +52,7 @@ public final class WalletDialer implements AutoCloseable {
                 context.registry(),
                 "saltmarsh_wallet_connections",
                 "Wallet replicas that this node is connected to",
-                dialer.connectedAddresses::size);
+                dialer.handlersByReplica::size);
         return dialer;
     }
 
@@ -69,26 +76,52 @@ public final class WalletDialer implements AutoCloseable {
                         !entry.getKey().equals(address) && entry.getValue().contains(address));
         if (!isAnnounced && !configuredAddresses.contains(address)) {
             announcementsBySender.remove(address);
-        } else if (!isClosed && !sockets.containsKey(address)) {
+        } else if (!isClosed && !sockets.containsKey(address) && !isAlias(address)) {
+            var handler = new ReplicaHandler(address);
+            unidentifiedHandlers.add(handler);
             sockets.put(
                     address,
-                    transport.connect(
-                            address,
-                            WalletConnection.SERVICE,
-                            new WalletConnection(Runnable::run, new ReplicaHandler(address))));
+                    transport.connect(address, WalletConnection.SERVICE, new WalletConnection(Runnable::run, handler)));
         }
+    }
+
+    private void scheduleRedial(Address address) {
+        driver.getLoop()
+                .schedule(
+                        Halt.guardTask(() -> dialReplica(address)),
+                        ThreadLocalRandom.current().nextLong(MIN_REDIAL_MILLIS, MAX_REDIAL_MILLIS),
+                        TimeUnit.MILLISECONDS);
+    }
+
+    private boolean isAlias(Address address) {
+        return handlersByReplica.values().stream().anyMatch(handler -> handler.aliases.contains(address));
     }
 
     private final class ReplicaHandler implements WalletConnection.Handler {
         private final Address address;
 
+        /** Other addresses of this replica, which are dialed again when this connection closes. */
+        private final Set<Address> aliases = new HashSet<>();
+
+        /** The replicas whose connection has closed since this one was dialed. */
+        private final Set<ReplicaIdentity> overlappingReplicas = new HashSet<>();
+
         ReplicaHandler(Address address) {
             this.address = address;
         }
 
-        @Override
-        public void onConnected(WalletConnection link) {
-            connectedAddresses.add(address);
+        private void onIdentity(WalletConnection link, ReplicaIdentity identity) {
+            unidentifiedHandlers.remove(this);
+            ReplicaHandler current = handlersByReplica.get(identity);
+            if (current != null) {
+                LOG.info("Wallet address={} reaches the same replica as address={}", address, current.address);
+                current.aliases.add(address);
+            }
+            if (current != null || overlappingReplicas.contains(identity)) {
+                link.close();
+                return;
+            }
+            handlersByReplica.put(identity, this);
             if (failedAddresses.remove(address)) {
                 LOG.info("Connected to wallet address={}", address);
             }
@@ -96,6 +129,10 @@ public final class WalletDialer implements AutoCloseable {
 
         @Override
         public void onMessage(WalletConnection link, Message message) {
+            if (message instanceof ReplicaIdentity identity) {
+                onIdentity(link, identity);
+                return;
+            }
             if (message instanceof Message.TokenList(TokenTable tokens)) {
                 tokenListener.accept(tokens);
                 return;
@@ -112,19 +149,22 @@ public final class WalletDialer implements AutoCloseable {
         @Override
         public void onClosed(WalletConnection link) {
             sockets.remove(address);
-            connectedAddresses.remove(address);
+            unidentifiedHandlers.remove(this);
+            handlersByReplica.forEach((identity, handler) -> {
+                if (handler.equals(this)) {
+                    unidentifiedHandlers.forEach(other -> other.overlappingReplicas.add(identity));
+                }
+            });
+            handlersByReplica.values().remove(this);
             driver.deliverClose(link);
             if (isClosed) {
                 return;
             }
-            if (!transport.isIsolated() && failedAddresses.add(address)) {
+            if (!transport.isIsolated() && !isAlias(address) && failedAddresses.add(address)) {
                 LOG.warn("No connection to wallet address={}; retrying", address);
             }
-            driver.getLoop()
-                    .schedule(
-                            Halt.guardTask(() -> dialReplica(address)),
-                            ThreadLocalRandom.current().nextLong(MIN_REDIAL_MILLIS, MAX_REDIAL_MILLIS),
-                            TimeUnit.MILLISECONDS);
+            scheduleRedial(address);
+            aliases.forEach(WalletDialer.this::scheduleRedial);
         }
     }
 }

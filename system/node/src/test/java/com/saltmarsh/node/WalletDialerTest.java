@@ -20,7 +20,10 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -33,22 +36,18 @@ class WalletDialerTest {
         var leaderMessage = new CompletableFuture<Message>();
         WalletReplica leader = createReplica();
         leader.onLeaderStart(1);
-        Address leaderAddress = serveReplica(transport, leader, leaderMessage);
+        Address leaderAddress = serveReplica(transport, new ReplicaHandler(leader, leaderMessage::complete));
         WalletReplica follower = createReplica();
         follower.applyCommand(
                 1,
                 1,
                 new RegisterNode(
                         new NodeInfo(NodeInfo.Role.WALLET, "leader", 1, "a", "", leaderAddress.toString(), "")));
-        Address followerAddress = serveReplica(transport, follower, new CompletableFuture<>());
+        Address followerAddress = serveReplica(transport, new ReplicaHandler(follower, _ -> {}));
 
         var context = new NodeContext(
                 loop, transport, List.of(followerAddress), new PrometheusRegistry(), (_, _) -> {}, _ -> {});
-        try (var bidder = new BidderNode(
-                context,
-                new Address("127.0.0.1", 0),
-                _ -> new NodeInfo(NodeInfo.Role.BIDDER, "bidder", 1, "b", "", "", ""),
-                Timeouts.DEFAULT)) {
+        try (var bidder = createBidder(context)) {
             bidder.joinCluster();
             assertThat(leaderMessage.get(30, TimeUnit.SECONDS)).isInstanceOf(BidderStatus.class);
         } finally {
@@ -56,28 +55,91 @@ class WalletDialerTest {
         }
     }
 
+    @Test
+    void usesOneConnectionToAReplicaWithTwoAddressesAndTheOtherAfterItsFailure(@TempDir Path secrets) throws Exception {
+        SecretsDirectory.initialize(secrets);
+        var loop = EventLoops.createLoop("test");
+        var transport = new Transport(loop, ClusterTls.load(secrets));
+        WalletReplica leader = createReplica();
+        leader.onLeaderStart(1);
+        var advertisedEvents = new LinkedBlockingQueue<String>();
+        var aliasConnections = new LinkedBlockingQueue<WalletConnection>();
+        var isAliasDown = new AtomicBoolean();
+        Address advertised = serveReplica(transport, new ReplicaHandler(leader, _ -> advertisedEvents.add("message")) {
+            @Override
+            public void onClosed(WalletConnection connection) {
+                super.onClosed(connection);
+                advertisedEvents.add("closed");
+            }
+        });
+        Address alias = serveReplica(transport, new ReplicaHandler(leader, _ -> {}) {
+            @Override
+            public void onConnected(WalletConnection connection) {
+                if (isAliasDown.get()) {
+                    connection.close();
+                } else {
+                    aliasConnections.add(connection);
+                    super.onConnected(connection);
+                }
+            }
+        });
+        leader.applyCommand(
+                1,
+                1,
+                new RegisterNode(new NodeInfo(NodeInfo.Role.WALLET, "leader", 1, "a", "", advertised.toString(), "")));
+
+        var context = new NodeContext(loop, transport, List.of(alias), new PrometheusRegistry(), (_, _) -> {}, _ -> {});
+        try (var bidder = createBidder(context)) {
+            bidder.joinCluster();
+            assertThat(advertisedEvents.poll(30, TimeUnit.SECONDS)).isEqualTo("closed");
+
+            isAliasDown.set(true);
+            loop.execute(() -> aliasConnections.forEach(WalletConnection::close));
+            assertThat(advertisedEvents.poll(30, TimeUnit.SECONDS)).isEqualTo("message");
+        } finally {
+            loop.shutdownGracefully();
+        }
+    }
+
+    private static BidderNode createBidder(NodeContext context) throws IOException {
+        return new BidderNode(
+                context,
+                new Address("127.0.0.1", 0),
+                _ -> new NodeInfo(NodeInfo.Role.BIDDER, "bidder", 1, "b", "", "", ""),
+                Timeouts.DEFAULT);
+    }
+
     private static WalletReplica createReplica() {
         return new WalletReplica(Timeouts.DEFAULT, new SystemClock(), (_, _) -> {}, (_, _) -> {});
     }
 
-    private static Address serveReplica(
-            Transport transport, WalletReplica replica, CompletableFuture<Message> firstMessage) throws IOException {
-        var handler = new WalletConnection.Handler() {
-            @Override
-            public void onConnected(WalletConnection connection) {
-                replica.onConnected(connection);
-            }
+    private static class ReplicaHandler implements WalletConnection.Handler {
+        private final WalletReplica replica;
+        private final Consumer<Message> listener;
 
-            @Override
-            public void onMessage(WalletConnection connection, Message message) {
-                firstMessage.complete(message);
-            }
+        ReplicaHandler(WalletReplica replica, Consumer<Message> listener) {
+            this.replica = replica;
+            this.listener = listener;
+        }
 
-            @Override
-            public void onClosed(WalletConnection connection) {
-                replica.onClosed(connection);
-            }
-        };
+        @Override
+        public void onConnected(WalletConnection connection) {
+            connection.send(new Message.ReplicaIdentity(System.identityHashCode(replica)));
+            replica.onConnected(connection);
+        }
+
+        @Override
+        public void onMessage(WalletConnection connection, Message message) {
+            listener.accept(message);
+        }
+
+        @Override
+        public void onClosed(WalletConnection connection) {
+            replica.onClosed(connection);
+        }
+    }
+
+    private static Address serveReplica(Transport transport, ReplicaHandler handler) throws IOException {
         return new Address(
                 "127.0.0.1",
                 transport

@@ -53,6 +53,7 @@ final class ReplicatedWallet implements WalletAccess {
 
     private final EventLoop loop = EventLoops.createLowLatencyGroup("wallet", 1).next();
     private final SecureRandom random = new SecureRandom();
+    private final Message.ReplicaIdentity identity = new Message.ReplicaIdentity(random.nextLong());
     private final Map<Long, CompletableFuture<CommandResult>> pendingProposals = new ConcurrentHashMap<>();
     private final AtomicLong lastQuorumMillis = new AtomicLong();
     private final Clock clock;
@@ -186,6 +187,7 @@ final class ReplicatedWallet implements WalletAccess {
         @Override
         public void onConnected(WalletConnection connection) {
             metrics.peerConnections.inc();
+            connection.send(identity);
             replica.onConnected(connection);
         }
 

@@ -22,6 +22,7 @@ public sealed interface Message
                 BidderMessage,
                 WitnessMessage,
                 Message.LeaderAnnouncement,
+                Message.ReplicaIdentity,
                 Message.ReplicaList,
                 Message.TokenList,
                 Message.ReplicaProbe,
@@ -40,6 +41,9 @@ public sealed interface Message
 
     /** Wallet leader to every gateway and bidder, before its {@link LeaderAnnouncement} and on a change. */
     record TokenList(TokenTable tokens) implements Message {}
+
+    /** A replica's first message on each connection. Several addresses can reach one {@code processId}. */
+    record ReplicaIdentity(long processId) implements Message {}
 
     /** Any replica to every gateway and bidder, on connection and on a change. A node connects to all replicas. */
     record ReplicaList(List<String> peerAddresses, long restoreId) implements Message {}

@@ -53,7 +53,8 @@ public final class MessageCodec {
             WitnessMessage.CopyAck.class,
             WitnessMessage.WitnessRequest.class,
             WitnessMessage.WitnessReport.class,
-            BidderMessage.CrashedBidders.class));
+            BidderMessage.CrashedBidders.class,
+            Message.ReplicaIdentity.class));
 
     private MessageCodec() {}
 }
