@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class CampaignCsvReader {
     private static final JsonNodeFactory JSON = JsonNodeFactory.instance;
     private static final Pattern INTEGER = Pattern.compile("(\\d{1,9})([.,]00?)?");
+    private static final Pattern AMOUNT = Pattern.compile("\\D*+\\d.*");
     private static final Pattern FIELD_PATH =
             Pattern.compile("(?:(?<targeting>targeting\\.)|creatives\\[(?<creative>\\d+)]\\.)?(?<field>\\w+)");
 
@@ -65,12 +66,46 @@ public final class CampaignCsvReader {
 
     public static CampaignBatch readCampaigns(String text, SubmissionParser submissions) {
         var reader = new CampaignCsvReader(text.startsWith("\uFEFF") ? text.substring(1) : text, submissions);
+        reader.checkRowsAboveHeader();
         boolean inheritsFields = !reader.table.hasAllColumns();
         reader.batch.parseCampaigns(reader.groupRowsById().entrySet().stream(), (group, part) -> {
             Campaign existingCampaign = inheritsFields ? submissions.findCampaign(group.getKey()) : null;
             new CampaignCsvReader(reader, part).readCampaign(group.getValue(), existingCampaign);
         });
         return reader.batch;
+    }
+
+    /** Sorting a sheet together with its header moves campaigns above it, where they would pass for titles. */
+    private void checkRowsAboveHeader() {
+        for (Row row : table.getRowsAboveHeader()) {
+            if (isCampaignRow(row)) {
+                addValueError(row, CsvColumn.ID, "is a campaign's row above the header; move the header above it");
+            }
+        }
+    }
+
+    private boolean isCampaignRow(Row row) {
+        String idCell = row.getCell(CsvColumn.ID);
+        if (idCell.isEmpty()) {
+            return false;
+        }
+        if (table.getRows().stream()
+                .anyMatch(other -> other.getCell(CsvColumn.ID).equals(idCell))) {
+            // The id alone adds nothing to its other rows.
+            return !row.joinedCells().equals(idCell);
+        }
+        return isStoredId(idCell)
+                || (AMOUNT.matcher(row.getCell(CsvColumn.BUDGET_USD)).matches()
+                        && AMOUNT.matcher(row.getCell(CsvColumn.BID_CPM_USD)).matches()
+                        && !row.getCell(CsvColumn.CREATIVE_ID).isEmpty());
+    }
+
+    private boolean isStoredId(String cell) {
+        try {
+            return submissions.findCampaign(CsvText.decodeText(cell)) != null;
+        } catch (IllegalArgumentException _) {
+            return false;
+        }
     }
 
     private Map<String, List<Row>> groupRowsById() {

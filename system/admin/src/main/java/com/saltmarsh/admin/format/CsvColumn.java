@@ -77,6 +77,9 @@ enum CsvColumn {
 
     /** Ignores letter case, spaces and punctuation, so that "Budget (USD)" is {@code budget_usd}. */
     static @Nullable CsvColumn findByHeader(String header) {
+        if (isComment(header)) {
+            return null;
+        }
         String letters = header.replaceAll("[^\\p{L}\\p{N}]", "");
         for (CsvColumn column : values()) {
             if (column.name().replace("_", "").equalsIgnoreCase(letters)
@@ -85,6 +88,10 @@ enum CsvColumn {
             }
         }
         return null;
+    }
+
+    static boolean isComment(String header) {
+        return header.startsWith("#");
     }
 
     static @Nullable CsvColumn findByField(Parent parent, String fieldName) {

@@ -38,6 +38,7 @@ final class CsvTable {
     private final CampaignBatch batch;
     private final Map<CsvColumn, Integer> columnIndexes = new EnumMap<>(CsvColumn.class);
     private final List<Row> rows = new ArrayList<>();
+    private final List<Row> rowsAboveHeader = new ArrayList<>();
     private final StringBuilder joinedCells = new StringBuilder();
     private List<String> headers = List.of();
     private boolean isCommaSeparated;
@@ -59,6 +60,11 @@ final class CsvTable {
 
     List<Row> getRows() {
         return rows;
+    }
+
+    /** Returns the rows that were taken for titles, split into the header's columns. */
+    List<Row> getRowsAboveHeader() {
+        return rowsAboveHeader;
     }
 
     Set<CsvColumn> getColumns() {
@@ -92,6 +98,7 @@ final class CsvTable {
                 .setIgnoreSurroundingSpaces(!separator.equals("\t"))
                 .get();
         int rowNumber = 0;
+        List<List<String>> leadingRecords = new ArrayList<>();
         try (CSVParser parser = CSVParser.parse(text, format)) {
             for (CSVRecord record : parser) {
                 List<String> cells = Arrays.asList(record.values());
@@ -103,8 +110,12 @@ final class CsvTable {
                     readRow(rowNumber, cells);
                 } else if (headerTest.test(cells)) {
                     readHeaders(rowNumber, cells);
+                    leadingRecords.forEach(
+                            leading -> rowsAboveHeader.add(createRow(rowsAboveHeader.size() + 1, leading)));
                 } else if (rowNumber == MAX_HEADER_ROW) {
                     return;
+                } else {
+                    leadingRecords.add(cells);
                 }
             }
         } catch (IOException | UncheckedIOException _) {
@@ -134,6 +145,19 @@ final class CsvTable {
         if (cells.equals(headers)) {
             return;
         }
+        for (int index = 0; index < cells.size(); index++) {
+            if (!cells.get(index).isEmpty()
+                    && (index >= headers.size() || headers.get(index).isEmpty())) {
+                addCellError(rowNumber, index, cells.get(index), "is in a column without a header");
+            }
+        }
+        Row row = createRow(rowNumber, cells);
+        if (!row.joinedCells().isEmpty()) {
+            rows.add(row);
+        }
+    }
+
+    private Row createRow(int rowNumber, List<String> cells) {
         joinedCells.setLength(0);
         var cellOffsets = new int[ALL_COLUMNS.length + 1];
         for (CsvColumn column : ALL_COLUMNS) {
@@ -143,15 +167,7 @@ final class CsvTable {
             }
             cellOffsets[column.ordinal() + 1] = joinedCells.length();
         }
-        for (int index = 0; index < cells.size(); index++) {
-            if (!cells.get(index).isEmpty()
-                    && (index >= headers.size() || headers.get(index).isEmpty())) {
-                addCellError(rowNumber, index, cells.get(index), "is in a column without a header");
-            }
-        }
-        if (!joinedCells.isEmpty()) {
-            rows.add(new Row(rowNumber, joinedCells.toString(), cellOffsets));
-        }
+        return new Row(rowNumber, joinedCells.toString(), cellOffsets);
     }
 
     private void addCellError(int rowNumber, int columnIndex, String cell, String rule) {
@@ -173,7 +189,7 @@ final class CsvTable {
     }
 
     private static boolean isUnknownHeader(String header) {
-        return !header.isEmpty() && !header.startsWith("#") && CsvColumn.findByHeader(header) == null;
+        return !header.isEmpty() && !CsvColumn.isComment(header) && CsvColumn.findByHeader(header) == null;
     }
 
     private static List<String> listHeaders() {

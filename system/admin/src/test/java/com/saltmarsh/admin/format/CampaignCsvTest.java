@@ -196,8 +196,37 @@ class CampaignCsvTest {
                 .isEqualTo(5_000_000);
     }
 
+    @Test
+    void ignoresCommentColumnsThatNameKnownColumns() {
+        assertThat(readCampaign("id,bid_cpm_usd,# Status,#countries,#budget_usd,#id\nsale,3.00,,,90000.00,other"))
+                .isEqualTo(readCampaign("id,bid_cpm_usd\nsale,3.00"));
+    }
+
+    @Test
+    void refusesCampaignRowsAboveHeaderAndAcceptsTitles() {
+        var submissions = new SubmissionParser(id -> id.equals("stored") ? createCampaign(id, "x") : null, false);
+        String csv = """
+                Campaigns of Q1
+                Exported,2027-01-05
+                Total,,1500.00,2.50
+                stored,acme
+                new,acme,500.00,2.50,c1,300,250,x
+                winter,,,,c2,728,90,x
+                winter
+                id,advertiser_id,budget_usd,bid_cpm_usd,creative_id,width,height,markup
+                winter,acme,500.00,2.50,c1,300,250,x
+                """;
+
+        assertThat(CampaignCsvReader.readCampaigns(csv, submissions).getErrors())
+                .allMatch(error -> error.message().contains("above the header"))
+                .map(CampaignBatch.LineError::line)
+                .containsExactly(4, 5, 6);
+    }
+
+    /** Every id of lower-case letters, digits and hyphens is stored. */
     private static CampaignBatch readBatch(String csv) {
-        return CampaignCsvReader.readCampaigns(csv, new SubmissionParser(id -> createCampaign(id, "x"), false));
+        return CampaignCsvReader.readCampaigns(
+                csv, new SubmissionParser(id -> id.matches("[a-z0-9-]+") ? createCampaign(id, "x") : null, false));
     }
 
     private static Campaign readCampaign(String csv) {
