@@ -15,6 +15,7 @@ import com.saltmarsh.cluster.LocalCluster;
 import com.saltmarsh.cluster.NodeRole;
 import com.saltmarsh.process.LoopbackPorts;
 import com.saltmarsh.receipt.storage.ExtractedSegments;
+import com.saltmarsh.security.PrivateFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -31,8 +32,13 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Opens the data that release 0.1.0 stored, and compares it with that release's own responses. */
+/** Opens the data that each release stored, and compares it with that release's own responses. */
+@ParameterizedClass
+@ValueSource(strings = {"0.1.0", "0.2.0"})
 class UpgradeIT {
     private static final ObjectMapper JSON = new ObjectMapper();
     /** The fixture's Raft log holds its replicas' ports. They are neither ephemeral nor used by another test. */
@@ -43,6 +49,10 @@ class UpgradeIT {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;
 
+    @Parameter
+    String release;
+
+    private Path runtimeDirectory;
     private LocalCluster cluster;
     private ApiCaller wallet;
 
@@ -50,11 +60,24 @@ class UpgradeIT {
         cluster = LocalCluster.create(directory, 3, 2, 2, basePort, _ -> {});
         PathUtils.deleteDirectory(directory.resolve("wallet-0"));
         CommandRun.runProcess(
-                        Map.of(), "tar", "xzf", "src/test/resources/release-0.1.0/cluster.tar.gz", "-C", directory)
+                        Map.of(),
+                        "tar",
+                        "xzf",
+                        "src/test/resources/release-%s/cluster.tar.gz".formatted(release),
+                        "-C",
+                        directory)
                 .expectSuccess();
         ExtractedSegments.restoreIdentities(directory.resolve("gateway-0"));
         ExtractedSegments.restoreIdentities(directory.resolve("gateway-1"));
-        expectBidOfWrittenOffLease();
+        runtimeDirectory = Files.createTempDirectory(Path.of("/dev/shm"), "upgrade-");
+        if (release.equals("0.1.0")) {
+            expectBidOfWrittenOffLease();
+        } else {
+            PathUtils.copyDirectory(
+                    directory.resolve("restart-records"),
+                    PrivateFiles.createDirectory(
+                            runtimeDirectory.resolve("saltmarsh-" + System.getProperty("user.name"))));
+        }
     }
 
     /** Release 0.1.0 omitted this bid, which the first scan confirms from the log. */
@@ -88,6 +111,9 @@ class UpgradeIT {
         if (cluster != null) {
             cluster.kill();
         }
+        if (runtimeDirectory != null) {
+            PathUtils.deleteDirectory(runtimeDirectory);
+        }
     }
 
     @Test
@@ -95,9 +121,10 @@ class UpgradeIT {
         extractFixture(FIXTURE_BASE_PORT);
         startCluster();
         assertDataIsComplete();
-        // The fixture has two copies of this log.
+        // The fixture of 0.1.0 has two copies of this log.
+        String logPath = release.equals("0.1.0") ? "/receipts/lease-9" : "/receipts/lease-20";
         waitUntil(() -> Stream.of("gateway-0", "gateway-1", "wallet-0", "wallet-1", "wallet-2")
-                        .filter(name -> Files.exists(directory.resolve(name + "/receipts/lease-9")))
+                        .filter(name -> Files.exists(directory.resolve(name + logPath)))
                         .count()
                 >= 3);
         waitUntil(() -> wallet.getJson("/v1/receipts:status")
@@ -130,6 +157,8 @@ class UpgradeIT {
 
     private void startCluster() throws Exception {
         cluster.start(Map.of(
+                NodeRole.WALLET,
+                List.of("--runtime-dir=" + runtimeDirectory),
                 NodeRole.GATEWAY,
                 List.of("--deadline-ms=2000", "--warm-up-ms=0"),
                 NodeRole.BIDDER,
@@ -158,13 +187,34 @@ class UpgradeIT {
         assertResponse("/v1/campaigns:export", "campaigns", "version");
         assertResponse("/v1/receipts", "receipts");
         assertResponse("/v1/spend?allow_stale=true", "spend", "leased_micros", "available_micros", "as_of", "stale");
+        assertThat(wallet.getJson("/v1/receipts:reconcile").path("reconciled").asBoolean())
+                .isTrue();
+        if (release.equals("0.1.0")) {
+            assertHistoryOfFirstRelease();
+            return;
+        }
+        assertResponse("/v1/spend/daily?from=2020-01-01&to=2100-01-01", "daily");
+        for (String id : List.of("c0", "c1", "c2", "c199", "sale", "refused-in-snapshot", "refused-in-log")) {
+            assertResponse("/v1/audit?campaign_id=" + id, "audit-" + id);
+        }
+        assertTokenStatus("reader-token", 200);
+        assertTokenStatus("revoked-token", 401);
+    }
+
+    private void assertTokenStatus(String fileName, int expectedStatus) throws IOException {
+        new ApiCaller(
+                        cluster.readManifest().getHttpUrls(NodeRole.WALLET).getLast(),
+                        Files.readString(directory.resolve("expected").resolve(fileName)))
+                .sendGet("/v1/campaigns/sale")
+                .expectStatus(expectedStatus);
+    }
+
+    private void assertHistoryOfFirstRelease() throws IOException {
         assertResponse("/v1/audit?campaign_id=c0", "audit");
         // The fixture's release has pruned receipts.
         wallet.sendGet("/v1/spend/daily?from=2020-01-01&to=2100-01-01").expectStatus(410);
         DailySpendAssertions.assertRowsEqualExport(wallet, "&allow_incomplete=true");
         wallet.sendGet("/v1/spend/daily?from=2099-01-01&to=2100-01-01").expectStatus(200);
-        assertThat(wallet.getJson("/v1/receipts:reconcile").path("reconciled").asBoolean())
-                .isTrue();
     }
 
     private void assertResponse(String target, String fileName, String... ignoredFields) throws IOException {

@@ -15,7 +15,9 @@ public final class ExtractedSegments {
     /** Makes the segments that the gateway in {@code dataDirectory} wrote originals again, as in an upgrade in place. */
     public static void restoreIdentities(Path dataDirectory) throws IOException {
         try (Stream<Path> files = Files.walk(dataDirectory.resolve("receipts"))) {
-            for (Path file : files.filter(Files::isRegularFile).toList()) {
+            for (Path file : files.filter(
+                            path -> path.getParent().getFileName().toString().startsWith("lease-"))
+                    .toList()) {
                 long leaseId =
                         Long.parseLong(file.getParent().getFileName().toString().substring("lease-".length()));
                 try (var channel = FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
