@@ -438,6 +438,7 @@ paths:
       summary: Make the wallet's index of the archive agree with its objects
       security: [{adminToken: []}]
       parameters:
+        - $ref: "#/components/parameters/AllowIncomplete"
         - $ref: "#/components/parameters/Progress"
       responses:
         "200":
@@ -916,7 +917,12 @@ components:
     PruneResult:
       type: object
       required: [before, dry_run, pruned_count]
-      properties: {before: {type: string, format: date-time}, dry_run: {type: boolean}, pruned_count: {type: integer}}
+      properties:
+        before: {type: string, format: date-time}
+        dry_run: {type: boolean}
+        pruned_count: {type: integer}
+        uninvoiced_micros: {type: integer, description: The confirmed spend that daily rows omit until its receipts return}
+        skipped_lease_ids: {type: array, items: {type: integer}, description: The incomplete logs of which nothing is pruned}
     RestoreResult:
       type: object
       required: [confirmed_micros, presumed_micros, lost_campaign_ids, dry_run, problems]

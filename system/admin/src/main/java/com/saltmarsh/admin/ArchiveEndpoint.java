@@ -30,8 +30,9 @@ final class ArchiveEndpoint {
     }
 
     void handleRescan(HttpExchange exchange) throws IOException {
+        boolean allowIncomplete = Exchanges.getBoolean(exchange, "allow_incomplete");
         scans.sendResult(exchange, context -> {
-            AdminCommand.UpdateArchive change = rescanArchive(context.clients())
+            AdminCommand.UpdateArchive change = rescanArchive(context.clients(), allowIncomplete)
                     .orElseThrow(() ->
                             new HttpProblem(409, "no reachable gateway or wallet replica was started with --archive"));
             ObjectNode result = ApiJson.MAPPER.createObjectNode();
@@ -42,9 +43,13 @@ final class ArchiveEndpoint {
 
     /** Makes the index agree with the archive, and returns the change, or nothing if no node has an archive. */
     Optional<AdminCommand.UpdateArchive> rescanArchive(StoreClients clients) {
+        return rescanArchive(clients, false);
+    }
+
+    private Optional<AdminCommand.UpdateArchive> rescanArchive(StoreClients clients, boolean allowEmpty) {
         try {
             Optional<AdminCommand.UpdateArchive> change =
-                    ArchiveCoordinator.rescanArchive(ledgerClient.copyLedger(), clients);
+                    ArchiveCoordinator.rescanArchive(ledgerClient.copyLedger(), clients, allowEmpty);
             change.ifPresent(this::commitChange);
             return change;
         } catch (IOException exception) {

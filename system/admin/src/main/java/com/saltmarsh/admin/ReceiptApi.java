@@ -70,7 +70,8 @@ public final class ReceiptApi {
                         "/v1/receipts:prune{?before,dry_run,allow_incomplete,progress}",
                         ADMIN,
                         receipts::pruneReceipts)
-                .addRoute("POST", "/v1/receipts:rescan-archive{?progress}", ADMIN, archive::handleRescan)
+                .addRoute(
+                        "POST", "/v1/receipts:rescan-archive{?allow_incomplete,progress}", ADMIN, archive::handleRescan)
                 .addRoute("GET", "/v1/wallet:backup", ADMIN, backups::getBackup)
                 .addRoute(
                         "POST",

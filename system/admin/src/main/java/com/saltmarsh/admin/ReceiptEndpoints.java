@@ -129,12 +129,12 @@ final class ReceiptEndpoints {
         boolean allowIncomplete = Exchanges.getBoolean(exchange, "allow_incomplete");
         Ledger ledger = scans.runScan(_ -> {}, ledgerReader::copyLedger);
         scans.sendResult(exchange, context -> {
-            PrunePlanner.Plan plan = PrunePlanner.createPlan(ledger, context, beforeMillis);
+            PrunePlanner.Plan plan = PrunePlanner.createPlan(ledger, context, beforeMillis, allowIncomplete);
             Reconciliation reconciliation = plan.reconciliation();
             if (!allowIncomplete && !reconciliation.isReconciled()) {
                 throw new HttpProblem(
                         409,
-                        "nothing was pruned, because %d campaigns do not reconcile and %d parts of logs are unreachable; start the stopped nodes, or set allow_incomplete to make that loss permanent"
+                        "nothing was pruned, because %d campaigns do not reconcile and %d parts of logs are unreachable; start the stopped nodes, or set allow_incomplete to accept that loss"
                                 .formatted(
                                         reconciliation.mismatches().size(),
                                         reconciliation.missingExtents().size()));
@@ -143,9 +143,11 @@ final class ReceiptEndpoints {
                     .createObjectNode()
                     .put("before", Instant.ofEpochMilli(beforeMillis).toString())
                     .put("dry_run", isDryRun)
-                    .put("pruned_count", plan.receiptCount());
+                    .put("pruned_count", plan.receiptCount())
+                    .put("uninvoiced_micros", plan.loss().micros());
+            plan.skippedLeaseIds().forEach(result.putArray("skipped_lease_ids")::add);
             if (!isDryRun) {
-                rollup.runRollup(context, allowIncomplete);
+                rollup.runRollup(context, plan.loss());
                 ledgerClient.proposeCommand(exchange, plan.command());
                 LOG.warn("Pruned receipts: result={} token_name={}", result, exchange.getTokenName());
             }

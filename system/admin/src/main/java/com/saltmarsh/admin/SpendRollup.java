@@ -6,8 +6,10 @@ import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.DailySpend;
 import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.ReceiptLoss;
 import com.saltmarsh.protocol.model.DailyRow;
 import com.saltmarsh.protocol.model.DailyTotals;
+import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.receipt.finance.ScanContext;
 import com.saltmarsh.receipt.finance.UncoveredSpend;
 import com.saltmarsh.receipt.replication.StoreClients;
@@ -20,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,30 +46,38 @@ final class SpendRollup {
         this.clock = clock;
     }
 
-    /** Throws unless {@code uncovered} accounts for all confirmed spend. */
+    /** Throws unless {@code uncovered} accounts for all confirmed spend whose loss was not accepted. */
     static void requireComplete(UncoveredSpend uncovered, String remedy) {
-        long missingMicros = uncovered.computeMissingMicros();
-        if (missingMicros != 0) {
+        if (!uncovered.isLossAccepted()) {
             throw new HttpProblem(
                     503,
                     "no reachable node has the receipts of missing_micros=%d of confirmed spend; start the stopped nodes, or %s"
-                            .formatted(missingMicros, remedy),
+                            .formatted(uncovered.getLoss().micros(), remedy),
                     Map.of("missing_extents", uncovered.listMissingExtents()));
         }
     }
 
-    /** Covers every bid that was reported before the call. {@code acceptLoss} omits missing receipts permanently. */
-    synchronized void runRollup(ScanContext context, boolean acceptLoss) throws IOException {
+    /**
+     * Covers every bid that was reported before the call, except in the logs of a loss.
+     *
+     * @param plannedLoss the loss that a prune accepts and was planned with, or null to accept no new loss
+     */
+    synchronized void runRollup(ScanContext context, @Nullable ReceiptLoss plannedLoss) throws IOException {
         CompletableFuture<CommandResult> proposal;
         do {
             Ledger ledger = ledgerReader.copyLedger(context);
             var uncovered = new UncoveredSpend(ledger, context);
-            if (!acceptLoss) {
+            if (plannedLoss == null) {
                 requireComplete(uncovered, "accept the loss with `saltmarsh receipts prune --allow-incomplete`");
+            } else if (!uncovered.getLoss().isWithin(plannedLoss)) {
+                throw new HttpProblem(
+                        503, "nothing was pruned, because receipts became unreachable during the prune; repeat it");
             }
-            AdminCommand.CommitRollup command = storeClosedDays(uncovered);
+            AdminCommand.CommitRollup command =
+                    storeClosedDays(uncovered, plannedLoss == null ? List.of() : plannedLoss.extents());
             if (command.streams().isEmpty()
                     && command.segments().isEmpty()
+                    && command.acceptedLoss().equals(ledger.getDailySpend().acceptedLoss())
                     && command.coveredMicros() == ledger.getDailySpend().coveredMicros()) {
                 return;
             }
@@ -75,7 +86,7 @@ final class SpendRollup {
         LedgerClient.awaitProposal(proposal);
     }
 
-    private AdminCommand.CommitRollup storeClosedDays(UncoveredSpend uncovered) {
+    private AdminCommand.CommitRollup storeClosedDays(UncoveredSpend uncovered, List<Extent> lostExtents) {
         DailyTotals totals = uncovered.sumRollupRows();
         int firstOpenDay = DailyRow.toEpochDay(clock.getEpochMillis() - DAY_CLOSE_DELAY.toMillis());
         List<DailyRow> recentRows = new ArrayList<>();
@@ -90,7 +101,7 @@ final class SpendRollup {
                 segments.add(new DailySpend.DaySegment(epochDay, stored.id()));
             }
         }
-        return uncovered.createCommand(recentRows, segments);
+        return uncovered.createCommand(recentRows, segments, lostExtents);
     }
 
     /** Returns for how long the periodic rollups of this replica have failed. */
@@ -111,7 +122,7 @@ final class SpendRollup {
                         && !ledgerClient
                                 .readLocalLedger(Ledger::getPendingRestore)
                                 .isPending()) {
-                    runRollup(new ScanContext(clients, _ -> {}), false);
+                    runRollup(new ScanContext(clients, _ -> {}), null);
                 }
                 failingSinceMillis = 0;
             } catch (IOException | HttpProblem exception) {

@@ -10,6 +10,7 @@ import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.DailySpend;
 import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.ReceiptLoss;
 import com.saltmarsh.protocol.model.DailyRow;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.Receipt;
@@ -150,8 +151,8 @@ class DailySpendTest extends ReceiptApiFixture {
 
     @Test
     void refusesRollupThatWasComputedBeforeAnother() {
-        var outdated =
-                new AdminCommand.CommitRollup(getRollup().revision(), 0, List.of(), List.of(), List.of(), List.of());
+        var outdated = new AdminCommand.CommitRollup(
+                getRollup().revision(), 0, List.of(), List.of(), List.of(), List.of(), ReceiptLoss.NONE);
         runRollup();
         assertThat(wallet.applyCommand(outdated)).isInstanceOf(CommandResult.Refused.class);
         assertRowsEqualExport(admin, "");

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.saltmarsh.protocol.ledger.AdminCommand;
+import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.message.CellMessage.LogOrigin;
 import com.saltmarsh.protocol.message.CellMessage.LogReport;
 import com.saltmarsh.protocol.model.NodeInfo;
@@ -25,10 +26,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
+import org.apache.commons.io.function.IORunnable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -41,6 +46,9 @@ class ReceiptArchiveTest extends ReceiptApiFixture {
     private static final String RESCAN = "/v1/receipts:rescan-archive";
 
     private volatile boolean corruptsUploads;
+    private final AtomicBoolean failsNextRead = new AtomicBoolean();
+    private volatile boolean delaysDeletions;
+    private final List<IORunnable> delayedDeletions = new CopyOnWriteArrayList<>();
 
     @Override
     ArchiveConfig createArchiveConfig() {
@@ -52,13 +60,16 @@ class ReceiptArchiveTest extends ReceiptApiFixture {
                 directory.putObject(
                         parent,
                         name,
-                        corruptsUploads
+                        corruptsUploads && content.length > 0
                                 ? Files.write(root.resolve("truncated"), Arrays.copyOf(content, content.length - 1))
                                 : source);
             }
 
             @Override
             public InputStream openObject(String parent, String name) throws IOException {
+                if (failsNextRead.getAndSet(false)) {
+                    throw new IOException("status=503");
+                }
                 return directory.openObject(parent, name);
             }
 
@@ -69,7 +80,21 @@ class ReceiptArchiveTest extends ReceiptApiFixture {
 
             @Override
             public void deleteObject(String parent, String name) throws IOException {
+                if (delaysDeletions) {
+                    delayedDeletions.add(() -> directory.deleteObject(parent, name));
+                    throw new IOException("timeout");
+                }
                 directory.deleteObject(parent, name);
+            }
+
+            @Override
+            public void deletePartialUploads(String parent, String beforeName) throws IOException {
+                directory.deletePartialUploads(parent, beforeName);
+            }
+
+            @Override
+            public boolean isDirectoryAbsent(String parent) throws IOException {
+                return directory.isDirectoryAbsent(parent);
             }
         };
         // The receipts' times are not related to the real clock.
@@ -171,7 +196,6 @@ class ReceiptArchiveTest extends ReceiptApiFixture {
         runRoundsUntil(
                 () -> getStatus().at("/archive_failures/gateway").asText().contains("is damaged"));
         assertThat(getStatus().path("archived_records").asLong()).isZero();
-        assertThat(listFiles("archive")).isEmpty();
 
         corruptsUploads = false;
         runRoundsUntil(() -> getStatus().path("archived_records").asLong() > 0);
@@ -251,5 +275,81 @@ class ReceiptArchiveTest extends ReceiptApiFixture {
         appendLargeBids();
         removeBackup();
         runRoundsUntil(() -> getStatus().path("archive_failures").toString().contains("another cluster"));
+    }
+
+    @Test
+    void keepsObjectWhoseFirstReadFailed() throws Exception {
+        appendLargeBids();
+        failsNextRead.set(true);
+        delaysDeletions = true;
+        archiveLog();
+        for (IORunnable deletion : delayedDeletions) {
+            deletion.run();
+        }
+        assertThat(failsNextRead).isFalse();
+        assertReconciled(BID_COUNT * 1000, 0);
+    }
+
+    @Test
+    void archivesNothingToEmptyMountPointOfOneNode() throws Exception {
+        appendLargeBids();
+        recoverStream(List.of());
+        gateway.close();
+        // The leader prefers a gateway as the uploader.
+        backup.close();
+        backup = new TestNode(root, "backup", NodeInfo.Role.WALLET, createArchiveConfig());
+        wallet.applyCommand(new AdminCommand.RegisterNode(backup.info));
+        Path mountPoint = Files.createDirectory(root.resolve("mount-point"));
+        gateway = new TestNode(
+                root,
+                "gateway",
+                NodeInfo.Role.GATEWAY,
+                new ArchiveConfig(
+                        new DirectoryObjectStore(mountPoint),
+                        createArchiveConfig().minimumAge()));
+        wallet.applyCommand(new AdminCommand.RegisterNode(gateway.info));
+
+        runRoundsUntil(
+                () -> getStatus().at("/archive_failures/gateway").asText().contains("mount the archive")
+                        || !listFiles("mount-point").isEmpty());
+        assertThat(listFiles("mount-point")).isEmpty();
+
+        PathUtils.deleteDirectory(mountPoint);
+        Files.createSymbolicLink(mountPoint, root.resolve("archive"));
+        runRoundsUntil(() -> listFiles("gateway/receipts").size() == 1);
+        assertThat(getStatus().path("archive_failures")).isEmpty();
+    }
+
+    @Test
+    void keepsIndexWhileArchiveIsReplacedByEmptyMountPoint() throws Exception {
+        appendLargeBids();
+        archiveLog();
+        Files.move(root.resolve("archive"), root.resolve("unmounted"));
+        createArchiveDirectory();
+
+        sendPost(RESCAN, 503);
+        receiptApi.runArchiveRound();
+        assertThat(getStatus().at("/archive_failures/gateway").asText()).contains("mount the archive");
+        assertThat(getStatus().path("archived_records").asLong()).isPositive();
+
+        assertThat(sendPost(RESCAN + "?allow_incomplete=true", 200).path("removed_extents"))
+                .hasSize(1);
+    }
+
+    @Test
+    void prunesUploadsThatWereNeverIndexed() throws Exception {
+        appendLargeBids();
+        archiveLog();
+
+        Path directory = root.resolve("archive/lease-1");
+        Files.createFile(directory.resolve("." + UUID.randomUUID()));
+        Files.createFile(directory.resolve(
+                "." + UUID.randomUUID() + listFiles("archive").getFirst().getName() + ".tmp"));
+
+        sendPost("/v1/receipts:prune?before=" + getBidTime(1000), 200);
+        wallet.applyCommand(new AdminCommand.UpdateArchive(
+                List.of(), wallet.readLedger(Ledger::getArchivedExtents).join()));
+        receiptApi.runArchiveRound();
+        assertThat(directory).isEmptyDirectory();
     }
 }

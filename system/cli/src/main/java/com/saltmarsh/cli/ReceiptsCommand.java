@@ -149,7 +149,7 @@ final class ReceiptsCommand {
         @Option(
                 names = "--allow-incomplete",
                 description =
-                        "Prune although receipts are missing, which makes the difference from the ledger permanent.")
+                        "Accept that receipts are missing: invoices omit them until they return. Logs that a stopped node may complete are not pruned.")
         private boolean allowIncomplete;
 
         @Override
@@ -170,6 +170,15 @@ final class ReceiptsCommand {
                             : "Pruned %,d receipts before %s. Take a new wallet backup now.%n",
                     result.path("pruned_count").asLong(),
                     result.path("before").asText());
+            if (result.path("uninvoiced_micros").asLong() != 0) {
+                output.printf(
+                        "Invoices omit %s of confirmed spend until its receipts return.%n",
+                        formatDollars(result.path("uninvoiced_micros")));
+            }
+            if (!result.path("skipped_lease_ids").isEmpty()) {
+                output.printf(
+                        "The logs of leases %s are incomplete, and are kept.%n", result.path("skipped_lease_ids"));
+            }
         }
     }
 
@@ -207,9 +216,14 @@ final class ReceiptsCommand {
                     "Update the wallet's index of the archive, after objects were lost or put back. It changes no object.",
             footer = {"", "Example:", "  saltmarsh receipts rescan-archive"})
     static final class RescanArchive extends ReceiptScanCommand {
+        @Option(
+                names = "--allow-incomplete",
+                description = "Accept an archive that has none of the archived records, after all of it was lost.")
+        private boolean allowIncomplete;
+
         @Override
         void runCommand(AdminClient client) throws IOException {
-            runScan(client, "POST", "/v1/receipts:rescan-archive", "");
+            runScan(client, "POST", "/v1/receipts:rescan-archive", "&allow_incomplete=" + allowIncomplete);
         }
 
         @Override

@@ -106,14 +106,15 @@ public sealed interface AdminCommand extends Command {
     /** Has every replica store {@code rows} in a file, and returns the file's id. They count once a rollup names it. */
     record StoreDaySegment(List<DailyRow> rows) implements AdminCommand {}
 
-    /** Advances the {@link DailySpend}. {@code recentRows} replaces its rows, and the other lists add to it. */
+    /** Advances the {@link DailySpend}. {@code recentRows} and {@code acceptedLoss} replace its own, and the other lists add to it. */
     record CommitRollup(
             long expectedRevision,
             long coveredMicros,
             List<PrunedReceipts.StreamBound> streams,
             List<PrunedReceipts.LogBound> logs,
             List<DailyRow> recentRows,
-            List<DailySpend.DaySegment> segments)
+            List<DailySpend.DaySegment> segments,
+            @Since(3) ReceiptLoss acceptedLoss)
             implements AdminCommand {}
 
     /** Changes the ledger's index of the records that the receipt archive holds. */

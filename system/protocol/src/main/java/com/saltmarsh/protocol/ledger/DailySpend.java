@@ -3,6 +3,7 @@ package com.saltmarsh.protocol.ledger;
 import com.saltmarsh.protocol.ledger.PrunedReceipts.LogBound;
 import com.saltmarsh.protocol.ledger.PrunedReceipts.StreamBound;
 import com.saltmarsh.protocol.model.DailyRow;
+import com.saltmarsh.wire.Since;
 import java.util.List;
 
 /**
@@ -10,10 +11,11 @@ import java.util.List;
  * that were pruned. It never changes.
  *
  * @param completeFromMillis release 0.1.0 pruned the receipts before this time, so they are in no row
- * @param coveredMicros the ledger's confirmed spend that the rollup accounts for, or whose loss was accepted; it may wrap around
+ * @param coveredMicros the ledger's confirmed spend that the rollup accounts for; it may wrap around
  * @param logs every receipt up to these positions is covered
  * @param recentRows the rows that are not yet in a segment, which are mostly those of the current day
  * @param lastSegmentId counts the stored segments, including those of rollups that were never committed
+ * @param acceptedLoss what is still missing of the loss that an operator accepted
  */
 public record DailySpend(
         long revision,
@@ -23,9 +25,11 @@ public record DailySpend(
         List<LogBound> logs,
         List<DailyRow> recentRows,
         List<DaySegment> segments,
-        long lastSegmentId) {
+        long lastSegmentId,
+        @Since(3) ReceiptLoss acceptedLoss) {
     /** A file with rows of one day. A day can have several, whose rows add up. */
     public record DaySegment(long epochDay, long segmentId) {}
 
-    static final DailySpend EMPTY = new DailySpend(0, 0, 0, List.of(), List.of(), List.of(), List.of(), 0);
+    static final DailySpend EMPTY =
+            new DailySpend(0, 0, 0, List.of(), List.of(), List.of(), List.of(), 0, ReceiptLoss.NONE);
 }

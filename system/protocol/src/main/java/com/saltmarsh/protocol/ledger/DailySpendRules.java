@@ -31,7 +31,8 @@ final class DailySpendRules {
                 pruned.logs(),
                 List.of(),
                 List.of(),
-                state.lastSegmentId());
+                state.lastSegmentId(),
+                state.acceptedLoss());
     }
 
     /** Returns the id under which the caller must store the segment. */
@@ -44,7 +45,8 @@ final class DailySpendRules {
                 state.logs(),
                 state.recentRows(),
                 state.segments(),
-                state.lastSegmentId() + 1);
+                state.lastSegmentId() + 1,
+                state.acceptedLoss());
         return new CommandResult.Opened(state.lastSegmentId());
     }
 
@@ -65,7 +67,8 @@ final class DailySpendRules {
                 command.recentRows(),
                 Stream.concat(previous.segments().stream(), command.segments().stream())
                         .toList(),
-                previous.lastSegmentId());
+                previous.lastSegmentId(),
+                command.acceptedLoss());
         return new CommandResult.Applied();
     }
 
@@ -81,6 +84,7 @@ final class DailySpendRules {
                 Stream.concat(previous.recentRows().stream(), totals.listRows().stream())
                         .toList(),
                 previous.segments(),
-                previous.lastSegmentId());
+                previous.lastSegmentId(),
+                previous.acceptedLoss());
     }
 }

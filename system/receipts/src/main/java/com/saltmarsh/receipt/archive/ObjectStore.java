@@ -17,4 +17,15 @@ public interface ObjectStore {
 
     /** Succeeds if the object does not exist. */
     void deleteObject(String directory, String name) throws IOException;
+
+    /** Deletes what interrupted uploads of names below {@code beforeName} have left. */
+    default void deletePartialUploads(String directory, String beforeName) throws IOException {}
+
+    /** Returns whether this storage keeps a directory after its last object, and has no {@code directory}. */
+    default boolean isDirectoryAbsent(String directory) throws IOException {
+        return false;
+    }
+
+    /** Makes the listed names of {@code directory} durable, which an interrupted {@link #putObject} may not have done. */
+    default void syncNames(String directory) throws IOException {}
 }

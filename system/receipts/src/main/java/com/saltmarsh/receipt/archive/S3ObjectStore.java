@@ -8,6 +8,7 @@ import com.github.davidmoten.aws.lw.client.ResponseInputStream;
 import com.github.davidmoten.aws.lw.client.internal.Clock;
 import com.github.davidmoten.aws.lw.client.internal.auth.AwsSignatureVersion4;
 import com.github.davidmoten.aws.lw.client.xml.XmlElement;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
@@ -29,7 +30,9 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -41,6 +44,8 @@ public final class S3ObjectStore implements ObjectStore {
     private static final int MAX_ERROR_BYTES = 4096;
     private static final int TIMEOUT_SECONDS = 5;
     private static final Duration UPLOAD_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration LISTING_TIMEOUT = Duration.ofSeconds(30);
+    private static final int MAX_UPLOAD_RESPONSE_BYTES = 64 << 10;
     /** Keeps a response below 128 KiB, because larger arrays stall a gateway. */
     private static final int PAGE_SIZE = 200;
 
@@ -50,9 +55,14 @@ public final class S3ObjectStore implements ObjectStore {
 
     private final String region;
     private final Path credentialsFile;
+    private final Duration uploadTimeout;
 
     /** Checks the arguments without contacting the server. {@code url} has the form {@code https://HOST/BUCKET/PREFIX}. */
     public S3ObjectStore(String url, String region, Path credentialsFile) throws IOException {
+        this(url, region, credentialsFile, UPLOAD_TIMEOUT);
+    }
+
+    S3ObjectStore(String url, String region, Path credentialsFile, Duration uploadTimeout) throws IOException {
         Matcher parts = URL.matcher(url);
         if (!parts.matches()) {
             throw new IllegalArgumentException(
@@ -61,6 +71,12 @@ public final class S3ObjectStore implements ObjectStore {
         // The signature covers the Host header, in which clients omit a default port.
         bucketUrl =
                 parts.group(1).replaceFirst("^(https://[^/]+):443/", "$1/").replaceFirst("^(http://[^/]+):80/", "$1/");
+        if (URI.create(bucketUrl).getHost() == null) {
+            throw new IllegalArgumentException(
+                    "the archive URL=%s needs a valid host and port; a host name has only letters, digits, hyphens and dots"
+                            .formatted(url));
+        }
+        this.uploadTimeout = uploadTimeout;
         keyPrefix = (parts.group(2) + "/").substring(1);
         this.region = region;
         this.credentialsFile = credentialsFile;
@@ -90,17 +106,32 @@ public final class S3ObjectStore implements ObjectStore {
         headers.remove("Host");
         HttpRequest.Builder request = HttpRequest.newBuilder(uri)
                 .header("Authorization", authorization)
-                .timeout(UPLOAD_TIMEOUT)
                 .PUT(HttpRequest.BodyPublishers.ofFile(source));
         headers.forEach(request::header);
-        try (HttpClient client =
-                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
-            HttpResponse<InputStream> response =
-                    client.send(request.build(), HttpResponse.BodyHandlers.ofInputStream());
-            requireSuccess(response.statusCode(), response.body()).close();
+        HttpClient client =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+        try {
+            // A request's own timeout ends with the response's headers.
+            HttpResponse<byte[]> response = client.sendAsync(
+                            request.build(),
+                            HttpResponse.BodyHandlers.limiting(
+                                    HttpResponse.BodyHandlers.ofByteArray(), MAX_UPLOAD_RESPONSE_BYTES))
+                    .get(uploadTimeout.toMillis(), TimeUnit.MILLISECONDS);
+            requireSuccess(response.statusCode(), new ByteArrayInputStream(response.body()))
+                    .close();
+        } catch (ExecutionException exception) {
+            throw new IOException(
+                    "cannot upload to bucket=%s: %s".formatted(bucketUrl, exception.getCause()), exception);
+        } catch (TimeoutException exception) {
+            throw new IOException(
+                    "bucket=%s did not finish an upload within timeoutMillis=%d"
+                            .formatted(bucketUrl, uploadTimeout.toMillis()),
+                    exception);
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException("the upload was interrupted");
+        } finally {
+            client.shutdownNow();
         }
     }
 
@@ -112,25 +143,36 @@ public final class S3ObjectStore implements ObjectStore {
     @Override
     public List<String> listNames(String directory, String afterName) throws IOException {
         String prefix = formatKey(directory, "");
+        long deadlineNanos = System.nanoTime() + LISTING_TIMEOUT.toNanos();
+        try {
+            XmlElement page = fetchPage(prefix, "start-after", prefix + afterName);
+            // Only IsTruncated marks the end: a page that covers only delete markers has no keys.
+            while (page.childrenWithName("Contents").isEmpty()
+                    && !page.content("IsTruncated").equals("false")) {
+                if (System.nanoTime() - deadlineNanos > 0) {
+                    throw new IOException("bucket=%s returned only empty pages of prefix=%s for timeoutMillis=%d"
+                            .formatted(bucketUrl, prefix, LISTING_TIMEOUT.toMillis()));
+                }
+                page = fetchPage(prefix, "continuation-token", page.content("NextContinuationToken"));
+            }
+            return page.childrenWithName("Contents").stream()
+                    .map(entry -> entry.content("Key").substring(prefix.length()))
+                    .toList();
+        } catch (RuntimeException exception) {
+            throw new IOException(
+                    "bucket=%s did not return an S3 object list: %s".formatted(bucketUrl, exception), exception);
+        }
+    }
+
+    private XmlElement fetchPage(String prefix, String cursorName, String cursor) throws IOException {
         Request request = createClient()
                 .url(bucketUrl)
                 .query("list-type", "2")
                 .query("max-keys", Integer.toString(PAGE_SIZE))
                 .query("prefix", prefix)
-                .query("start-after", prefix + afterName);
+                .query(cursorName, cursor);
         try (InputStream body = sendRequest(request)) {
-            XmlElement result = XmlElement.parse(new String(body.readAllBytes(), StandardCharsets.UTF_8));
-            List<String> names = result.childrenWithName("Contents").stream()
-                    .map(entry -> entry.content("Key").substring(prefix.length()))
-                    .toList();
-            if (names.isEmpty() && !result.content("IsTruncated").equals("false")) {
-                throw new IOException(
-                        "bucket=%s returned an empty page before the end of prefix=%s".formatted(bucketUrl, prefix));
-            }
-            return names;
-        } catch (RuntimeException exception) {
-            throw new IOException(
-                    "bucket=%s did not return an S3 object list: %s".formatted(bucketUrl, exception), exception);
+            return XmlElement.parse(new String(body.readAllBytes(), StandardCharsets.UTF_8));
         }
     }
 

@@ -1,12 +1,14 @@
 package com.saltmarsh.receipt.finance;
 
 import com.saltmarsh.protocol.ledger.CellLease;
+import com.saltmarsh.protocol.ledger.ClosedStream;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.PrunedReceipts;
 import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;
+import com.saltmarsh.receipt.replication.Inventory;
 import com.saltmarsh.receipt.replication.Inventory.Part;
 import com.saltmarsh.receipt.storage.LoggedReceipt;
 import com.saltmarsh.receipt.storage.ReceiptFilter;
@@ -35,23 +37,30 @@ import java.util.stream.Collectors;
  */
 public final class ChargedReceipts {
     static final Duration INVENTORY_TIMEOUT = Duration.ofSeconds(5);
+    private static final long OPENING_POSITION = 1;
 
     /** Receives receipts, which are not ordered by time. */
     public interface Visitor {
         void onReceipt(Kind kind, Receipt receipt) throws IOException;
 
-        /** Receives a confirmed receipt that is in a log, not in the ledger. */
-        default void onLogReceipt(Receipt receipt, long leaseId, long position) throws IOException {
-            onReceipt(Kind.CONFIRMED, receipt);
+        /** Receives a receipt that is in a log, not in the ledger. */
+        default void onLogReceipt(Kind kind, Receipt receipt, long leaseId, long position) throws IOException {
+            onReceipt(kind, receipt);
         }
     }
 
     private final ScanContext context;
     private final List<Part> parts;
+    private final boolean isEveryStoreReachable;
+
+    /** By lease id, the highest position that the ledger knows was synced. No reported bid has a later record. */
+    private final Map<Long, Long> syncedPositions = new HashMap<>();
+
     private final List<RecoveredReceipt> recoveredReceipts = new ArrayList<>();
     private final Long2LongOpenHashMap prunedSequences;
     private final Long2LongOpenHashMap omittedSequences;
     private final Map<Long, Long> omittedPositions;
+    private final Map<Long, Long> prunedPositions;
     private final Long2LongOpenHashMap reportedSequences = new Long2LongOpenHashMap();
     private final Map<Long, Set<Long>> streamIdsByLease = new HashMap<>();
     private final Map<Long, NavigableSet<Long>> recoveredSequencesByStream = new HashMap<>();
@@ -70,17 +79,22 @@ public final class ChargedReceipts {
         omittedSequences = new Long2LongOpenHashMap(PrunedReceipts.StreamBound.mapSequences(streams));
         omittedPositions = PrunedReceipts.LogBound.mapPositions(logs);
         this.context = context;
-        parts = context.clients()
-                .fetchInventory(ledger.getNodes(), INVENTORY_TIMEOUT)
-                .listParts(ledger);
+        Inventory inventory = context.clients().fetchInventory(ledger.getNodes(), INVENTORY_TIMEOUT);
+        parts = inventory.listParts(ledger);
+        isEveryStoreReachable = inventory.listUnreachableStores(ledger).isEmpty()
+                && parts.stream()
+                        .noneMatch(part -> part.isArchived() && part.holders().isEmpty());
+        prunedPositions = ledger.getPrunedReceipts().mapPositionsByLease();
         prunedSequences = new Long2LongOpenHashMap(ledger.getPrunedReceipts().mapSequencesByStream());
         for (CellLease lease : ledger.getLeaseTable().getLeases()) {
             lease.getStreams()
                     .forEach(stream -> addStream(lease.getId(), stream.getId(), stream.getReportedSequence()));
+            syncedPositions.put(lease.getId(), lease.getProgress().logPosition());
         }
-        ledger.getLeaseTable()
-                .getClosedStreams()
-                .forEach(stream -> addStream(stream.leaseId(), stream.streamId(), stream.reportedSequence()));
+        for (ClosedStream stream : ledger.getLeaseTable().getClosedStreams()) {
+            addStream(stream.leaseId(), stream.streamId(), stream.reportedSequence());
+            syncedPositions.merge(stream.leaseId(), stream.logPosition(), Math::max);
+        }
         ledger.getRecoveredReceipts().forEach(this::addRecoveredReceipt);
     }
 
@@ -107,6 +121,41 @@ public final class ChargedReceipts {
                 .filter(part -> part.holders().isEmpty())
                 .map(Part::extent)
                 .toList();
+    }
+
+    /**
+     * Returns all records that a scan skips although they can hold a charged bid. Unlike {@link #listMissingExtents}, it
+     * includes an accepted loss, and the end of a log whose receipts the ledger has probably recovered.
+     */
+    List<Extent> listUnreadableExtents() {
+        Map<Long, Long> lastPositions = new HashMap<>(syncedPositions);
+        findLastPositions().forEach((leaseId, position) -> lastPositions.merge(leaseId, position, Math::max));
+        List<Extent> logs = new ArrayList<>();
+        lastPositions.forEach((leaseId, lastPosition) -> {
+            long skippedPosition = Math.max(
+                    prunedPositions.getOrDefault(leaseId, OPENING_POSITION),
+                    omittedPositions.getOrDefault(leaseId, 0L));
+            if (skippedPosition < lastPosition) {
+                logs.add(new Extent(leaseId, skippedPosition + 1, lastPosition));
+            }
+        });
+        return Extent.subtractExtents(logs, listReadableExtents());
+    }
+
+    List<Extent> listReadableExtents() {
+        return parts.stream()
+                .filter(part -> !part.holders().isEmpty())
+                .map(Part::extent)
+                .toList();
+    }
+
+    /** Returns whether an unreadable record is known to be on no registered node and not in the archive. */
+    boolean isEveryStoreReachable() {
+        return isEveryStoreReachable;
+    }
+
+    Set<Long> getStreamIds(long leaseId) {
+        return streamIdsByLease.getOrDefault(leaseId, Set.of());
     }
 
     /** Passes every receipt that matches {@code filter} to {@code visitor}. */
@@ -147,10 +196,10 @@ public final class ChargedReceipts {
                     return;
                 }
                 if (logged.delivery() == LoggedReceipt.Delivery.SENT) {
-                    visitor.onLogReceipt(logged.receipt(), leaseId, logged.position());
+                    visitor.onLogReceipt(Kind.CONFIRMED, logged.receipt(), leaseId, logged.position());
                 } else if (logged.delivery() == LoggedReceipt.Delivery.UNKNOWN
                         && isOutcomeLost(leaseId, logged.position())) {
-                    visitor.onReceipt(Kind.PRESUMED, logged.receipt());
+                    visitor.onLogReceipt(Kind.PRESUMED, logged.receipt(), leaseId, logged.position());
                 }
             }
 
@@ -164,7 +213,7 @@ public final class ChargedReceipts {
     /** Returns the sequences below {@code sequenceLimits} for which {@link #isChargedFromLog} holds. */
     private List<SequenceRange> listSummedRanges(long leaseId, LongUnaryOperator sequenceLimits) {
         List<SequenceRange> ranges = new ArrayList<>();
-        for (long streamId : streamIdsByLease.getOrDefault(leaseId, Set.of())) {
+        for (long streamId : getStreamIds(leaseId)) {
             long fromSequence = Math.max(prunedSequences.get(streamId), omittedSequences.get(streamId));
             long toSequence = Math.min(reportedSequences.get(streamId), sequenceLimits.applyAsLong(streamId));
             for (long recoveredSequence : getRecoveredSequences(streamId).tailSet(fromSequence)) {

@@ -2,9 +2,12 @@ package com.saltmarsh.receipt.finance;
 
 import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.CellLease;
+import com.saltmarsh.protocol.ledger.DailySpend;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.PrunedReceipts.LogBound;
 import com.saltmarsh.protocol.ledger.PrunedReceipts.StreamBound;
+import com.saltmarsh.protocol.ledger.ReceiptLoss;
+import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;
 import com.saltmarsh.receipt.storage.ReceiptFilter;
@@ -14,20 +17,36 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * Finds what a prune removes: of each stream, the bids below its first sequence at or after the cutoff. The ledger
  * stores these sequences and not the time, so a wrong clock or a late recovery cannot hide a bid or count it twice.
  */
 public final class PrunePlanner {
-    /** The command to commit, the number of bids that it prunes, and the reconciliation of all receipts before it. */
-    public record Plan(AdminCommand.PruneReceipts command, long receiptCount, Reconciliation reconciliation) {}
+    /**
+     * The command to commit, the number of bids that it prunes, and the reconciliation of all receipts before it.
+     *
+     * @param loss what the rollup before the command may leave uncovered
+     * @param skippedLeaseIds the incomplete logs of which nothing is pruned
+     */
+    public record Plan(
+            AdminCommand.PruneReceipts command,
+            long receiptCount,
+            Reconciliation reconciliation,
+            ReceiptLoss loss,
+            List<Long> skippedLeaseIds) {}
 
     private final ReceiptTotals allTotals = new ReceiptTotals();
     private final ReceiptTotals prunedTotals = new ReceiptTotals();
     private final Map<Long, Long> firstKeptSequences = new HashMap<>();
     private final Map<Long, Long> firstKeptPositions = new HashMap<>();
+
+    /** By lease id, the position of a pruned receipt in the last page that had one. */
+    private final Map<Long, Long> lastPrunedPositions = new HashMap<>();
+
     private final Map<Long, Long> prunedSequences = new TreeMap<>();
     private final long beforeMillis;
 
@@ -35,10 +54,19 @@ public final class PrunePlanner {
         this.beforeMillis = beforeMillis;
     }
 
-    /** Reads every receipt, and changes nothing. {@code ledger} must be a private copy. */
-    public static Plan createPlan(Ledger ledger, ScanContext context, long beforeMillis) throws IOException {
+    /**
+     * Reads every receipt, and changes nothing. {@code ledger} must be a private copy. Without {@code allowIncomplete},
+     * the plan is valid only if it reconciles.
+     */
+    public static Plan createPlan(Ledger ledger, ScanContext context, long beforeMillis, boolean allowIncomplete)
+            throws IOException {
         var planner = new PrunePlanner(beforeMillis);
         var receipts = new ChargedReceipts(ledger, context);
+        ReceiptLoss loss = allowIncomplete ? measureLoss(ledger, context, receipts) : ReceiptLoss.NONE;
+        List<Long> skippedLeaseIds = allowIncomplete ? listSkippedLeaseIds(receipts) : List.of();
+        DailySpend rollup = ledger.getDailySpend();
+        planner.keepLogsAfter(receipts, loss.leaseIds(), rollup.streams(), rollup.logs());
+        planner.keepLogsAfter(receipts, skippedLeaseIds, List.of(), List.of());
         // The new receipts are read first, because they set the bounds for the old ones.
         receipts.sumReceipts(
                 ReceiptFilter.ofTimes(beforeMillis, Long.MAX_VALUE),
@@ -49,7 +77,8 @@ public final class PrunePlanner {
                 ReceiptFilter.ofTimes(Long.MIN_VALUE, beforeMillis),
                 planner::getFirstKeptSequence,
                 planner.new Classifier(),
-                (summary, _) -> planner.pruneSummary(summary));
+                planner::pruneSummary);
+        receipts.listUnreadableExtents().forEach(planner::keepGapOfUnknownAge);
         var command = new AdminCommand.PruneReceipts(
                 ledger.getPrunedReceipts().pruneCount(),
                 ledger.getLateReceiptRules().listAdjustments().size(),
@@ -63,7 +92,48 @@ public final class PrunePlanner {
         return new Plan(
                 command,
                 planner.prunedTotals.receiptCount,
-                Reconciliation.compareTotals(ledger, planner.allTotals, receipts.listMissingExtents()));
+                Reconciliation.compareTotals(ledger, planner.allTotals, receipts.listMissingExtents()),
+                loss,
+                skippedLeaseIds);
+    }
+
+    private static ReceiptLoss measureLoss(Ledger ledger, ScanContext context, ChargedReceipts receipts)
+            throws IOException {
+        ReceiptLoss loss = new UncoveredSpend(ledger, context).getLoss();
+        return new ReceiptLoss(
+                loss.micros(),
+                loss.leaseIds(),
+                receipts.isEveryStoreReachable() ? receipts.listUnreadableExtents() : List.of());
+    }
+
+    /** A stream's bound would also hide its unread receipts, which an unreachable store can still hold. */
+    private static List<Long> listSkippedLeaseIds(ChargedReceipts receipts) {
+        Set<Long> leaseIds = new TreeSet<>();
+        receipts.listUnreadableExtents().forEach(extent -> leaseIds.add(extent.leaseId()));
+        if (receipts.isEveryStoreReachable()) {
+            receipts.listReadableExtents().forEach(extent -> leaseIds.remove(extent.leaseId()));
+        }
+        return List.copyOf(leaseIds);
+    }
+
+    /** Keeps all of the logs of {@code leaseIds} that {@code streams} and {@code logs} do not cover. */
+    private void keepLogsAfter(
+            ChargedReceipts receipts, List<Long> leaseIds, List<StreamBound> streams, List<LogBound> logs) {
+        Map<Long, Long> sequences = StreamBound.mapSequences(streams);
+        Map<Long, Long> positions = LogBound.mapPositions(logs);
+        for (long leaseId : leaseIds) {
+            firstKeptPositions.merge(leaseId, positions.getOrDefault(leaseId, 0L) + 1, Math::min);
+            for (long streamId : receipts.getStreamIds(leaseId)) {
+                firstKeptSequences.merge(streamId, sequences.getOrDefault(streamId, 0L), Math::min);
+            }
+        }
+    }
+
+    /** Only a pruned receipt after {@code gap} shows that its records precede the cutoff. */
+    private void keepGapOfUnknownAge(Extent gap) {
+        if (gap.firstPosition() > lastPrunedPositions.getOrDefault(gap.leaseId(), 0L)) {
+            firstKeptPositions.merge(gap.leaseId(), gap.firstPosition(), Math::min);
+        }
     }
 
     private List<LogBound> computeLogBounds(Ledger ledger, Map<Long, Long> lastPositions) {
@@ -93,7 +163,8 @@ public final class PrunePlanner {
         firstKeptPositions.merge(leaseId, summary.firstPosition(), Math::min);
     }
 
-    private void pruneSummary(ReceiptSummary summary) {
+    private void pruneSummary(ReceiptSummary summary, long leaseId) {
+        lastPrunedPositions.merge(leaseId, summary.firstPosition(), Math::max);
         allTotals.addSummary(summary);
         prunedTotals.addSummary(summary);
         summary.bounds().forEach(range -> prunedSequences.merge(range.streamId(), range.toSequence(), Math::max));
@@ -123,9 +194,11 @@ public final class PrunePlanner {
         }
 
         @Override
-        public void onLogReceipt(Receipt receipt, long leaseId, long position) {
-            if (classifyReceipt(Kind.CONFIRMED, receipt)) {
+        public void onLogReceipt(Kind kind, Receipt receipt, long leaseId, long position) {
+            if (classifyReceipt(kind, receipt)) {
                 firstKeptPositions.merge(leaseId, position, Math::min);
+            } else {
+                lastPrunedPositions.merge(leaseId, position, Math::max);
             }
         }
     }

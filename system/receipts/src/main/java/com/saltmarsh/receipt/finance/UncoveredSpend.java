@@ -6,17 +6,21 @@ import com.saltmarsh.protocol.ledger.CellLease;
 import com.saltmarsh.protocol.ledger.DailySpend;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.PrunedReceipts.LogBound;
+import com.saltmarsh.protocol.ledger.ReceiptLoss;
 import com.saltmarsh.protocol.model.DailyRow;
 import com.saltmarsh.protocol.model.DailyTotals;
 import com.saltmarsh.protocol.model.Extent;
-import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;
 import com.saltmarsh.receipt.storage.ReceiptFilter;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** The receipts of one state of the ledger that its {@link DailySpend} does not cover, summed by day. */
 public final class UncoveredSpend {
@@ -24,36 +28,69 @@ public final class UncoveredSpend {
     private final ChargedReceipts receipts;
     /** The bids that gateways reported, which the next rollup covers. */
     private final DailyTotals reportedTotals = new DailyTotals();
-    /** The other recovered receipts. They can still change, so only a prune adds them to the rollup. */
-    private final DailyTotals recoveredTotals = new DailyTotals();
+    /** What can still change: the bids of incomplete logs, and the other recovered receipts, which only a prune covers. */
+    private final DailyTotals provisionalTotals = new DailyTotals();
+
+    private final ReceiptLoss loss;
+
+    /** The streams of the logs in {@link #loss}. */
+    private final Set<Long> incompleteStreamIds = new HashSet<>();
 
     /** Reads the ends of the logs. {@code ledger} must be a private copy. */
     public UncoveredSpend(Ledger ledger, ScanContext context) throws IOException {
         this.ledger = ledger;
         DailySpend rollup = ledger.getDailySpend();
         receipts = new ChargedReceipts(ledger, context, rollup.streams(), rollup.logs());
+        List<RecoveredReceipt> listedReceipts = new ArrayList<>();
+        Map<Long, DailyTotals> totalsByLease = new HashMap<>();
         receipts.sumReceipts(
                 ReceiptFilter.ALL,
                 _ -> Long.MAX_VALUE,
-                this::addReceipt,
-                (summary, _) -> summary.rows().forEach(reportedTotals::addRow));
+                (kind, receipt) -> listedReceipts.add(new RecoveredReceipt(kind, receipt)),
+                (summary, leaseId) ->
+                        summary.rows().forEach(totalsByLease.computeIfAbsent(leaseId, _ -> new DailyTotals())::addRow));
+        loss = measureLoss(listedReceipts, totalsByLease.values());
+        loss.leaseIds().forEach(leaseId -> incompleteStreamIds.addAll(receipts.getStreamIds(leaseId)));
+        listedReceipts.forEach(this::addReceipt);
+        totalsByLease.forEach((leaseId, totals) -> totals.listRows()
+                .forEach((loss.leaseIds().contains(leaseId) ? provisionalTotals : reportedTotals)::addRow));
     }
 
-    private void addReceipt(Kind kind, Receipt receipt) {
-        boolean isReported = ledger.getLeaseTable().isReportedBid(new RecoveredReceipt(kind, receipt));
-        (isReported ? reportedTotals : recoveredTotals).addReceipt(kind, receipt);
+    private void addReceipt(RecoveredReceipt listed) {
+        boolean isCovered = ledger.getLeaseTable().isReportedBid(listed)
+                && !incompleteStreamIds.contains(listed.receipt().streamId());
+        (isCovered ? reportedTotals : provisionalTotals).addReceipt(listed.kind(), listed.receipt());
     }
 
-    /** Returns the confirmed spend in the ledger for which no receipt was found. */
-    public long computeMissingMicros() {
+    private ReceiptLoss measureLoss(List<RecoveredReceipt> listedReceipts, Collection<DailyTotals> summedTotals) {
         Accounts accounts = ledger.getCampaigns().getAccounts();
         long missingMicros = -ledger.getDailySpend().coveredMicros()
-                - reportedTotals.getTotalConfirmedMicros()
-                - recoveredTotals.getTotalConfirmedMicros();
+                - summedTotals.stream()
+                        .mapToLong(DailyTotals::getTotalConfirmedMicros)
+                        .sum()
+                - listedReceipts.stream()
+                        .filter(listed -> listed.kind() == Kind.CONFIRMED)
+                        .mapToLong(listed -> listed.receipt().priceMicros())
+                        .sum();
         for (int index = 0; index < ledger.getCampaigns().size(); index++) {
             missingMicros += accounts.get(index, Accounts.Field.SPENT) - accounts.get(index, Accounts.Field.PRESUMED);
         }
-        return missingMicros;
+        List<Long> leaseIds = receipts.listUnreadableExtents().stream()
+                .map(Extent::leaseId)
+                .distinct()
+                .toList();
+        return missingMicros == 0 ? ReceiptLoss.NONE : new ReceiptLoss(missingMicros, leaseIds, List.of());
+    }
+
+    /** Returns the confirmed spend in the ledger for which no receipt was found. It names no extents. */
+    public ReceiptLoss getLoss() {
+        return loss;
+    }
+
+    /** An unchanged amount shows that a further log with an unreadable end lacks no charged receipt. */
+    public boolean isLossAccepted() {
+        ReceiptLoss accepted = ledger.getDailySpend().acceptedLoss();
+        return loss.micros() == accepted.micros() || loss.isWithin(accepted);
     }
 
     public List<Extent> listMissingExtents() {
@@ -63,7 +100,7 @@ public final class UncoveredSpend {
     /** Returns the totals of everything that is in no segment. */
     public DailyTotals sumUnstoredRows() {
         DailyTotals totals = sumRollupRows();
-        recoveredTotals.listRows().forEach(totals::addRow);
+        provisionalTotals.listRows().forEach(totals::addRow);
         return totals;
     }
 
@@ -75,8 +112,9 @@ public final class UncoveredSpend {
         return totals;
     }
 
-    /** Returns the command that covers the reported bids, and accepts the loss of those that are missing. */
-    public AdminCommand.CommitRollup createCommand(List<DailyRow> recentRows, List<DailySpend.DaySegment> segments) {
+    /** Returns the command that covers the reported bids of complete logs, and accepts the loss and {@code lostExtents}. */
+    public AdminCommand.CommitRollup createCommand(
+            List<DailyRow> recentRows, List<DailySpend.DaySegment> segments, List<Extent> lostExtents) {
         DailySpend rollup = ledger.getDailySpend();
         Map<Long, Long> coveredPositions = LogBound.mapPositions(rollup.logs());
         List<LogBound> logs = new ArrayList<>();
@@ -85,16 +123,25 @@ public final class UncoveredSpend {
             long position = lease != null ? lease.getProgress().replayPosition() : lastPosition;
             // The stores can hold the log of a lease that was opened after this state of the ledger.
             if (leaseId <= ledger.getLeaseTable().getLastId()
+                    && !loss.leaseIds().contains(leaseId)
                     && position > coveredPositions.getOrDefault(leaseId, 0L)) {
                 logs.add(new LogBound(leaseId, position));
             }
         });
+        List<Extent> acceptedExtents = Extent.subtractExtents(
+                Extent.mergeExtents(rollup.acceptedLoss().extents(), lostExtents),
+                Extent.mergeExtents(
+                        receipts.listReadableExtents(),
+                        ledger.getPrunedReceipts().listExtents()));
         return new AdminCommand.CommitRollup(
                 rollup.revision(),
-                rollup.coveredMicros() + reportedTotals.getTotalConfirmedMicros() + computeMissingMicros(),
-                receipts.listAdvancedStreams(),
+                rollup.coveredMicros() + reportedTotals.getTotalConfirmedMicros(),
+                receipts.listAdvancedStreams().stream()
+                        .filter(stream -> !incompleteStreamIds.contains(stream.streamId()))
+                        .toList(),
                 logs,
                 recentRows,
-                segments);
+                segments,
+                new ReceiptLoss(loss.micros(), loss.leaseIds(), acceptedExtents));
     }
 }

@@ -6,6 +6,7 @@ import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.receipt.replication.Inventory.Part;
+import com.saltmarsh.receipt.storage.ArchiveEvidence;
 import com.saltmarsh.receipt.storage.SegmentArchiver;
 import java.io.IOException;
 import java.time.Duration;
@@ -27,9 +28,15 @@ public final class ArchiveCoordinator {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration TASK_DURATION = Duration.ofSeconds(20);
     private static final Duration TASK_TIMEOUT = Duration.ofMinutes(1);
+    private static final int MAX_EVIDENCE_EXTENT_COUNT = 16;
 
     /** Nodes delete one round late, so that a scan of a slightly older ledger still finds their segments. */
     private List<Extent> previousArchivedExtents = List.of();
+
+    /** Pruned records of which the archive has nothing left. The index omits what interrupted uploads have stored. */
+    private List<Extent> deletedExtents = List.of();
+
+    private boolean wasWorkDue;
 
     /** Returns the change to commit, if any. {@code ledger} must be a private copy. */
     public Optional<AdminCommand.UpdateArchive> runRound(Ledger ledger, StoreClients clients) {
@@ -38,6 +45,30 @@ public final class ArchiveCoordinator {
         if (stores.isEmpty() || ledger.getPendingRestore().isPending()) {
             return Optional.empty();
         }
+        List<Extent> indexed = listUnprunedExtents(ledger);
+        if (!indexed.isEmpty() || !wasWorkDue) {
+            var evidence = new ArchiveEvidence(
+                    indexed.reversed().stream().limit(MAX_EVIDENCE_EXTENT_COUNT).toList(), "");
+            Optional<AdminCommand.UpdateArchive> change = runTasks(ledger, inventory, clients, evidence);
+            if (!indexed.isEmpty() || !wasWorkDue) {
+                return change;
+            }
+        }
+        return ArchiveProbe.createSharedProbe(ledger, inventory, clients).flatMap(probe -> {
+            try (probe) {
+                return runTasks(ledger, inventory, clients, probe.toEvidence());
+            }
+        });
+    }
+
+    private static List<Extent> listUnprunedExtents(Ledger ledger) {
+        return Extent.subtractExtents(
+                ledger.getArchivedExtents(), ledger.getPrunedReceipts().listExtents());
+    }
+
+    private Optional<AdminCommand.UpdateArchive> runTasks(
+            Ledger ledger, Inventory inventory, StoreClients clients, ArchiveEvidence evidence) {
+        List<NodeInfo> stores = sortByHealth(inventory);
         Map<NodeInfo, List<SegmentArchiver.Upload>> uploads = planUploads(ledger, inventory, stores);
         List<Extent> evictions = ledger.excludeOpeningRecords(previousArchivedExtents);
         previousArchivedExtents = ledger.getArchivedExtents();
@@ -48,7 +79,8 @@ public final class ArchiveCoordinator {
                         uploads.getOrDefault(store, List.of()),
                         evictions,
                         store.equals(stores.getFirst()) ? deletions : List.of(),
-                        TASK_DURATION.toMillis())),
+                        TASK_DURATION.toMillis(),
+                        evidence)),
                 StoreMessage.ArchiveResult.class,
                 TASK_TIMEOUT);
         List<Extent> added = replies.values().stream()
@@ -57,6 +89,8 @@ public final class ArchiveCoordinator {
         List<Extent> removed = replies.values().stream()
                 .flatMap(reply -> reply.result().deletedExtents().stream())
                 .toList();
+        deletedExtents = Extent.mergeExtents(deletedExtents, removed);
+        wasWorkDue = replies.values().stream().anyMatch(reply -> reply.result().wasWorkDue());
         return added.isEmpty() && removed.isEmpty()
                 ? Optional.empty()
                 : Optional.of(new AdminCommand.UpdateArchive(added, removed));
@@ -101,19 +135,25 @@ public final class ArchiveCoordinator {
         return uploads;
     }
 
-    /** Returns the pruned start of each log that the archive's index still overlaps. */
-    private static List<Extent> listPrunedExtents(Ledger ledger) {
+    /** Returns the pruned start of each log of which the archive can still have something. */
+    private List<Extent> listPrunedExtents(Ledger ledger) {
         Map<Long, Long> prunedPositions = ledger.getPrunedReceipts().mapPositionsByLease();
-        return ledger.getArchivedExtents().stream()
-                .filter(extent -> extent.firstPosition() <= prunedPositions.getOrDefault(extent.leaseId(), 0L))
+        return Extent.subtractExtents(
+                        ledger.getPrunedReceipts().listExtents(),
+                        Extent.subtractExtents(deletedExtents, ledger.getArchivedExtents()))
+                .stream()
                 .map(extent -> new Extent(extent.leaseId(), 1, prunedPositions.getOrDefault(extent.leaseId(), 0L)))
                 .distinct()
                 .toList();
     }
 
-    /** Lists the archive, and returns the change that makes the index agree with it, or nothing if no node has one. */
-    public static Optional<AdminCommand.UpdateArchive> rescanArchive(Ledger ledger, StoreClients clients)
-            throws IOException {
+    /**
+     * Lists the archive, and returns the change that makes the index agree with it, or nothing if no node has one.
+     *
+     * @param allowEmpty accepts an archive without any trace of the indexed records
+     */
+    public static Optional<AdminCommand.UpdateArchive> rescanArchive(
+            Ledger ledger, StoreClients clients, boolean allowEmpty) throws IOException {
         Inventory inventory = clients.fetchInventory(ledger.getNodes(), REQUEST_TIMEOUT);
         List<NodeInfo> stores = sortByHealth(inventory);
         if (stores.isEmpty()) {
@@ -127,25 +167,54 @@ public final class ArchiveCoordinator {
                 .getArchive()
                 .backupPositions()
                 .forEach(log -> leaseIds.add(log.leaseId()));
-        StoreClient client = clients.getClient(stores.getFirst().peerAddress());
-        List<Extent> found = new ArrayList<>();
-        for (long leaseId : leaseIds) {
-            String afterName = "";
-            do {
-                SegmentArchiver.Listing listing = client.sendRequest(
-                                new StoreMessage.ListArchive(leaseId, afterName),
-                                StoreMessage.ArchiveListing.class,
-                                TASK_TIMEOUT)
-                        .listing();
-                found.addAll(listing.extents());
-                afterName = listing.lastName();
-            } while (!afterName.isEmpty());
-        }
+        List<Extent> found = listFirstNonEmptyArchive(
+                allowEmpty ? stores : selectMountedStores(ledger, stores, clients), clients, leaseIds);
         List<Extent> indexed = ledger.getArchivedExtents();
         return Optional.of(new AdminCommand.UpdateArchive(
                 Extent.subtractExtents(
                         found,
                         Extent.mergeExtents(indexed, ledger.getPrunedReceipts().listExtents())),
                 Extent.subtractExtents(indexed, found)));
+    }
+
+    /** Returns the stores that find indexed objects, or all if each finds the storage that has lost them. */
+    private static List<NodeInfo> selectMountedStores(Ledger ledger, List<NodeInfo> stores, StoreClients clients)
+            throws IOException {
+        var evidence = new ArchiveEvidence(listUnprunedExtents(ledger), "");
+        if (evidence.equals(ArchiveEvidence.NONE)) {
+            return stores;
+        }
+        for (boolean allowLostObjects : List.of(false, true)) {
+            var request = new StoreMessage.CheckArchive(evidence, allowLostObjects);
+            Set<NodeInfo> mounted = clients.sendRequests(stores, _ -> request, StoreMessage.Done.class, TASK_TIMEOUT)
+                    .keySet();
+            if (mounted.size() >= (allowLostObjects ? stores.size() : 1)) {
+                return List.copyOf(mounted);
+            }
+        }
+        throw new IOException(
+                "no node finds any of the archived records, and `saltmarsh receipts status` shows why; mount the archive, or if all of it is lost, run rescan-archive with allow_incomplete");
+    }
+
+    /** An empty listing can be that of a mount point, so it counts only if all {@code stores} agree. */
+    private static List<Extent> listFirstNonEmptyArchive(
+            List<NodeInfo> stores, StoreClients clients, Set<Long> leaseIds) throws IOException {
+        List<Extent> found = new ArrayList<>();
+        for (int index = 0; index < stores.size() && found.isEmpty(); index++) {
+            StoreClient client = clients.getClient(stores.get(index).peerAddress());
+            for (long leaseId : leaseIds) {
+                String afterName = "";
+                do {
+                    SegmentArchiver.Listing listing = client.sendRequest(
+                                    new StoreMessage.ListArchive(leaseId, afterName),
+                                    StoreMessage.ArchiveListing.class,
+                                    TASK_TIMEOUT)
+                            .listing();
+                    found.addAll(listing.extents());
+                    afterName = listing.lastName();
+                } while (!afterName.isEmpty());
+            }
+        }
+        return found;
     }
 }

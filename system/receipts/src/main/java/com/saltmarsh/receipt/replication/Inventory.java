@@ -15,6 +15,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** What each reachable receipt store held when it was asked. */
 public record Inventory(Map<NodeInfo, StoreMessage.Extents> extentsByStore) {
@@ -42,7 +44,8 @@ public record Inventory(Map<NodeInfo, StoreMessage.Extents> extentsByStore) {
 
     /**
      * Splits all unpruned records into parts, ordered by lease and position. A part without holders is a gap in a log,
-     * or a missing end, that {@code ledger} relies on. The ledger must have been read before this inventory.
+     * or a missing end, that {@code ledger} relies on and has not accepted as lost.
+     * The ledger must have been read before this inventory.
      */
     public List<Part> listParts(Ledger ledger) {
         Map<Long, List<StoredExtent>> storedByLease = new HashMap<>();
@@ -98,7 +101,25 @@ public record Inventory(Map<NodeInfo, StoreMessage.Extents> extentsByStore) {
                     && part.extent().firstPosition()
                             > requiredPositions.getOrDefault(part.extent().leaseId(), Long.MAX_VALUE));
         }
-        return parts;
+        return omitAcceptedLoss(parts, ledger.getDailySpend().acceptedLoss().extents());
+    }
+
+    private static List<Part> omitAcceptedLoss(List<Part> parts, List<Extent> lostExtents) {
+        return parts.stream()
+                .flatMap(part -> !part.holders().isEmpty() || part.isArchived()
+                        ? Stream.of(part)
+                        : Extent.subtractExtents(List.of(part.extent()), lostExtents).stream()
+                                .map(extent -> new Part(extent, List.of(), false)))
+                .toList();
+    }
+
+    /** Returns the stores of {@code ledger} at whose address nobody answered. */
+    public List<NodeInfo> listUnreachableStores(Ledger ledger) {
+        Set<String> addresses =
+                extentsByStore.keySet().stream().map(NodeInfo::peerAddress).collect(Collectors.toSet());
+        return ledger.getNodes().stream()
+                .filter(store -> !addresses.contains(store.peerAddress()))
+                .toList();
     }
 
     /** The ledger's backupPosition lags, so the backups can hold later records that bidders have released. */

@@ -4,8 +4,10 @@ import com.saltmarsh.protocol.ledger.CellLease;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.model.Extent;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.locks.LockSupport;
 
 /** The number of receipt records that have too few copies on the reachable stores, and the archiving errors by node name. */
 public record ReplicationStatus(
@@ -15,24 +17,27 @@ public record ReplicationStatus(
         Map<String, String> archiveFailures) {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
 
-    /** Asks the stores. Records that the backups have not acknowledged yet are not counted: their bidders retain them. */
+    private static final Duration BACKUP_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+    /** Asks the stores about the records that exist at the call, and waits briefly for the backups to get the newest. */
     public static ReplicationStatus fetchStatus(Ledger ledger, StoreClients clients) {
         Inventory inventory = clients.fetchInventory(ledger.getNodes(), REQUEST_TIMEOUT);
-        long underReplicatedCount = 0;
-        long unreachableCount = 0;
-        for (Inventory.Part part : inventory.listParts(ledger)) {
-            Extent extent = part.extent();
-            CellLease lease = ledger.getLeaseTable().findOpenLease(extent.leaseId());
-            boolean isRetained = lease != null
-                    && extent.firstPosition() > lease.getProgress().backupPosition();
-            if (part.holders().isEmpty()) {
-                unreachableCount += extent.countRecords();
-            } else if (!isRetained
-                    && RepairPlanner.isUnderReplicated(
-                            part, inventory.extentsByStore().keySet())) {
-                underReplicatedCount += extent.countRecords();
-            }
+        Map<Long, Long> lastPositions = inventory.findLastPositions();
+        long deadlineNanos = System.nanoTime() + BACKUP_TIMEOUT.toNanos();
+        List<Extent> underReplicated = listUnderReplicatedExtents(ledger, inventory, lastPositions);
+        while (underReplicated.stream().anyMatch(extent -> isAwaitingBackup(ledger, extent))
+                && System.nanoTime() - deadlineNanos < 0) {
+            LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+            inventory = clients.fetchInventory(inventory.extentsByStore().keySet(), REQUEST_TIMEOUT);
+            underReplicated = listUnderReplicatedExtents(ledger, inventory, lastPositions);
         }
+        long underReplicatedCount =
+                underReplicated.stream().mapToLong(Extent::countRecords).sum();
+        long unreachableCount = inventory.listParts(ledger).stream()
+                .filter(part -> part.holders().isEmpty())
+                .mapToLong(part -> part.extent().countRecords())
+                .sum();
         Map<String, String> archiveFailures = new TreeMap<>();
         inventory
                 .extentsByStore()
@@ -45,5 +50,20 @@ public record ReplicationStatus(
                         .mapToLong(Extent::countRecords)
                         .sum(),
                 archiveFailures);
+    }
+
+    private static List<Extent> listUnderReplicatedExtents(
+            Ledger ledger, Inventory inventory, Map<Long, Long> lastPositions) {
+        return inventory.listParts(ledger).stream()
+                .filter(part -> RepairPlanner.isUnderReplicated(
+                        part, inventory.extentsByStore().keySet()))
+                .map(Inventory.Part::extent)
+                .filter(extent -> extent.firstPosition() <= lastPositions.getOrDefault(extent.leaseId(), 0L))
+                .toList();
+    }
+
+    private static boolean isAwaitingBackup(Ledger ledger, Extent extent) {
+        CellLease lease = ledger.getLeaseTable().findOpenLease(extent.leaseId());
+        return lease != null && extent.lastPosition() > lease.getProgress().backupPosition();
     }
 }

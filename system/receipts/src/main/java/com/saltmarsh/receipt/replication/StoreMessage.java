@@ -1,6 +1,7 @@
 package com.saltmarsh.receipt.replication;
 
 import com.saltmarsh.protocol.model.Extent;
+import com.saltmarsh.receipt.storage.ArchiveEvidence;
 import com.saltmarsh.receipt.storage.LogScanner;
 import com.saltmarsh.receipt.storage.Membership;
 import com.saltmarsh.receipt.storage.SegmentArchiver;
@@ -30,7 +31,10 @@ public sealed interface StoreMessage {
             RunArchiveTask.class,
             ArchiveResult.class,
             ListArchive.class,
-            ArchiveListing.class));
+            ArchiveListing.class,
+            CheckArchive.class,
+            CreateArchiveProbe.class,
+            DeleteArchiveProbe.class));
 
     /** The request succeeded, and its effect is durable. */
     record Done() implements StoreMessage {}
@@ -96,4 +100,13 @@ public sealed interface StoreMessage {
 
     /** A page of the archive's objects. */
     record ArchiveListing(SegmentArchiver.Listing listing) implements StoreMessage {}
+
+    /** Succeeds if the store's archive has {@code evidence}, or with {@code allowLostObjects} can have had it. */
+    record CheckArchive(ArchiveEvidence evidence, boolean allowLostObjects) implements StoreMessage {}
+
+    /** Asks the store to put an empty object in its archive. */
+    record CreateArchiveProbe(String probeName) implements StoreMessage {}
+
+    /** Asks the store to delete that object, and tells it whether enough nodes found it. */
+    record DeleteArchiveProbe(String probeName, boolean isShared) implements StoreMessage {}
 }

@@ -70,7 +70,7 @@ public final class StoreServer implements ConnectionListener {
             StoreMessage reply;
             try {
                 reply = handleRequest(request);
-            } catch (IOException exception) {
+            } catch (IOException | RuntimeException exception) {
                 LOG.warn("A receipt store request of peer={} failed: {}", connection, exception.toString());
                 reply = new StoreMessage.Failure(Failures.describeFailure(exception));
             }
@@ -93,6 +93,18 @@ public final class StoreServer implements ConnectionListener {
             }
             case StoreMessage.ListArchive(long leaseId, String afterName) ->
                 new StoreMessage.ArchiveListing(requireArchiver().listExtents(leaseId, afterName));
+            case StoreMessage.CheckArchive(var evidence, boolean allowLostObjects) -> {
+                requireArchiver().requireEvidence(evidence, allowLostObjects);
+                yield new StoreMessage.Done();
+            }
+            case StoreMessage.CreateArchiveProbe(String probeName) -> {
+                requireArchiver().createProbe(probeName);
+                yield new StoreMessage.Done();
+            }
+            case StoreMessage.DeleteArchiveProbe(String probeName, boolean isShared) -> {
+                requireArchiver().deleteProbe(probeName, isShared);
+                yield new StoreMessage.Done();
+            }
             case StoreMessage.ScanLog(LogScanner.Query query) -> {
                 lowerWorkerPriority();
                 yield new StoreMessage.ScannedPage(LogScanner.scanPage(scanSource, query, PAGE_TIME_LIMIT));

@@ -2,7 +2,10 @@ package com.saltmarsh.receipt.storage;
 
 import com.saltmarsh.receipt.archive.ObjectStore;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
@@ -30,22 +33,41 @@ final class ArchiveReader implements LogSource, AutoCloseable {
 
     /** Returns the next page of the segments that end at or after {@code position}. */
     List<SegmentName> listNames(long leaseId, long position) throws IOException {
-        listedNames = parseNames(objects.listNames(formatDirectory(leaseId), SegmentName.formatPosition(position)));
+        return listNamesAfter(leaseId, SegmentName.formatPosition(position));
+    }
+
+    /** The result is empty only at the end of the listing. */
+    private List<SegmentName> listNamesAfter(long leaseId, String afterName) throws IOException {
+        List<String> page = objects.listNames(formatDirectory(leaseId), afterName);
+        while (!page.isEmpty() && parseNames(page).isEmpty()) {
+            page = objects.listNames(formatDirectory(leaseId), page.getLast());
+        }
+        listedNames = parseNames(page);
         listedLeaseId = leaseId;
         return listedNames;
     }
 
     private SegmentName requireName(long leaseId, long position) throws IOException {
-        Predicate<SegmentName> containsPosition =
-                name -> name.toExtent(listedLeaseId).containsPosition(leaseId, position);
-        if (listedNames.stream().noneMatch(containsPosition)) {
-            listNames(leaseId, position);
-        }
-        return listedNames.stream()
-                .filter(containsPosition)
-                .findFirst()
+        return findName(leaseId, position, Set.of())
                 .orElseThrow(() -> new IOException("the archive has no object in %s with position=%d"
                         .formatted(formatDirectory(leaseId), position)));
+    }
+
+    /** Objects from different nodes overlap, so the one with {@code position} can be on any later page. */
+    private Optional<SegmentName> findName(long leaseId, long position, Set<SegmentName> excludedNames)
+            throws IOException {
+        Predicate<SegmentName> isMatch =
+                name -> name.toExtent(leaseId).containsPosition(leaseId, position) && !excludedNames.contains(name);
+        if (stream != null && stream.leaseId == leaseId && isMatch.test(stream.name)) {
+            return Optional.of(stream.name);
+        }
+        if (listedLeaseId != leaseId || listedNames.stream().noneMatch(isMatch)) {
+            listNames(leaseId, position);
+        }
+        while (!listedNames.isEmpty() && listedNames.stream().noneMatch(isMatch)) {
+            listNamesAfter(leaseId, listedNames.getLast().formatObjectName());
+        }
+        return listedNames.stream().filter(isMatch).findFirst();
     }
 
     @Override
@@ -56,7 +78,17 @@ final class ArchiveReader implements LogSource, AutoCloseable {
 
     @Override
     public List<Block> readBlocks(long leaseId, long position) throws IOException {
-        return readBlocks(leaseId, requireName(leaseId, position), position);
+        Set<SegmentName> damagedNames = new HashSet<>();
+        SegmentName name = requireName(leaseId, position);
+        while (true) {
+            try {
+                return readBlocks(leaseId, name, position);
+            } catch (DamagedObjectException exception) {
+                // A failed upload must not hide another node's valid object.
+                damagedNames.add(name);
+                name = findName(leaseId, position, damagedNames).orElseThrow(() -> exception);
+            }
+        }
     }
 
     List<Block> readBlocks(long leaseId, SegmentName name, long position) throws IOException {
@@ -76,8 +108,7 @@ final class ArchiveReader implements LogSource, AutoCloseable {
         try {
             List<Block> blocks = source.readBlocks(position);
             if (blocks.isEmpty()) {
-                throw new IOException("archive object=%s/%s is damaged"
-                        .formatted(formatDirectory(source.leaseId), source.name.formatObjectName()));
+                throw new DamagedObjectException(source.leaseId, source.name);
             }
             return blocks;
         } catch (IOException exception) {

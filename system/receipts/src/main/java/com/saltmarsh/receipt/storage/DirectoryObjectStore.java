@@ -15,18 +15,25 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Keeps objects as files under {@code root}. It never creates {@code root}, which may be a missing mount. */
 public record DirectoryObjectStore(Path root) implements ObjectStore {
     private static final String TEMPORARY_PREFIX = ".";
+    private static final String TEMPORARY_SUFFIX = ".tmp";
+
+    /** Captures the object's name with the suffix. Release 0.2.0 wrote neither. */
+    private static final Pattern TEMPORARY_NAME = Pattern.compile("\\.[0-9a-f-]{36}(.*)");
+
     private static final int PAGE_SIZE = 10_000;
 
     @Override
     public void putObject(String directory, String name, Path source) throws IOException {
         Path parent = resolveDirectory(directory);
         FileAccess.createDirectory(parent);
-        Path file = parent.resolve(TEMPORARY_PREFIX + UUID.randomUUID());
+        Path file = parent.resolve(TEMPORARY_PREFIX + UUID.randomUUID() + name + TEMPORARY_SUFFIX);
         try {
             try (InputStream input = Files.newInputStream(source);
                     FileChannel channel =
@@ -52,6 +59,11 @@ public record DirectoryObjectStore(Path root) implements ObjectStore {
     }
 
     @Override
+    public void syncNames(String directory) throws IOException {
+        FileAccess.syncDirectory(resolveDirectory(directory));
+    }
+
+    @Override
     public List<String> listNames(String directory, String afterName) throws IOException {
         try (Stream<Path> files = Files.list(resolveDirectory(directory))) {
             NavigableSet<String> names = new TreeSet<>();
@@ -73,6 +85,24 @@ public record DirectoryObjectStore(Path root) implements ObjectStore {
     @Override
     public void deleteObject(String directory, String name) throws IOException {
         Files.deleteIfExists(resolveDirectory(directory).resolve(name));
+    }
+
+    @Override
+    public void deletePartialUploads(String directory, String beforeName) throws IOException {
+        if (isDirectoryAbsent(directory)) {
+            return;
+        }
+        for (Path file : FileAccess.listFiles(resolveDirectory(directory))) {
+            Matcher name = TEMPORARY_NAME.matcher(file.getFileName().toString());
+            if (name.matches() && name.group(1).compareTo(beforeName) < 0) {
+                Files.deleteIfExists(file);
+            }
+        }
+    }
+
+    @Override
+    public boolean isDirectoryAbsent(String directory) throws IOException {
+        return !Files.isDirectory(resolveDirectory(directory));
     }
 
     private Path resolveDirectory(String directory) throws IOException {

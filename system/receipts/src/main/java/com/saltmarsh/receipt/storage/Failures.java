@@ -7,7 +7,7 @@ public final class Failures {
     private Failures() {}
 
     /** Includes the class of a subclass, whose message is often only a path. */
-    public static String describeFailure(IOException exception) {
+    public static String describeFailure(Exception exception) {
         return exception.getClass() == IOException.class
                 ? String.valueOf(exception.getMessage())
                 : exception.toString();

@@ -4,6 +4,8 @@ import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.receipt.archive.ArchiveConfig;
 import com.saltmarsh.receipt.archive.ObjectStore;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,11 +30,17 @@ public final class SegmentArchiver {
      *
      * @param evictions archived records, whose local segments are deleted once this node has compared them with the archive
      * @param deletions pruned records, whose objects are deleted
+     * @param evidence must be present around each change; with {@link ArchiveEvidence#NONE}, nothing is changed
      */
-    public record Task(List<Upload> uploads, List<Extent> evictions, List<Extent> deletions, long durationMillis) {}
+    public record Task(
+            List<Upload> uploads,
+            List<Extent> evictions,
+            List<Extent> deletions,
+            long durationMillis,
+            ArchiveEvidence evidence) {}
 
-    /** The records that were uploaded and read back, and the deletions that are complete. */
-    public record Result(List<Extent> archivedExtents, List<Extent> deletedExtents) {}
+    /** The records that were uploaded and read back, the deletions that are complete, and whether any work was due. */
+    public record Result(List<Extent> archivedExtents, List<Extent> deletedExtents, boolean wasWorkDue) {}
 
     /** One page of a log's archived records. {@code lastName} is empty at the end. */
     public record Listing(List<Extent> extents, String lastName) {}
@@ -66,18 +74,45 @@ public final class SegmentArchiver {
         return new Listing(Extent.mergeExtents(extents, List.of()), names.isEmpty() ? "" : names.getLast());
     }
 
+    /** See {@link ArchiveEvidence#requirePresent}. */
+    public void requireEvidence(ArchiveEvidence evidence, boolean allowLostObjects) throws IOException {
+        evidence.requirePresent(objects, allowLostObjects);
+    }
+
+    /** Stores an empty object, for other nodes to find. */
+    public void createProbe(String probeName) throws IOException {
+        Path file = store.getDirectory().createEmptyFile();
+        try {
+            objects.putObject(ArchiveEvidence.PROBE_DIRECTORY, probeName, file);
+        } catch (IOException exception) {
+            recordFailure(Failures.describeFailure(exception));
+            throw exception;
+        } finally {
+            Files.delete(file);
+        }
+    }
+
+    public void deleteProbe(String probeName, boolean isShared) throws IOException {
+        if (!isShared) {
+            recordFailure("too few nodes find what this node writes to its archive; start the stopped nodes, "
+                    + ArchiveEvidence.REMEDY);
+        }
+        objects.deleteObject(ArchiveEvidence.PROBE_DIRECTORY, probeName);
+    }
+
     /** Does as much of {@code task} as fits in its duration. A segment that fails does not stop the others. */
     public Result runTask(Task task) {
         if (isBusy.getAndSet(true)) {
             // A hung mount must not collect one thread per round.
             recordFailure("the archive has not answered since an earlier round");
-            return new Result(List.of(), List.of());
+            return new Result(List.of(), List.of(), false);
         }
         try (ArchiveReader reader = openReader()) {
-            var round = new Round(reader, System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(task.durationMillis()));
+            var round = new Round(
+                    reader, task.evidence(), System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(task.durationMillis()));
             round.runSteps(task);
             recordFailure(round.failure);
-            return round.result;
+            return new Result(round.archivedExtents, round.deletedExtents, round.wasWorkDue);
         } finally {
             isBusy.set(false);
         }
@@ -93,19 +128,23 @@ public final class SegmentArchiver {
     }
 
     private final class Round {
-        final Result result = new Result(new ArrayList<>(), new ArrayList<>());
+        final List<Extent> archivedExtents = new ArrayList<>();
+        final List<Extent> deletedExtents = new ArrayList<>();
+        boolean wasWorkDue;
         String failure = "";
         private final ArchiveReader reader;
+        private final ArchiveEvidence evidence;
         private final long deadlineNanos;
 
-        Round(ArchiveReader reader, long deadlineNanos) {
+        Round(ArchiveReader reader, ArchiveEvidence evidence, long deadlineNanos) {
             this.reader = reader;
+            this.evidence = evidence;
             this.deadlineNanos = deadlineNanos;
         }
 
         void runSteps(Task task) {
             // This finds a wrong address or credential long before the first segment is due.
-            runStep(() -> reader.listNames(0, 0));
+            runStep(evidence.equals(ArchiveEvidence.NONE) ? () -> reader.listNames(0, 0) : this::requireArchive);
             if (!failure.isEmpty()) {
                 return;
             }
@@ -116,7 +155,7 @@ public final class SegmentArchiver {
                         .values()
                         .stream()
                         .filter(segment -> segment.getLastPosition() <= extent.lastPosition())
-                        .forEach(segment -> runStep(() -> evictSegment(segment)));
+                        .forEach(segment -> runChange(() -> evictSegment(segment)));
             }
             long maxTimeMillis = System.currentTimeMillis() - minimumAge.toMillis();
             task.uploads().stream()
@@ -131,8 +170,22 @@ public final class SegmentArchiver {
                     .filter(segment -> segment.isKnownCompressed()
                             && segment.getTimeRange().toMillis() <= maxTimeMillis)
                     .distinct()
-                    .forEach(segment -> runStep(() -> uploadSegment(segment)));
-            task.deletions().forEach(extent -> runStep(() -> deleteObjects(extent)));
+                    .forEach(segment -> runChange(() -> uploadSegment(segment)));
+            task.deletions().forEach(extent -> runChange(() -> deleteObjects(extent)));
+        }
+
+        private void requireArchive() throws IOException {
+            requireEvidence(evidence, false);
+        }
+
+        private void runChange(IORunnable change) {
+            wasWorkDue = true;
+            if (!evidence.equals(ArchiveEvidence.NONE)) {
+                runStep(() -> {
+                    requireArchive();
+                    change.run();
+                });
+            }
         }
 
         private boolean hasTimeLeft() {
@@ -144,7 +197,7 @@ public final class SegmentArchiver {
                 if (hasTimeLeft()) {
                     step.run();
                 }
-            } catch (IOException exception) {
+            } catch (IOException | RuntimeException exception) {
                 if (failure.isEmpty()) {
                     failure = Failures.describeFailure(exception);
                 }
@@ -155,22 +208,42 @@ public final class SegmentArchiver {
             SegmentName name = segment.getName();
             String directory = ArchiveReader.formatDirectory(segment.leaseId);
             List<SegmentName> storedNames = reader.listNames(segment.leaseId, segment.firstPosition);
-            boolean isNew = !storedNames.contains(name);
-            if (isNew) {
+            // A failed upload is replaced and never deleted: a DELETE can take effect after a later attempt was
+            // indexed.
+            if (!storedNames.contains(name) || !isObjectIntact(segment)) {
                 requireSameLog(segment, storedNames);
                 objects.putObject(directory, name.formatObjectName(), segment.getFile());
+                compareObject(segment);
             }
-            try {
-                store.requireSameBlocks(
-                        (leaseId, position) -> reader.readBlocks(leaseId, name, position), segment.getExtent());
-            } catch (IOException exception) {
-                if (isNew) { // It could hide another node's valid copy.
-                    objects.deleteObject(directory, name.formatObjectName());
-                }
-                throw exception;
-            }
-            result.archivedExtents().add(segment.getExtent());
+            objects.syncNames(directory);
+            requireArchive();
+            archivedExtents.add(segment.getExtent());
             limitRate(segment);
+        }
+
+        private boolean isObjectIntact(Segment segment) throws IOException {
+            try {
+                compareObject(segment);
+                return true;
+            } catch (DamagedObjectException _) {
+                return false;
+            }
+        }
+
+        private void compareObject(Segment segment) throws IOException {
+            store.requireSameBlocks(
+                    (leaseId, position) -> reader.readBlocks(leaseId, segment.getName(), position),
+                    segment.getExtent());
+        }
+
+        private boolean hasDifferentBlock(SegmentName stored, Segment segment, long position) throws IOException {
+            try {
+                return !reader.readBlocks(segment.leaseId, stored, position)
+                        .getFirst()
+                        .equals(store.readBlocks(segment, position).getFirst());
+            } catch (DamagedObjectException _) {
+                return false;
+            }
         }
 
         /** Lease ids repeat between clusters, so two of them must not share an archive. */
@@ -178,10 +251,7 @@ public final class SegmentArchiver {
             long position = segment.firstPosition;
             for (SegmentName stored : storedNames) {
                 long lastPosition = Math.min(stored.lastPosition(), segment.getLastPosition());
-                if (stored.firstPosition() <= position
-                        && !reader.readBlocks(segment.leaseId, stored, lastPosition)
-                                .getFirst()
-                                .equals(store.readBlocks(segment, lastPosition).getFirst())) {
+                if (stored.firstPosition() <= position && hasDifferentBlock(stored, segment, lastPosition)) {
                     throw new IOException(
                             "archive object=%s/%s belongs to another cluster; give each cluster its own --archive"
                                     .formatted(
@@ -193,6 +263,7 @@ public final class SegmentArchiver {
         private void evictSegment(Segment segment) throws IOException {
             Extent extent = segment.getExtent();
             store.requireSameBlocks(reader, extent);
+            objects.syncNames(ArchiveReader.formatDirectory(segment.leaseId));
             store.deleteSegments(extent);
             limitRate(segment);
         }
@@ -203,7 +274,11 @@ public final class SegmentArchiver {
                         .filter(name -> name.lastPosition() <= extent.lastPosition())
                         .toList();
                 if (names.isEmpty()) {
-                    result.deletedExtents().add(extent);
+                    objects.deletePartialUploads(
+                            ArchiveReader.formatDirectory(extent.leaseId()),
+                            SegmentName.formatPosition(extent.lastPosition() + 1));
+                    requireArchive();
+                    deletedExtents.add(extent);
                     return;
                 }
                 for (int index = 0; index < names.size() && hasTimeLeft(); index++) {

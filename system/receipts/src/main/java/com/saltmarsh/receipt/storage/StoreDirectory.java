@@ -67,6 +67,11 @@ public final class StoreDirectory {
             throw new IOException("directory=%s has freeBytes=%d, and a temporary file needs %d"
                     .formatted(directory, freeBytes, reservedBytes / 2));
         }
+        return createEmptyFile();
+    }
+
+    /** Creates a temporary file, even if the disk is almost full. */
+    Path createEmptyFile() throws IOException {
         return Files.createTempFile(directory, TEMPORARY_PREFIX, TEMPORARY_SUFFIX);
     }
 

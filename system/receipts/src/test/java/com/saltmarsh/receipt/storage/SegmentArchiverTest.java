@@ -19,8 +19,9 @@ import org.junit.jupiter.api.io.TempDir;
 class SegmentArchiverTest {
     private static final long LEASE_ID = 5;
     private static final Extent LOG = new Extent(LEASE_ID, 1, 20_000);
+    private static final ArchiveEvidence PROBE = ArchiveEvidence.ofProbe("probe-1");
     private static final SegmentArchiver.Task TASK = new SegmentArchiver.Task(
-            List.of(new SegmentArchiver.Upload(LOG, LOG.lastPosition())), List.of(), List.of(), 60_000);
+            List.of(new SegmentArchiver.Upload(LOG, LOG.lastPosition())), List.of(), List.of(), 60_000, PROBE);
 
     @TempDir
     Path directory;
@@ -45,17 +46,19 @@ class SegmentArchiverTest {
         return store;
     }
 
-    private SegmentArchiver createArchiver(ReceiptStore store, int minimumAgeHours) {
-        return new SegmentArchiver(
+    private SegmentArchiver createArchiver(ReceiptStore store, int minimumAgeHours) throws IOException {
+        var archiver = new SegmentArchiver(
                 store,
                 new ArchiveConfig(new DirectoryObjectStore(archiveDirectory), Duration.ofHours(minimumAgeHours)));
+        archiver.createProbe(PROBE.probeName());
+        return archiver;
     }
 
     @Test
     void keepsSegmentBelowMinimumAge() throws IOException {
         assertThat(createArchiver(createFullStore(), 3).runTask(TASK).archivedExtents())
                 .isEmpty();
-        assertThat(archiveDirectory).isEmptyDirectory();
+        assertThat(archiveDirectory.toFile().list()).containsExactly(ArchiveEvidence.PROBE_DIRECTORY);
     }
 
     @Test
@@ -63,7 +66,7 @@ class SegmentArchiverTest {
         ReceiptStore store = createFullStore();
         SegmentArchiver archiver = createArchiver(store, 1);
         assertThat(archiver.runTask(TASK).archivedExtents()).containsExactly(LOG);
-        archiver.runTask(new SegmentArchiver.Task(List.of(), List.of(LOG), List.of(), 60_000));
+        archiver.runTask(new SegmentArchiver.Task(List.of(), List.of(LOG), List.of(), 60_000, PROBE));
         assertThat(store.listExtents()).isEmpty();
         try (var source = new ScanSource(store, archiver)) {
             for (int index : new Random(1).ints(50, 0, blocks.size()).toArray()) {

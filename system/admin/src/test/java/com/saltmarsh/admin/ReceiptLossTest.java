@@ -1,0 +1,107 @@
+package com.saltmarsh.admin;
+
+import static com.saltmarsh.admin.DailySpendAssertions.fetchRows;
+import static com.saltmarsh.receipt.TestNode.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.saltmarsh.protocol.ledger.AdminCommand;
+import com.saltmarsh.protocol.model.NodeInfo;
+import com.saltmarsh.receipt.TestNode;
+import java.nio.file.Files;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Receipts on nodes that are stopped, or that have lost their disk. */
+class ReceiptLossTest extends ReceiptApiFixture {
+    private static final String DAILY = "/v1/spend/daily?from=2027-01-01&to=2027-02-01";
+    private static final String STATUS = "/v1/receipts:status";
+
+    private JsonNode acceptLoss(Object cutoff) {
+        return sendPost("/v1/receipts:prune?allow_incomplete=true&before=" + cutoff, 200);
+    }
+
+    private TestNode startNode(String name) throws Exception {
+        var node = new TestNode(root, name, NodeInfo.Role.GATEWAY);
+        wallet.applyCommand(new AdminCommand.RegisterNode(node.info));
+        return node;
+    }
+
+    /** Charges bids 10 and 11, of which the backup has only the later one, and stops the gateway. */
+    private void stopGatewayWithOnlyCopy() {
+        long position = gateway.appendBids(STREAM_ID, 11, 12);
+        waitUntil(() -> gateway.backedUpPosition == position);
+        gateway.assignBackups(List.of());
+        gateway.appendBids(STREAM_ID, 10, 11);
+        reportRange(12, 2000);
+        gateway.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-1000, 1000})
+    void keepsLogWhoseHoldersAreStopped(long cutoffSequence) throws Exception {
+        recoverStream(List.of());
+        gateway.close();
+        backup.close();
+        admin.sendGet(DAILY).expectStatus(503);
+
+        acceptLoss(getBidTime(cutoffSequence));
+        assertThat(fetchRows(admin, "")).isEmpty();
+        admin.sendGet("/v1/receipts").expectStatus(503);
+
+        gateway = startNode("gateway");
+        assertThat(exportBids("")).isEqualTo(listConfirmedBids(0, 10));
+        assertReconciled(10_000, 0);
+        runRollup();
+        assertReconciled(10_000, 0);
+    }
+
+    @Test
+    void invoicesReturningBidThatPrecedesReadableOne() throws Exception {
+        stopGatewayWithOnlyCopy();
+        acceptLoss(getBidTime(1000));
+
+        gateway = startNode("gateway");
+        assertReconciled(12_000, 0);
+        sendPost("/v1/receipts:prune?before=" + getBidTime(1000), 200);
+        assertReconciled(0, 12_000);
+    }
+
+    @Test
+    void refusesInvoiceWhenLossExceedsAcceptedOne() {
+        stopGatewayWithOnlyCopy();
+        assertThat(acceptLoss("2000-01-01").path("uninvoiced_micros").asLong()).isEqualTo(1000);
+        backup.close();
+        admin.sendGet(DAILY).expectStatus(503);
+    }
+
+    @Test
+    void acceptsLossOfEmptyDiskAndCountsItsReceiptsIfTheyReturn() throws Exception {
+        runRollup();
+        stopGatewayWithOnlyCopy();
+        Files.move(root.resolve("gateway"), root.resolve("unmounted"));
+        gateway = startNode("gateway");
+
+        assertThat(acceptLoss(getBidTime(1000)).path("pruned_count").asLong()).isEqualTo(10);
+        assertThat(admin.getJson(STATUS).path("unreachable_records").asLong()).isZero();
+        admin.sendGet("/v1/receipts").expectStatus(200);
+        assertThat(admin.getJson(RECONCILE).path("reconciled").asBoolean()).isFalse();
+
+        try (var _ = startNode("unmounted")) {
+            assertReconciled(2000, 10_000);
+        }
+    }
+
+    @Test
+    void countsRecordsOfOpenLeaseThatNoBackupGets() {
+        assertThat(admin.getJson(STATUS).path("under_replicated_records").asLong())
+                .isZero();
+        gateway.assignBackups(List.of());
+        gateway.appendBids(STREAM_ID, 10, 12);
+        reportRange(12, 2000);
+        assertThat(admin.getJson(STATUS).path("under_replicated_records").asLong())
+                .isEqualTo(4);
+    }
+}

@@ -1,0 +1,44 @@
+package com.saltmarsh.receipt.storage;
+
+import com.saltmarsh.protocol.model.Extent;
+import com.saltmarsh.receipt.archive.ObjectStore;
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * What shows that a node's {@code --archive} is the cluster's archive, and not an empty mount point or another prefix.
+ *
+ * @param indexedExtents unpruned records of the ledger's index, of which the node must find at least one
+ * @param probeName while there are none, an empty object that other nodes have found; otherwise empty
+ */
+public record ArchiveEvidence(List<Extent> indexedExtents, String probeName) {
+    public static final ArchiveEvidence NONE = new ArchiveEvidence(List.of(), "");
+    static final String PROBE_DIRECTORY = "probe";
+    static final String REMEDY = "mount the archive, and give every node the same --archive";
+
+    public static ArchiveEvidence ofProbe(String probeName) {
+        return new ArchiveEvidence(List.of(), probeName);
+    }
+
+    /** Throws unless {@code objects} has this evidence. With {@code allowLostObjects}, a log's directory suffices. */
+    void requirePresent(ObjectStore objects, boolean allowLostObjects) throws IOException {
+        if (!probeName.isEmpty()) {
+            if (!objects.listNames(PROBE_DIRECTORY, probeName.substring(0, probeName.length() - 1))
+                    .contains(probeName)) {
+                throw new IOException("this node's archive lacks an object that other nodes share; " + REMEDY);
+            }
+            return;
+        }
+        try (var reader = new ArchiveReader(objects)) {
+            for (Extent extent : indexedExtents) {
+                if (reader.listNames(extent.leaseId(), extent.firstPosition()).stream()
+                                .anyMatch(name -> name.firstPosition() <= extent.lastPosition())
+                        || (allowLostObjects
+                                && !objects.isDirectoryAbsent(ArchiveReader.formatDirectory(extent.leaseId())))) {
+                    return;
+                }
+            }
+        }
+        throw new IOException("this node's archive has none of the archived records; " + REMEDY);
+    }
+}
