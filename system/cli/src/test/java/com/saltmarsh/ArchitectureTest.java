@@ -12,7 +12,6 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.io.IOException;
-import java.net.IDN;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,10 +57,11 @@ class ArchitectureTest {
                                 "com.alibaba.fastjson2..",
                                 "com.fasterxml.jackson..",
                                 "com.github.luben.zstd",
+                                "com.ibm.icu..",
                                 "it.unimi.dsi.fastutil..",
                                 "org.jsoup..",
                                 "org.jspecify.."))
-                        .or(belongToAnyOf(IDN.class, IOException.class)))
+                        .or(belongToAnyOf(IOException.class)))
                 .check(CLASSES);
     }
 

@@ -5,12 +5,14 @@ import com.saltmarsh.auction.CampaignExplainer.Decision;
 import com.saltmarsh.auction.CampaignIndex;
 import com.saltmarsh.auction.MatchCursor;
 import com.saltmarsh.auction.Rule;
+import com.saltmarsh.auction.WorkLimitException;
 import com.saltmarsh.campaign.Campaign;
 import com.saltmarsh.openrtb.BidRequest;
 import com.saltmarsh.openrtb.BidRequestParser;
 import com.saltmarsh.openrtb.InvalidRequestException;
 import com.saltmarsh.protocol.ledger.Accounts;
 import com.saltmarsh.protocol.ledger.CampaignTable;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
@@ -72,10 +74,10 @@ final class AuctionReplay {
             try {
                 BidRequest request = parser.parse(body, 0, body.length);
                 if (!request.test()) {
-                    requestCount++;
                     replay.replayRequest(request);
+                    requestCount++;
                 }
-            } catch (InvalidRequestException _) {
+            } catch (InvalidRequestException | WorkLimitException _) {
                 // The bidder refused this request too, so it had no auction.
             }
         }
@@ -94,14 +96,18 @@ final class AuctionReplay {
 
     private void replayRequest(BidRequest request) {
         List<Decision> decisions = explainer.evaluateRequest(request);
-        impressionCount += decisions.size();
         if (decisions.stream().anyMatch(decision -> decision.violation() == null)) {
             getCatalogIndex().loadRequest(request, nowMillis);
         }
+        // The match can exceed its work limit, so it precedes all counting.
+        long[] winningPricesMicros = new long[decisions.size()];
+        Arrays.setAll(
+                winningPricesMicros, index -> decisions.get(index).violation() == null ? findWinningPrice(index) : 0);
+        impressionCount += decisions.size();
         for (int impressionIndex = 0; impressionIndex < decisions.size(); impressionIndex++) {
             Decision decision = decisions.get(impressionIndex);
             if (decision.violation() == null) {
-                countBid(decision.priceMicros(), findWinningPrice(impressionIndex));
+                countBid(decision.priceMicros(), winningPricesMicros[impressionIndex]);
             } else if (decision.violation() == Rule.FLOOR) {
                 belowFloorCount++;
                 lowestFloorMicros = Math.min(lowestFloorMicros, decision.priceMicros());

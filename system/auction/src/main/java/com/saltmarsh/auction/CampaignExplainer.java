@@ -28,7 +28,7 @@ public final class CampaignExplainer {
     /** Returns a decision for each impression, as if no other campaign took part. */
     public List<Decision> evaluateRequest(BidRequest request) {
         List<Decision> decisions = new ArrayList<>();
-        query.loadRequest(request);
+        query.loadRequest(request, WorkCounter.computeStepLimit(1));
         for (int index = 0; index < request.impressions().size(); index++) {
             query.selectImpression(index);
             Rule violation = evaluator.evaluate(campaign);

@@ -67,9 +67,7 @@ public final class CampaignIndex {
                 : getCampaign(campaignIndex).applyEdit(campaign, keptParts, terms);
         // Creating the posting first keeps the filters that the edit does not change.
         long[] posting = campaign.status() == Campaign.Status.ACTIVE ? createPosting(indexed) : null;
-        int previousFilterId = activeIndexes.get(campaignIndex)
-                ? removePostings(getCampaign(campaignIndex))
-                : termFilterIdsByPausedIndex.remove(campaignIndex);
+        int previousFilterId = deactivateCampaign(campaignIndex);
         campaignCount += campaigns[campaignIndex] == null ? 1 : 0;
         campaigns[campaignIndex] = indexed;
         activeIndexes.set(campaignIndex, posting != null);
@@ -80,6 +78,25 @@ public final class CampaignIndex {
             postingTable.addPostings(indexed, posting);
             countVideos(indexed, 1);
         }
+    }
+
+    /** Removes a campaign with all its parts, if the index has it. Its exhausted flag is kept. */
+    public void remove(int campaignIndex) {
+        if (campaignIndex < campaigns.length && campaigns[campaignIndex] != null) {
+            cursor.invalidate();
+            termFilters.releaseFilter(deactivateCampaign(campaignIndex));
+            campaigns[campaignIndex] = null;
+            campaignCount--;
+        }
+    }
+
+    /** Returns the id of the campaign's term filter, which the caller must release. */
+    private int deactivateCampaign(int campaignIndex) {
+        if (!activeIndexes.get(campaignIndex)) {
+            return termFilterIdsByPausedIndex.remove(campaignIndex);
+        }
+        activeIndexes.clear(campaignIndex);
+        return removePostings(getCampaign(campaignIndex));
     }
 
     /** Returns the approximate size of the index, which tells a growing catalog from garbage. */
@@ -101,9 +118,12 @@ public final class CampaignIndex {
         }
     }
 
-    /** Starts the auctions of {@code request}, which must stay unchanged until its last {@link #match} has ended. */
+    /**
+     * Starts the auctions of {@code request}, which must stay unchanged until its last {@link #match} has ended. This
+     * method, {@link #match} and the cursor throw {@link WorkLimitException} once the request has used all its steps.
+     */
     public void loadRequest(BidRequest request, long epochMillis) {
-        cursor.loadRequest(request, epochMillis);
+        cursor.loadRequest(request, epochMillis, WorkCounter.computeStepLimit(campaignCount));
     }
 
     /** Returns the reused cursor, positioned before the best campaign. A change to the index invalidates it. */

@@ -27,6 +27,7 @@ final class Evaluator {
     /** Returns null if the campaign may bid, or else the rule that stopped the creative and deal that got furthest. */
     @Nullable
     Rule evaluate(IndexedCampaign campaign) {
+        query.work.countSteps(2 * WorkCounter.OBJECT_STEPS);
         Rule violation = query.findImpressionViolation();
         if (violation == null) {
             violation = findTargetingViolation(campaign);
@@ -125,6 +126,7 @@ final class Evaluator {
 
     /** Keeps the bid of one creative on one deal if it is the best so far, or returns the rule that forbids it. */
     private @Nullable Rule evaluateBid(IndexedCampaign campaign, int offeredIndex, int allowedIndex) {
+        query.work.countSteps(WorkCounter.OBJECT_STEPS);
         IndexedCreative creative = campaign.creatives[allowedIndex];
         Rule violation = query.findDealViolation(offeredIndex, creative.advertiser());
         if (violation != null) {

@@ -28,9 +28,11 @@ record IndexedCreative(
     /** Returns the first rule that excludes the creative from the selected impression on every deal, or null. */
     @Nullable
     Rule findViolation(Query query) {
+        query.work.countSteps(WorkCounter.OBJECT_STEPS);
         if (!query.getTerms(Terms.FORMAT).contains(formatTerm)) {
             return Rule.FORMAT;
         }
+        query.work.countSteps(CreativeFilters.KIND_COUNT * WorkCounter.OBJECT_STEPS);
         Rule violation = advertiser.findViolation(query);
         if (violation == null) {
             violation = content.findViolation(query);

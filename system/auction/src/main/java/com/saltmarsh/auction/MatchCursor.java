@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntIterator;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 
@@ -22,6 +23,8 @@ public final class MatchCursor {
 
     /** Sampling ends after one draw for this many positions, and the remaining candidates are then listed. */
     private static final int POSITIONS_PER_DRAW = 16;
+    /** The cost of opening a pricing or a list. It also bounds the memory of their pools. */
+    private static final int POOL_ENTRY_STEPS = 8;
 
     private final CampaignIndex index;
     private final Query query;
@@ -56,6 +59,10 @@ public final class MatchCursor {
     /** Each has a cursor index in its high half and a position in its low half. */
     private final LongArrayList listedCandidates = new LongArrayList();
 
+    /** The slots of pods that have no winner. Reservations only grow, so a second search would find none either. */
+    private final BitSet unfilledSlotIndexes = new BitSet();
+
+    private long remainingRunnerUpSteps;
     private boolean isValid;
     private long epochMillis;
     private int campaignIndex;
@@ -75,6 +82,24 @@ public final class MatchCursor {
         }
         query.reserveCreative(index.getCampaign(campaignIndex).creatives[creativeIndex()]);
         return true;
+    }
+
+    /**
+     * Like {@link #next}, but with the steps that the request has for runners-up, and returns false once they are used.
+     * Whether a request is refused therefore does not depend on how many runners-up its offers list.
+     */
+    public boolean nextRunnerUp() {
+        long remainingWinnerSteps = query.work.remainingSteps;
+        query.work.remainingSteps = remainingRunnerUpSteps;
+        try {
+            return remainingRunnerUpSteps > 0 && next();
+        } catch (WorkLimitException _) {
+            closeLists();
+            return false;
+        } finally {
+            remainingRunnerUpSteps = query.work.remainingSteps;
+            query.work.remainingSteps = remainingWinnerSteps;
+        }
     }
 
     public int campaignIndex() {
@@ -103,15 +128,17 @@ public final class MatchCursor {
         return hasMatch;
     }
 
-    void loadRequest(BidRequest request, long newEpochMillis) {
+    void loadRequest(BidRequest request, long newEpochMillis, long stepLimit) {
         epochMillis = newEpochMillis;
         firstDealCursorCount = 0;
-        query.loadRequest(request);
+        remainingRunnerUpSteps = stepLimit / 4;
+        unfilledSlotIndexes.clear();
+        query.loadRequest(request, stepLimit);
         // The winners of a pod are reserved before any runner-up.
         for (int impressionIndex = 0; impressionIndex < request.impressions().size(); impressionIndex++) {
             if (query.isInPod(impressionIndex)) {
                 open(impressionIndex);
-                next();
+                unfilledSlotIndexes.set(impressionIndex, !next());
             }
         }
     }
@@ -119,7 +146,11 @@ public final class MatchCursor {
     void open(int impressionIndex) {
         isValid = true;
         query.selectImpression(impressionIndex);
-        openLists(/* isExhausted= */ false);
+        if (unfilledSlotIndexes.get(impressionIndex)) {
+            closeLists();
+        } else {
+            openLists(/* isExhausted= */ false);
+        }
     }
 
     void invalidate() {
@@ -150,14 +181,16 @@ public final class MatchCursor {
         dealFloorsMicros.clear();
         dealFloorsMicros.add(query.getFloorMicros(dealIndex));
         for (IntIterator durations = index.getVideoDurationsSeconds().iterator(); durations.hasNext(); ) {
-            long floorMicros = query.getFloorMicros(dealIndex, durations.nextInt());
-            if (dealFloorsMicros.add(floorMicros)) {
+            int durationSeconds = durations.nextInt();
+            long floorMicros = query.getFloorMicros(dealIndex, durationSeconds);
+            if (query.getImpression().video.isInDurationRange(durationSeconds) && dealFloorsMicros.add(floorMicros)) {
                 openPricing(dealIndex, floorMicros);
             }
         }
     }
 
     private void openPricing(int dealIndex, long floorMicros) {
+        query.work.countSteps(POOL_ENTRY_STEPS);
         if (pricingCount == pricings.length) {
             pricings = growPool(pricings, () -> new Pricing(query));
         }
@@ -177,6 +210,7 @@ public final class MatchCursor {
     }
 
     private void openList(Object packedList, int audienceDimension, int termIndex) {
+        query.work.countSteps(POOL_ENTRY_STEPS);
         Pricing pricing = pricings[pricingCount - 1];
         if (cursorCount == cursors.length) {
             cursors = growPool(cursors, () -> new ListCursor(scanner, pricing));
@@ -188,6 +222,7 @@ public final class MatchCursor {
     }
 
     private void copyBounds(int cursorIndex) {
+        query.work.countSteps(2);
         upperBoundsMicros[cursorIndex] = cursors[cursorIndex].priceMicros;
         lowerBoundsMicros[cursorIndex] = cursors[cursorIndex].getLowerBoundMicros();
     }
@@ -216,6 +251,7 @@ public final class MatchCursor {
 
     /** Finds the cursors with the highest remaining price, and returns false if no candidate remains. */
     private boolean startTie() {
+        query.work.countSteps(cursorCount + cursorCount / 2);
         long highestPriceMicros = findLowerBoundMicros();
         for (int cursorIndex = 0; cursorIndex < cursorCount; cursorIndex++) {
             if (upperBoundsMicros[cursorIndex] < highestPriceMicros) {
@@ -265,6 +301,7 @@ public final class MatchCursor {
     /** Rejection sampling: every campaign that has not been returned has the same probability in each draw. */
     private boolean sampleTie() {
         while (remainingDrawCount > 0) {
+            query.work.countSteps(WorkCounter.OBJECT_STEPS);
             remainingDrawCount--;
             long offset = random.nextLong(tiedPositionCount);
             int searchResult = Arrays.binarySearch(tiedOffsets.elements(), 0, tiedOffsets.size(), offset);
@@ -307,9 +344,14 @@ public final class MatchCursor {
     private boolean acceptCandidate(ListCursor cursor, int position) {
         campaignIndex = Postings.getCampaignIndex(cursor.list.getWord(position, Postings.SORT_KEY));
         IndexedCampaign campaign = index.getCampaign(campaignIndex);
-        return !sampledCampaignIndexes.contains(campaignIndex)
-                && evaluator.evaluate(campaign) == null
-                && isCanonical(cursor, campaign);
+        if (sampledCampaignIndexes.contains(campaignIndex)) {
+            return false;
+        }
+        Rule violation = evaluator.evaluate(campaign);
+        if (violation == Rule.PODDEDUPE) {
+            query.markIfDuplicate(campaign);
+        }
+        return violation == null && isCanonical(cursor, campaign);
     }
 
     /** Returns whether {@code cursor} has the pricing of the evaluated bid, and the campaign's first matching term. */

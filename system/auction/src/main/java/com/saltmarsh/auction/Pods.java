@@ -9,6 +9,7 @@ import com.saltmarsh.openrtb.Impression.Video;
 import com.saltmarsh.openrtb.Spans;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -54,12 +55,19 @@ final class Pods {
     private final int[] longestReservedSeconds = new int[MAX_IMPRESSIONS];
 
     /** The reserved keys of all pods, and in the same order the impression that reserved each one. */
-    private final TermSet reservedKeys = new TermSet();
+    private final TermSet reservedKeys;
 
     private final IntArrayList keyOwners = new IntArrayList();
 
-    Pods(Terms terms) {
+    /** By campaign index, the {@link #computeMark} of the slot from which all its videos are duplicates. */
+    private long[] duplicateMarks = {};
+
+    private long requestCount;
+    private int lastReservingIndex;
+
+    Pods(Terms terms, WorkCounter work) {
         this.terms = terms;
+        reservedKeys = new TermSet(work);
         Arrays.setAll(pods, _ -> new Pod());
     }
 
@@ -85,6 +93,8 @@ final class Pods {
 
     /** Groups the impressions of {@code request}, and drops all reservations. */
     void loadRequest(BidRequest request) {
+        requestCount++;
+        lastReservingIndex = -1;
         podIds.clear();
         reservedKeys.clear();
         keyOwners.clear();
@@ -129,10 +139,37 @@ final class Pods {
         return false;
     }
 
+    /** Saves the later slots of the pod from evaluating a campaign whose videos all duplicate those of earlier slots. */
+    void markIfDuplicate(int impressionIndex, IndexedCampaign campaign) {
+        if (lastReservingIndex >= impressionIndex) {
+            return; // A reservation does not exclude a campaign from the slot that holds it.
+        }
+        for (IndexedCreative creative : campaign.creatives) {
+            if (creative.formatTerm() == Terms.VIDEO && !isDuplicate(impressionIndex, creative)) {
+                return;
+            }
+        }
+        duplicateMarks = LongArrays.grow(duplicateMarks, campaign.campaignIndex + 1);
+        duplicateMarks[campaign.campaignIndex] = computeMark(podIndexes[impressionIndex], impressionIndex);
+    }
+
+    boolean isMarkedAsDuplicate(int impressionIndex, int campaignIndex) {
+        int podIndex = podIndexes[impressionIndex];
+        return podIndex != NO_POD
+                && campaignIndex < duplicateMarks.length
+                && duplicateMarks[campaignIndex] >= computeMark(podIndex, 0)
+                && duplicateMarks[campaignIndex] <= computeMark(podIndex, impressionIndex);
+    }
+
+    private long computeMark(int podIndex, int impressionIndex) {
+        return (requestCount * MAX_IMPRESSIONS + podIndex) * MAX_IMPRESSIONS + impressionIndex;
+    }
+
     void reserveCreative(int impressionIndex, IndexedCreative creative) {
         if (!isInPod(impressionIndex) || creative.formatTerm() != Terms.VIDEO) {
             return;
         }
+        lastReservingIndex = Math.max(lastReservingIndex, impressionIndex);
         int podIndex = podIndexes[impressionIndex];
         Pod pod = pods[podIndex];
         int ownSeconds = longestReservedSeconds[impressionIndex];

@@ -10,6 +10,9 @@ final class PostingScanner {
     /** Most searches end within this many candidates, for which the creative filters would only add cache misses. */
     private static final int UNFILTERED_CANDIDATE_COUNT = 8;
 
+    private static final int POSTING_STEPS = 6;
+    private static final int CHUNK_STEPS = 4;
+
     private final Query query;
     private final Signatures signatures;
     private final TermFilters termFilters;
@@ -50,6 +53,7 @@ final class PostingScanner {
     int findCandidate(PostingList list, int startPosition, Pricing pricing, long minPriceMicros) {
         long slots = -1L << PostingList.getSlot(startPosition);
         for (int index = PostingList.getChunkIndex(startPosition); index < list.getChunkCount(); index++) {
+            query.work.countSteps(CHUNK_STEPS);
             long[] chunk = list.getChunk(index);
             // Most searches end after a few postings, for which bitmaps would only add cache misses and memory.
             ChunkBitmaps bitmaps = index == 0 ? null : list.getBitmaps(index);
@@ -82,6 +86,7 @@ final class PostingScanner {
             long[] chunk, @Nullable ChunkBitmaps bitmaps, long initialSlots, Pricing pricing, long minPriceMicros) {
         long slots = initialSlots;
         while (slots != 0) {
+            query.work.countSteps(POSTING_STEPS);
             int slot = Long.numberOfTrailingZeros(slots);
             int offset = PostingList.getOffset(slot);
             long sortKey = chunk[offset + Postings.SORT_KEY];
@@ -90,7 +95,9 @@ final class PostingScanner {
             }
             long signature = chunk[offset + Postings.SIGNATURE];
             long excludedSlots = 1L << slot;
-            if (matchesSignature(signature) && matchesLimits(chunk[offset + Postings.LIMITS], pricing)) {
+            if (matchesSignature(signature)
+                    && !query.isMarkedAsDuplicate(Postings.getCampaignIndex(sortKey))
+                    && matchesLimits(chunk[offset + Postings.LIMITS], pricing)) {
                 int kind = candidateCount++ < UNFILTERED_CANDIDATE_COUNT
                         ? CreativeFilters.NO_KIND
                         : creativeFilters.findExcludingKind(chunk[offset + Postings.CREATIVE_FILTERS], pricing);

@@ -32,6 +32,7 @@ final class Pricing {
     }
 
     boolean allowsClass(CreativeClass creativeClass) {
+        query.work.countSteps(2 * WorkCounter.OBJECT_STEPS);
         if (creativeClass.findViolation(query) != null) {
             return false;
         }

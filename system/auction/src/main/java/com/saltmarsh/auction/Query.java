@@ -23,32 +23,34 @@ final class Query {
     private static final Deal OPEN_AUCTION = new Deal();
 
     /** The terms of an {@link Impression.Media}. */
-    static final class MediaTerms {
-        final TermSet mimeTypes = new TermSet();
-        final TermSet blockedAttributes = new TermSet();
-        final TermSet apiFrameworks = new TermSet();
+    final class MediaTerms {
+        final TermSet mimeTypes = new TermSet(work);
+        final TermSet blockedAttributes = new TermSet(work);
+        final TermSet apiFrameworks = new TermSet(work);
     }
 
+    final WorkCounter work = new WorkCounter();
+
     // The lists of the request.
-    final TermSet allowedSeats = new TermSet();
-    final TermSet blockedSeats = new TermSet();
-    final TermSet blockedAdvertisers = new TermSet();
-    final TermSet blockedApps = new TermSet();
-    final TermSet allowedCategories = new TermSet();
-    final TermSet blockedCategories = new TermSet();
-    final TermSet allowedLanguages = new TermSet();
-    final TermSet allowedLanguageTags = new TermSet();
+    final TermSet allowedSeats = new TermSet(work);
+    final TermSet blockedSeats = new TermSet(work);
+    final TermSet blockedAdvertisers = new TermSet(work);
+    final TermSet blockedApps = new TermSet(work);
+    final TermSet allowedCategories = new TermSet(work);
+    final TermSet blockedCategories = new TermSet(work);
+    final TermSet allowedLanguages = new TermSet(work);
+    final TermSet allowedLanguageTags = new TermSet(work);
 
     // The lists of the impression.
     final MediaTerms banner = new MediaTerms();
     final MediaTerms video = new MediaTerms();
-    final TermSet blockedBannerTypes = new TermSet();
-    final TermSet requiredDurations = new TermSet();
-    final TermSet protocols = new TermSet();
-    final TermSet deliveryMethods = new TermSet();
+    final TermSet blockedBannerTypes = new TermSet(work);
+    final TermSet requiredDurations = new TermSet(work);
+    final TermSet protocols = new TermSet(work);
+    final TermSet deliveryMethods = new TermSet(work);
 
     /** The deals that are omitted because no price is valid on them. */
-    final TermSet unusableDeals = new TermSet();
+    final TermSet unusableDeals = new TermSet(work);
 
     private final Terms terms;
     private final Pods pods;
@@ -58,8 +60,8 @@ final class Query {
     private final List<Deal> deals = new ArrayList<>();
 
     // The allow lists of all deals. Each term is increased by the index of its deal.
-    private final TermSet dealSeats = new TermSet();
-    private final TermSet dealAdvertisers = new TermSet();
+    private final TermSet dealSeats = new TermSet(work);
+    private final TermSet dealAdvertisers = new TermSet(work);
 
     private @Nullable BidRequest loadedRequest;
     private @Nullable Impression selectedImpression;
@@ -67,12 +69,13 @@ final class Query {
 
     Query(Terms terms) {
         this.terms = terms;
-        pods = new Pods(terms);
-        Arrays.setAll(termsByDimension, _ -> new TermSet());
+        pods = new Pods(terms, work);
+        Arrays.setAll(termsByDimension, _ -> new TermSet(work));
     }
 
     /** Starts a request, which must stay unchanged while the query is in use. */
-    void loadRequest(BidRequest request) {
+    void loadRequest(BidRequest request, long stepLimit) {
+        work.remainingSteps = stepLimit;
         loadedRequest = request;
         loadAudience(request);
         loadStrings(allowedSeats, request.allowedSeats, Normalization.NONE);
@@ -202,6 +205,16 @@ final class Query {
         return pods.isDuplicate(impressionIndex, creative);
     }
 
+    void markIfDuplicate(IndexedCampaign campaign) {
+        pods.markIfDuplicate(impressionIndex, campaign);
+    }
+
+    /** A mark covers only videos, so it does not apply to an impression that also takes a banner. */
+    boolean isMarkedAsDuplicate(int campaignIndex) {
+        return pods.isMarkedAsDuplicate(impressionIndex, campaignIndex)
+                && getTerms(Terms.FORMAT).size() == 1;
+    }
+
     private long resolveFloorMicros(Deal deal) {
         return deal.floors.floorMicros == 0 ? getImpression().floors.floorMicros : deal.floors.floorMicros;
     }
@@ -213,9 +226,11 @@ final class Query {
     }
 
     private long computeFloorMicros(int dealIndex, int minSeconds, int maxSeconds) {
+        Floors floors = getDurationFloors(dealIndex);
+        work.countSteps(Floors.ELEMENTS_PER_RANGE + Spans.getLength(floors.durationRanges) / 2);
         return Math.max(
                 getFloorMicros(dealIndex),
-                DurationFloors.computeFloorMicros(getRequest(), getDurationFloors(dealIndex), minSeconds, maxSeconds));
+                DurationFloors.computeFloorMicros(getRequest(), floors, minSeconds, maxSeconds));
     }
 
     private void loadAudience(BidRequest request) {

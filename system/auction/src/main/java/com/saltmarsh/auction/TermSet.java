@@ -12,6 +12,11 @@ final class TermSet {
     static final int MAX_LINEAR_SIZE = 32;
     static final int ABSENT = -1;
 
+    private static final int LOOKUP_STEPS = 4;
+
+    /** Includes the caller's search for the term in a campaign's list, a filter or the posting table. */
+    private static final int ITERATION_STEPS = 10;
+
     private long[] terms = new long[MAX_LINEAR_SIZE];
     private int size;
     private long bloomFilter;
@@ -20,6 +25,17 @@ final class TermSet {
     private int[] slots = {};
 
     private int slotMask;
+
+    private final WorkCounter work;
+
+    /** Creates a set whose reads count toward no request's limit. */
+    TermSet() {
+        this(new WorkCounter());
+    }
+
+    TermSet(WorkCounter work) {
+        this.work = work;
+    }
 
     /** Searches without a data-dependent branch, which for a short range is faster than a binary search. */
     static boolean containsLinear(long[] values, int startIndex, int endIndex, long term) {
@@ -98,6 +114,7 @@ final class TermSet {
 
     /** Returns the insertion index of {@code term}, or {@link #ABSENT}. */
     int indexOf(long term) {
+        work.countSteps(LOOKUP_STEPS);
         if ((bloomFilter & (1L << term)) == 0) {
             return ABSENT;
         }
@@ -121,6 +138,7 @@ final class TermSet {
     }
 
     long get(int index) {
+        work.countSteps(ITERATION_STEPS);
         return terms[index];
     }
 

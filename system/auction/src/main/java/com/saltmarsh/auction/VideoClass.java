@@ -49,6 +49,7 @@ record VideoClass(
 
         @Nullable
         Rule findViolation(Query query) {
+            query.work.countSteps(WorkCounter.OBJECT_STEPS);
             Video video = query.getImpression().video;
             if (!query.video.mimeTypes.allows(mimeTerm)) {
                 return Rule.MIMES;
@@ -92,9 +93,7 @@ record VideoClass(
             return violation;
         }
         Video video = query.getImpression().video;
-        if (durationSeconds < video.minDurationSeconds
-                || exceedsLimit(durationSeconds, video.maxDurationSeconds)
-                || !query.requiredDurations.allows(durationTerm)) {
+        if (!video.isInDurationRange(durationSeconds) || !query.requiredDurations.allows(durationTerm)) {
             return Rule.DURATION;
         }
         if (!query.protocols.allows(protocolTerm)) {

@@ -1,6 +1,8 @@
 package com.saltmarsh.campaign;
 
-import java.net.IDN;
+import com.ibm.icu.text.IDNA;
+import com.ibm.icu.util.ICUInputTooLongException;
+import java.util.Set;
 
 /**
  * The form in which the domains of campaigns and requests are compared. The methods accept any text, because exchanges
@@ -9,6 +11,13 @@ import java.net.IDN;
 public final class Domains {
     private static final String WWW_PREFIX = "www.";
     private static final int MAX_HOST_LENGTH = 253;
+
+    /** As in browsers: IDNA 2003 would turn {@code straße.example} into {@code strasse.example}, another domain. */
+    private static final IDNA CONVERTER = IDNA.getUTS46Instance(IDNA.NONTRANSITIONAL_TO_ASCII);
+
+    /** Browsers accept hosts with these errors. */
+    private static final Set<IDNA.Error> HYPHEN_ERRORS =
+            Set.of(IDNA.Error.LEADING_HYPHEN, IDNA.Error.TRAILING_HYPHEN, IDNA.Error.HYPHEN_3_4);
 
     private Domains() {}
 
@@ -48,14 +57,16 @@ public final class Domains {
         return text.length();
     }
 
+    /** Text that is no domain stays unchanged, so it equals only itself. */
     private static String convertToAscii(String host) {
         if (host.length() > MAX_HOST_LENGTH || isAscii(host)) {
             return host;
         }
+        var info = new IDNA.Info();
         try {
-            return IDN.toASCII(host, IDN.ALLOW_UNASSIGNED);
-        } catch (IllegalArgumentException _) {
-            // Not a domain, so it equals only itself.
+            StringBuilder asciiHost = CONVERTER.nameToASCII(host, new StringBuilder(), info);
+            return HYPHEN_ERRORS.containsAll(info.getErrors()) ? asciiHost.toString() : host;
+        } catch (ICUInputTooLongException _) {
             return host;
         }
     }

@@ -10,9 +10,16 @@ import org.jsoup.nodes.Element;
 final class HtmlScanner {
     private static final int MAX_SRCDOC_DEPTH = 4;
 
+    /** The name of a start or end tag of one of HTML's formatting elements. */
+    private static final Pattern FORMATTING_TAG_NAME = Pattern.compile(
+            "(</?)(a|b|big|code|em|font|i|nobr|s|small|strike|strong|tt|u)(?=[\\x00-\\x20/>])",
+            Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CASE);
+
+    private static final String ANCHOR_NAME = "x-anchor";
+
     private static final Set<String> URL_ATTRIBUTES =
             Set.of("src", "href", "xlink:href", "poster", "background", "data", "codebase");
-    private static final Set<String> HYPERLINK_ELEMENTS = Set.of("a", "area", "base");
+    private static final Set<String> HYPERLINK_ELEMENTS = Set.of(ANCHOR_NAME, "area", "base");
     private static final Pattern FETCHED_RELATION =
             compilePattern("stylesheet|icon|preload|prefetch|prerender|manifest");
     private static final Pattern FETCHED_PARAMETER = compilePattern("movie|src|url");
@@ -52,7 +59,7 @@ final class HtmlScanner {
     }
 
     private void scanDocument(String html, int srcdocDepth) {
-        for (Element element : Jsoup.parse(html).getAllElements()) {
+        for (Element element : Jsoup.parse(renameFormattingTags(html)).getAllElements()) {
             scanElement(element);
             for (Attribute attribute : element.attributes()) {
                 scanAttribute(element, attribute.getKey(), attribute.getValue());
@@ -61,6 +68,16 @@ final class HtmlScanner {
                 scanDocument(element.attr("srcdoc"), srcdocDepth + 1);
             }
         }
+    }
+
+    /**
+     * An HTML parser copies each unclosed formatting element, with its attributes, into every later paragraph, so the
+     * tree can be quadratic in the markup. It copies no other element, and the copies load nothing new.
+     */
+    private static String renameFormattingTags(String html) {
+        return FORMATTING_TAG_NAME
+                .matcher(html)
+                .replaceAll(tag -> tag.group(2).equalsIgnoreCase("a") ? "$1" + ANCHOR_NAME : "$1span");
     }
 
     private void scanElement(Element element) {

@@ -54,6 +54,15 @@ final class MarkupAnalyzer {
 
     /** Markup that {@link CampaignValidator} refuses for its length is not parsed. */
     static MarkupFacts analyzeMarkup(Creative.Format format, String markup) {
+        try {
+            return parseMarkup(format, markup);
+        } catch (RuntimeException _) {
+            // jsoup fails on some deeply nested markup, and a stored campaign must load all the same.
+            return MarkupFacts.UNPARSABLE;
+        }
+    }
+
+    private static MarkupFacts parseMarkup(Creative.Format format, String markup) {
         var analyzer = new MarkupAnalyzer();
         if (markup.length() <= CampaignValidator.MAX_MARKUP_BYTES) {
             switch (format) {

@@ -30,6 +30,10 @@ public record MarkupFacts(
     static final MarkupFacts NONE = new MarkupFacts(
             false, false, false, false, false, UNKNOWN_PROTOCOL, false, false, false, List.of(), List.of());
 
+    /** Markup that cannot be parsed may load anything. */
+    static final MarkupFacts UNPARSABLE =
+            new MarkupFacts(true, true, true, true, true, UNKNOWN_PROTOCOL, false, false, false, List.of(), List.of());
+
     /**
      * One {@code MediaFile} element. The bitrates are equal unless the stream is adaptive, and 0 if it states none.
      *

@@ -60,6 +60,10 @@ public final class CreativeTemplate {
         return new CreativeTemplate(json.toString().getBytes(StandardCharsets.UTF_8), campaign.seat());
     }
 
+    public int getByteCount() {
+        return members.length;
+    }
+
     /** Returns the campaign's seat, or an empty string. */
     public String getSeat() {
         return seat;

@@ -82,6 +82,10 @@ public final class Impression {
         public long deliveryMethods;
         public long podDeduplicationSettings;
 
+        public boolean isInDurationRange(int seconds) {
+            return seconds >= minDurationSeconds && (maxDurationSeconds <= 0 || seconds <= maxDurationSeconds);
+        }
+
         @Override
         void clear() {
             super.clear();

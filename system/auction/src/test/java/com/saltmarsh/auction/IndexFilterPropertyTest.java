@@ -71,7 +71,7 @@ class IndexFilterPropertyTest {
         BidRequest request = TestRequests.parseRequest(drawRequest());
         long epochMillis = random.nextInt(10);
         var query = new Query(terms);
-        query.loadRequest(request);
+        query.loadRequest(request, Long.MAX_VALUE);
         index.loadRequest(request, epochMillis);
         int matchCount = 0;
         for (int impressionIndex = 0; impressionIndex < 2; impressionIndex++) {

@@ -6,6 +6,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.Chars;
 import net.jqwik.api.constraints.StringLength;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -19,6 +20,8 @@ class DomainsTest {
             wwwnews.example                               | wwwnews.example
             m.news.example                                | m.news.example
             Bücher.example                                | xn--bcher-kva.example
+            straße.example                                | xn--strae-oqa.example
+            r3--a.Bücher.example                          | r3--a.xn--bcher-kva.example
             com.Acme.My_Game                              | com.acme.my_game
             1234567890                                    | 1234567890
             """)
@@ -30,5 +33,12 @@ class DomainsTest {
     void returnsHostWithoutDelimitersForAnyText(
             @ForAll @Chars({'a', '.', '/', ':', '@', '?', '#', ' ', 'é'}) @StringLength(max = 8) String text) {
         assertThat(Domains.getHost(text)).doesNotContain("/", ":", "@", "?", "#");
+    }
+
+    @Test
+    void keepsLabelThatNormalizationExpandsBeyondTheEncodersLimit() {
+        String host = Character.toString(0xFDFA).repeat(56) + ".example";
+
+        assertThat(Domains.getHost(host)).isEqualTo(host);
     }
 }

@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.saltmarsh.campaign.MarkupFacts.Delivery;
 import com.saltmarsh.campaign.MarkupFacts.MediaFile;
+import com.sun.management.ThreadMXBean;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -133,6 +137,32 @@ class MarkupAnalyzerTest {
         String markup = "<!DOCTYPE VAST [<!ENTITY ad SYSTEM '%s'>]>".formatted(file.toUri()) + formatVast("&ad;");
 
         assertThat(analyzeVideo(markup)).returns(false, MarkupFacts::hasLinear).returns(13, MarkupFacts::vastProtocol);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"a", "B", "big", "code", "em", "font", "i", "nobr", "s", "small", "strike", "strong", "tt", "u"})
+    void allocatesInProportionToMarkupWithUnclosedFormattingElement(String name) {
+        String attributes = IntStream.range(0, 500).mapToObj(" a%d"::formatted).collect(Collectors.joining());
+        String markup =
+                "<p><" + name + attributes + " onclick=go()>" + "<p>x".repeat(5000) + "<img src=http://a.example>";
+        var threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+        analyzeBanner("<p>Loads the parser's classes &amp; tables");
+
+        long startBytes = threads.getCurrentThreadAllocatedBytes();
+        MarkupFacts facts = analyzeBanner(markup);
+
+        assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(300L * markup.length());
+        assertThat(facts)
+                .returns(true, MarkupFacts::hasScript)
+                .returns(true, MarkupFacts::hasInsecureResource)
+                .returns(false, MarkupFacts::hasIframe);
+    }
+
+    @Test
+    void assumesEveryResourceInMarkupThatTheParserFailsOn() {
+        assertThat(analyzeBanner("<option>" + "<template><option selected><math>".repeat(1000)))
+                .isEqualTo(MarkupFacts.UNPARSABLE);
     }
 
     private static String formatVast(String content) {

@@ -1,5 +1,7 @@
 package com.saltmarsh.protocol;
 
+import java.util.Arrays;
+
 /** Receives the events that an operator needs in logs and metrics. */
 public interface EventListener {
     /** An event for which {@link #isAlarm} holds needs an operator. */
@@ -8,6 +10,7 @@ public interface EventListener {
         LEASE_FENCED(false),
         LEASE_CLOSED(false),
         STREAM_ENDED(false),
+        INTERNAL_ERROR(true),
         LEASE_IN_DOUBT(true),
         LOG_REFUSED(true),
         INVALID_REPORT(true),
@@ -27,4 +30,9 @@ public interface EventListener {
     }
 
     void onEvent(Event event, String detail);
+
+    /** Reports an unexpected exception that affects one request or campaign, and no money. */
+    default void onFailure(String detail, RuntimeException cause) {
+        onEvent(Event.INTERNAL_ERROR, detail + ": " + cause + " at " + Arrays.toString(cause.getStackTrace()));
+    }
 }

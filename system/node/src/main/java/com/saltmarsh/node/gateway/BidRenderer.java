@@ -4,15 +4,23 @@ import com.saltmarsh.campaign.Campaign;
 import com.saltmarsh.node.gateway.http.BidExchange;
 import com.saltmarsh.openrtb.BidResponseWriter;
 import com.saltmarsh.openrtb.CreativeTemplate;
+import com.saltmarsh.protocol.EventListener;
 import com.saltmarsh.protocol.cell.Caller.Bid;
+import com.saltmarsh.protocol.message.AuctionReply;
+import com.saltmarsh.protocol.model.NoBidReason;
 import com.saltmarsh.protocol.model.Receipt;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Renders bid responses from creatives that are encoded at their first bid. Confined to the event loop. */
 final class BidRenderer {
+    /** The limit on the creatives of one response, which is copied while other requests wait. Any one creative fits. */
+    static final int MAX_CREATIVE_BYTES = 4 << 20;
+
+    private final EventListener listener;
     private final BidResponseWriter writer = new BidResponseWriter();
     private final Comparator<Bid> seatOrder =
             Comparator.comparing(bid -> getTemplate(bid).getSeat());
@@ -21,7 +29,36 @@ final class BidRenderer {
     /** By campaign and creative, for the revision in {@link #revisions}. Null until that creative has won. */
     private CreativeTemplate[][] templates = {};
 
-    void sendBids(String requestId, List<Bid> bids, BidExchange exchange) {
+    BidRenderer(EventListener listener) {
+        this.listener = listener;
+    }
+
+    /** Renders the response for {@link #sendResponse} and returns null, or returns the answer to send instead. */
+    @Nullable
+    AuctionReply renderResponse(String requestId, List<Bid> bids) {
+        try {
+            return tryRenderResponse(requestId, bids)
+                    ? null
+                    : new AuctionReply.Rejection("request: the creatives of its bids exceed the limit of "
+                            + MAX_CREATIVE_BYTES + " bytes; send fewer imps");
+        } catch (RuntimeException exception) {
+            List<String> ids = bids.stream()
+                    .map(bid -> bid.campaign().definition().id())
+                    .distinct()
+                    .toList();
+            listener.onFailure("cannot render the bids of campaignIds=" + ids, exception);
+            return new AuctionReply.NoOffer(NoBidReason.UNAVAILABLE);
+        }
+    }
+
+    private boolean tryRenderResponse(String requestId, List<Bid> bids) {
+        int creativeBytes = 0;
+        for (Bid bid : bids) {
+            creativeBytes += getTemplate(bid).getByteCount();
+            if (creativeBytes > MAX_CREATIVE_BYTES) {
+                return false;
+            }
+        }
         writer.begin(requestId);
         for (Bid bid : bids.size() == 1 ? bids : groupBySeat(bids)) {
             Receipt receipt = bid.receipt();
@@ -33,6 +70,10 @@ final class BidRenderer {
                     getTemplate(bid));
         }
         writer.end();
+        return true;
+    }
+
+    void sendResponse(BidExchange exchange) {
         exchange.sendBidResponse(writer.array(), writer.size());
     }
 

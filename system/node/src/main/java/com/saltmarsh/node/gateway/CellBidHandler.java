@@ -2,18 +2,22 @@ package com.saltmarsh.node.gateway;
 
 import com.saltmarsh.node.gateway.http.BidExchange;
 import com.saltmarsh.node.gateway.http.BidHandler;
+import com.saltmarsh.protocol.EventListener;
 import com.saltmarsh.protocol.cell.Caller;
 import com.saltmarsh.protocol.cell.RequestStage;
+import com.saltmarsh.protocol.message.AuctionReply;
 import com.saltmarsh.protocol.model.NoBidReason;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Gives HTTP requests to the cell, and turns its answers into responses and metrics. */
 final class CellBidHandler implements BidHandler {
     private final CellNode cell;
     private final BidMetrics metrics;
-    private final BidRenderer renderer = new BidRenderer();
+    private final BidRenderer renderer;
 
-    CellBidHandler(CellNode cell, BidMetrics metrics) {
+    CellBidHandler(CellNode cell, BidMetrics metrics, EventListener listener) {
+        renderer = new BidRenderer(listener);
         this.cell = cell;
         this.metrics = metrics;
     }
@@ -46,8 +50,13 @@ final class CellBidHandler implements BidHandler {
         }
 
         @Override
+        public @Nullable AuctionReply prepareBids(String requestId, List<Bid> bids) {
+            return renderer.renderResponse(requestId, bids);
+        }
+
+        @Override
         public void sendBids(String requestId, List<Bid> bids) {
-            renderer.sendBids(requestId, bids, exchange);
+            renderer.sendResponse(exchange);
             metrics.recordBids(bids);
             metrics.recordLatency(exchange.getArrivalNanos());
         }

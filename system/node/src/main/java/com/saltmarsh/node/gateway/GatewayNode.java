@@ -30,7 +30,7 @@ public final class GatewayNode implements AutoCloseable {
                 tokens,
                 health,
                 BidServer.Timeouts.of(cell.getDeadline()),
-                new CellBidHandler(cell, new BidMetrics(context.registry())));
+                new CellBidHandler(cell, new BidMetrics(context.registry()), context.events()));
         httpSocket = server.listen(binding);
         GaugeWithCallback.builder()
                 .name("saltmarsh_gateway_http_connections")

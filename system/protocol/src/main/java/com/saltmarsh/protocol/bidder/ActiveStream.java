@@ -3,6 +3,7 @@ package com.saltmarsh.protocol.bidder;
 import com.saltmarsh.protocol.CatalogFollower;
 import com.saltmarsh.protocol.Clock;
 import com.saltmarsh.protocol.Connection;
+import com.saltmarsh.protocol.EventListener;
 import com.saltmarsh.protocol.Ticker;
 import com.saltmarsh.protocol.WalletLink;
 import com.saltmarsh.protocol.message.AuctionReply;
@@ -54,13 +55,14 @@ final class ActiveStream {
             WalletLink walletLink,
             Matcher matcher,
             CatalogFollower catalog,
-            Ticker ticker) {
+            Ticker ticker,
+            EventListener listener) {
         this.assignment = assignment;
         this.connection = connection;
         this.retainedOffers = new RetainedOffers(assignment.streamId());
         this.publisher = new OfferPublisher(retainedOffers);
         this.grants = new EarlyGrantRequester(assignment.leaseId(), walletLink);
-        this.wallet = new LocalWallet(matcher, retainedOffers, grants);
+        this.wallet = new LocalWallet(matcher, retainedOffers, grants, listener);
         this.catalog = catalog;
         this.ticker = ticker;
         this.lastContactNanos = ticker.getRunningNanos();

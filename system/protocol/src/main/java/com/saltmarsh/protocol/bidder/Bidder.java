@@ -25,6 +25,7 @@ import com.saltmarsh.protocol.message.WitnessMessage.OfferCopy;
 import com.saltmarsh.protocol.message.WitnessMessage.StartCopy;
 import com.saltmarsh.protocol.message.WitnessMessage.StopCopy;
 import com.saltmarsh.protocol.message.WitnessMessage.WitnessRequest;
+import com.saltmarsh.protocol.model.CatalogEntry;
 import com.saltmarsh.protocol.model.NodeInfo;
 import java.time.Duration;
 import java.util.List;
@@ -97,7 +98,16 @@ public final class Bidder implements ProtocolNode {
         this.ticker = new Ticker(clock, Ticker.IDLE_INTERVAL_NANOS);
         this.prober = new ReplicaProber(node, clock);
         this.witness = new Witness(dialer, ticker);
-        this.catalog = new CatalogFollower(matcher::putCampaign);
+        this.catalog = new CatalogFollower(this::putCampaign);
+    }
+
+    /** Every bidder loads the same campaign at every start, so a failure excludes only that campaign. */
+    private void putCampaign(CatalogEntry entry) {
+        try {
+            matcher.putCampaign(entry);
+        } catch (RuntimeException exception) {
+            listener.onFailure("cannot index campaign id=" + entry.definition().id(), exception);
+        }
     }
 
     @Override
@@ -169,7 +179,14 @@ public final class Bidder implements ProtocolNode {
             highestStreamId = assignment.streamId();
             if (stream == null && !draining) {
                 stream = new ActiveStream(
-                        assignment, node, dialer.apply(assignment.gatewayAddress()), wallet, matcher, catalog, ticker);
+                        assignment,
+                        node,
+                        dialer.apply(assignment.gatewayAddress()),
+                        wallet,
+                        matcher,
+                        catalog,
+                        ticker,
+                        listener);
             } else {
                 endedStreams.put(assignment.streamId(), new RetainedOffers(assignment.streamId()));
             }

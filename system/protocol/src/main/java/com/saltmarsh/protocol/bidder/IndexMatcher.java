@@ -20,6 +20,7 @@ public final class IndexMatcher implements Matcher {
     private final CampaignIndex index;
     private final LongColumn revisions = new LongColumn();
     private @Nullable MatchCursor cursor;
+    private boolean hasWinner;
 
     public IndexMatcher(long tieSeed) {
         index = new CampaignIndex(tieSeed);
@@ -27,9 +28,15 @@ public final class IndexMatcher implements Matcher {
 
     @Override
     public void putCampaign(CatalogEntry entry) {
-        var encoded = new EncodedCampaign(entry.definition().matchingBytes());
-        Set<CampaignPart> keptParts = encoded.findOmittedParts();
-        index.put(entry.campaignIndex(), encoded.decodeWithout(keptParts), keptParts);
+        try {
+            var encoded = new EncodedCampaign(entry.definition().matchingBytes());
+            Set<CampaignPart> keptParts = encoded.findOmittedParts();
+            index.put(entry.campaignIndex(), encoded.decodeWithout(keptParts), keptParts);
+        } catch (RuntimeException exception) {
+            // The outdated revision must not bid, and no later edit may keep its parts.
+            index.remove(entry.campaignIndex());
+            throw exception;
+        }
         revisions.set(entry.campaignIndex(), entry.revision());
     }
 
@@ -54,13 +61,15 @@ public final class IndexMatcher implements Matcher {
             index.loadRequest(request, epochMillis);
         }
         cursor = index.match(impressionIndex);
+        hasWinner = false;
     }
 
     @Override
     public @Nullable Candidate nextCandidate() {
-        if (cursor == null || !cursor.next()) {
+        if (cursor == null || !(hasWinner ? cursor.nextRunnerUp() : cursor.next())) {
             return null;
         }
+        hasWinner = true;
         return new Candidate(
                 cursor.campaignIndex(),
                 (int) revisions.get(cursor.campaignIndex()),

@@ -1,7 +1,9 @@
 package com.saltmarsh.protocol.bidder;
 
+import com.saltmarsh.auction.WorkLimitException;
 import com.saltmarsh.openrtb.BidRequest;
 import com.saltmarsh.openrtb.InvalidRequestException;
+import com.saltmarsh.protocol.EventListener;
 import com.saltmarsh.protocol.message.AuctionReply;
 import com.saltmarsh.protocol.message.AuctionReply.NoOffer;
 import com.saltmarsh.protocol.message.AuctionReply.Offers;
@@ -20,7 +22,11 @@ import java.util.List;
 final class LocalWallet {
     private static final long RECALL_PERIOD_MILLIS = 4000;
 
+    /** The result for one impression. It becomes an offer only once the whole request has been matched. */
+    private record Match(String impressionId, boolean funded, List<Candidate> candidates) {}
+
     private final Matcher matcher;
+    private final EventListener listener;
     private final RetainedOffers retainedOffers;
     private final EarlyGrantRequester grants;
     /** A balance is negative while a recall has overtaken offers that the gateway has not seen yet. */
@@ -32,7 +38,8 @@ final class LocalWallet {
 
     private long recallPeriod;
 
-    LocalWallet(Matcher matcher, RetainedOffers retainedOffers, EarlyGrantRequester grants) {
+    LocalWallet(Matcher matcher, RetainedOffers retainedOffers, EarlyGrantRequester grants, EventListener listener) {
+        this.listener = listener;
         this.matcher = matcher;
         this.retainedOffers = retainedOffers;
         this.grants = grants;
@@ -59,20 +66,47 @@ final class LocalWallet {
     }
 
     AuctionReply runAuction(ByteRange body, int candidateLimit, long epochMillis) {
-        BidRequest request;
-        try {
-            request = matcher.parseRequest(body);
-        } catch (InvalidRequestException exception) {
-            return new Rejection(String.valueOf(exception.getMessage()));
-        }
-        if (request.test()) {
-            return new NoOffer(NoBidReason.TEST);
-        }
         if (epochMillis / RECALL_PERIOD_MILLIS != recallPeriod) {
             recallPeriod = epochMillis / RECALL_PERIOD_MILLIS;
             recalledCampaigns.clear();
         }
-        List<Offer> offers = new ArrayList<>(request.impressions().size());
+        List<Match> matches = new ArrayList<>();
+        BidRequest request;
+        boolean exhaustedMatch;
+        try {
+            request = matcher.parseRequest(body);
+            if (request.test()) {
+                return new NoOffer(NoBidReason.TEST);
+            }
+            exhaustedMatch = matchImpressions(request, candidateLimit, epochMillis, matches);
+        } catch (InvalidRequestException | WorkLimitException exception) {
+            matches.forEach(this::undoDebit);
+            return new Rejection(String.valueOf(exception.getMessage()));
+        } catch (RuntimeException exception) {
+            // The gateway would repeat the request on each bidder that halted.
+            matches.forEach(this::undoDebit);
+            listener.onFailure("cannot match a request", exception);
+            return new NoOffer(NoBidReason.UNAVAILABLE);
+        }
+        if (matches.isEmpty()) {
+            return new NoOffer(exhaustedMatch ? NoBidReason.BUDGET : NoBidReason.NO_MATCH);
+        }
+        String requestId = request.id();
+        List<Offer> offers = new ArrayList<>(matches.size());
+        for (Match match : matches) {
+            long sequence = retainedOffers.getNextSequence();
+            int requestedCount = match.funded()
+                    ? 0
+                    : grants.requestGrant(retainedOffers.getStreamId(), sequence, match.candidates());
+            var offer = new Offer(sequence, match.impressionId(), match.funded(), requestedCount, match.candidates());
+            retainedOffers.addOffer(requestId, offer, epochMillis);
+            offers.add(offer);
+        }
+        return new Offers(requestId, request.tmaxMillis(), offers);
+    }
+
+    /** Adds to {@code matches}, and returns whether an impression lacks a match only for lack of budget. */
+    private boolean matchImpressions(BidRequest request, int candidateLimit, long epochMillis, List<Match> matches) {
         boolean exhaustedMatch = false;
         for (int index = 0; index < request.impressions().size(); index++) {
             matcher.startMatch(request, index, epochMillis);
@@ -81,28 +115,23 @@ final class LocalWallet {
                 exhaustedMatch = exhaustedMatch || matcher.hasExhaustedMatch();
                 continue;
             }
-            boolean funded = tryDebit(winner);
+            boolean funded = slices.get(winner.campaignIndex()) >= winner.priceMicros();
             List<Candidate> candidates = funded && !recalledCampaigns.get(winner.campaignIndex())
                     ? List.of(winner)
                     : listCandidates(winner, candidateLimit);
-            long sequence = retainedOffers.getNextSequence();
-            int requestedCount = funded ? 0 : grants.requestGrant(retainedOffers.getStreamId(), sequence, candidates);
-            var offer = new Offer(sequence, request.impressions().get(index).id(), funded, requestedCount, candidates);
-            retainedOffers.addOffer(request.id(), offer, epochMillis);
-            offers.add(offer);
+            matches.add(new Match(request.impressions().get(index).id(), funded, candidates));
+            if (funded) {
+                slices.add(winner.campaignIndex(), -winner.priceMicros());
+            }
         }
-        if (offers.isEmpty()) {
-            return new NoOffer(exhaustedMatch ? NoBidReason.BUDGET : NoBidReason.NO_MATCH);
-        }
-        return new Offers(request.id(), request.tmaxMillis(), offers);
+        return exhaustedMatch;
     }
 
-    private boolean tryDebit(Candidate candidate) {
-        if (slices.get(candidate.campaignIndex()) < candidate.priceMicros()) {
-            return false;
+    private void undoDebit(Match match) {
+        if (match.funded()) {
+            Candidate winner = match.candidates().getFirst();
+            slices.add(winner.campaignIndex(), winner.priceMicros());
         }
-        slices.add(candidate.campaignIndex(), -candidate.priceMicros());
-        return true;
     }
 
     private List<Candidate> listCandidates(Candidate winner, int candidateLimit) {

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Parses requests and ranks campaigns for one bidder. */
 public interface Matcher {
-    /** Inserts or replaces a campaign. It keeps the parts that the entry omits. */
+    /** Inserts or replaces a campaign. It keeps the parts that the entry omits. If it throws, the campaign is absent. */
     void putCampaign(CatalogEntry entry);
 
     /** Excludes or includes a campaign, which may not have been put yet. */

@@ -1,16 +1,28 @@
 package com.saltmarsh.protocol.cell;
 
+import com.saltmarsh.protocol.message.AuctionReply;
 import com.saltmarsh.protocol.model.Candidate;
 import com.saltmarsh.protocol.model.CatalogEntry;
 import com.saltmarsh.protocol.model.FundingSource;
 import com.saltmarsh.protocol.model.NoBidReason;
 import com.saltmarsh.protocol.model.Receipt;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** The sender of one bid request. Exactly one method is called, once, and it must not call back into the cell. */
+/** The sender of one bid request. Exactly one {@code send} method is called, once. No method may call back into the cell. */
 public interface Caller {
     /** A funded and recorded bid, with what is needed to render it. */
     record Bid(Receipt receipt, CatalogEntry campaign, Candidate candidate, FundingSource source) {}
+
+    /**
+     * Does the part of {@link #sendBids} that can fail or take long, while the bids can still be voided. No other
+     * caller's response is prepared between the two calls.
+     *
+     * @return null if the bids can be sent, or else the {@code NoOffer} or {@code Rejection} to send instead
+     */
+    default @Nullable AuctionReply prepareBids(String requestId, List<Bid> bids) {
+        return null;
+    }
 
     void sendBids(String requestId, List<Bid> bids);
 

@@ -134,9 +134,13 @@ final class PendingRequest {
         return caller != null && offers.isEmpty();
     }
 
+    Caller getCaller() {
+        return Objects.requireNonNull(caller);
+    }
+
     /** Marks the request as answered. It may stay in timer queues, so it drops its references. */
     Caller takeCaller() {
-        Caller taken = Objects.requireNonNull(caller);
+        Caller taken = getCaller();
         caller = null;
         body = NO_BODY;
         offers = List.of();

@@ -269,13 +269,12 @@ final class RequestPipeline {
         } else if (request.hasOffer(pending -> pending.stream.isIsolated)) {
             voidOffersAndRetry(request);
         } else {
-            sendBids(request);
+            prepareResponse(request);
         }
     }
 
-    private void sendBids(PendingRequest request) {
-        List<PendingOffer> offers = request.offers;
-        offers.forEach(funder::voidIfPaused);
+    private void prepareResponse(PendingRequest request) {
+        request.offers.forEach(funder::voidIfPaused);
         List<Caller.Bid> bids = request.listBids();
         if (bids.isEmpty()) {
             // Every winner was paused while its receipt was being stored, and a runner-up may still be eligible.
@@ -283,6 +282,21 @@ final class RequestPipeline {
             retryRequest(request, NoBidReason.BUDGET);
             return;
         }
+        AuctionReply refusal = request.getCaller().prepareBids(request.requestId, bids);
+        if (refusal instanceof NoOffer(NoBidReason reason)) {
+            sendNoBid(request, reason);
+        } else if (refusal instanceof Rejection(String error)) {
+            voidOffers(request);
+            finishRequest(request).sendRejection(error);
+        } else if (request.hasTimeForBid(clock.getNanos())) {
+            sendBids(request, bids);
+        } else {
+            sendTimeout(request);
+        }
+    }
+
+    private void sendBids(PendingRequest request, List<Caller.Bid> bids) {
+        List<PendingOffer> offers = request.offers;
         finishRequest(request).sendBids(request.requestId, bids);
         for (PendingOffer pending : offers) {
             if (!pending.decided) {
