@@ -8,6 +8,9 @@ replication. 11,744 of 20,000 receipts were lost. A code review, by a model, add
 **Fix.** Around each change, a node must find records of the ledger's index in its archive. While the index is empty, a temporary probe
 object stands in for them, which most nodes and two hosts must find. A rescan lists only through a node with that evidence.
 
+The first version probed only when an upload was due, so a node whose peer had stopped by then never archived. Nodes are now
+probed at their start, and remember the directory's device and inode.
+
 Two designs were rejected by reasoning. A permanent marker needs the same two rules to be created in a new or an upgraded archive. Having a second
 host confirm each upload leaves objects below the mount point, which would later pass as evidence.
 

@@ -77,6 +77,8 @@ final class ArchiveEndpoint {
                 }
             } catch (HttpProblem problem) {
                 LOG.info("An archiving round will be repeated: {}", problem.getMessage());
+            } catch (RuntimeException exception) {
+                LOG.error("An archiving round failed, and will be repeated", exception);
             }
         }
     }

@@ -10,17 +10,20 @@ import com.saltmarsh.protocol.Clock;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.PrunedReceipts;
 import com.saltmarsh.protocol.model.Extent;
+import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.receipt.finance.ChargedReceipts;
+import com.saltmarsh.receipt.finance.MissingReceipts;
 import com.saltmarsh.receipt.finance.PrunePlanner;
 import com.saltmarsh.receipt.finance.Reconciliation;
+import com.saltmarsh.receipt.finance.StoreUnavailableException;
 import com.saltmarsh.receipt.replication.ReplicationStatus;
 import com.saltmarsh.receipt.storage.ReceiptFilter;
 import com.saltmarsh.receipt.storage.TimeRange;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -72,21 +75,33 @@ final class ReceiptEndpoints {
                 .toList();
         scans.runScan(_ -> {}, context -> {
                     var receipts = new ChargedReceipts(ledger, context);
-                    List<Extent> missingExtents = receipts.listMissingExtents();
-                    if (!missingExtents.isEmpty() && !allowIncomplete) {
+                    List<Extent> missingExtents =
+                            allowIncomplete ? List.of() : MissingReceipts.findExtents(ledger, context, receipts);
+                    if (!missingExtents.isEmpty()) {
                         throw new HttpProblem(
                                 503,
                                 "no reachable node has %s; start the stopped nodes, or set allow_incomplete"
                                         .formatted(missingExtents.getFirst()),
                                 Map.of("missing_extents", missingExtents));
                     }
-                    OutputStream output =
-                            exchange.openResponseStream(200, isCsv ? "text/csv; charset=utf-8" : Exchanges.NDJSON);
+                    receipts.requireArchivedRecords();
+                    var output = new LazyResponseStream(exchange, isCsv ? "text/csv; charset=utf-8" : Exchanges.NDJSON);
 
                     ReceiptWriter writer = isCsv
                             ? new ReceiptWriter.Csv(output, campaignIds)
                             : new ReceiptWriter.Ndjson(output, campaignIds);
-                    receipts.visitReceipts(new ReceiptFilter(timeRange, campaignIndex), writer::writeReceipt);
+                    Predicate<Receipt> isExpired = ledger.getPrunedReceipts().createExpiryTest();
+                    try {
+                        receipts.visitReceipts(new ReceiptFilter(timeRange, campaignIndex), (kind, receipt) -> {
+                            if (allowIncomplete || !isExpired.test(receipt)) {
+                                writer.writeReceipt(kind, receipt);
+                            }
+                        });
+                    } catch (StoreUnavailableException exception) {
+                        // A response that has started can only be cut off.
+                        LOG.warn("An export failed: {}", exception.getMessage());
+                        throw exception;
+                    }
                     return writer;
                 })
                 .flush();
@@ -105,10 +120,9 @@ final class ReceiptEndpoints {
     }
 
     void getReplicationStatus(HttpExchange exchange) throws IOException {
-        Ledger ledger = ledgerClient.copyLedger();
+        Ledger ledger = ledgerClient.getHistory().addArchivedStreams(ledgerClient.copyLedger());
         scans.sendResult(
-                exchange,
-                context -> ApiJson.MAPPER.valueToTree(ReplicationStatus.fetchStatus(ledger, context.clients())));
+                exchange, context -> ApiJson.MAPPER.valueToTree(ReplicationStatus.fetchStatus(ledger, context)));
     }
 
     void reconcileReceipts(HttpExchange exchange) throws IOException {

@@ -32,6 +32,8 @@ final class SpendRollup {
     private static final Duration INTERVAL = Duration.ofSeconds(15);
     /** A rollup that keeps failing reads ever more, so it waits this many times its duration. */
     private static final int FAILURE_DELAY_FACTOR = 20;
+
+    private static final Duration MAX_FAILURE_DELAY = Duration.ofMinutes(10);
     /** A day's rows stay in the ledger a little longer, so that the last reports rarely need a second segment. */
     private static final Duration DAY_CLOSE_DELAY = Duration.ofMinutes(5);
 
@@ -125,12 +127,13 @@ final class SpendRollup {
                     runRollup(new ScanContext(clients, _ -> {}), null);
                 }
                 failingSinceMillis = 0;
-            } catch (IOException | HttpProblem exception) {
+            } catch (IOException | RuntimeException exception) {
                 if (failingSinceMillis == 0) {
                     failingSinceMillis = clock.getEpochMillis();
-                    LOG.warn("The rollup of daily spend failed, and will be repeated: {}", exception.getMessage());
+                    LOG.warn("The rollup of daily spend failed, and will be repeated: {}", exception.toString());
                 }
-                delay = INTERVAL.plusNanos((System.nanoTime() - startNanos) * FAILURE_DELAY_FACTOR);
+                delay = INTERVAL.plusNanos(
+                        Math.min((System.nanoTime() - startNanos) * FAILURE_DELAY_FACTOR, MAX_FAILURE_DELAY.toNanos()));
             }
         }
     }

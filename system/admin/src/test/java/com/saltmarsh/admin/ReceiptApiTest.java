@@ -19,6 +19,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -144,7 +145,7 @@ class ReceiptApiTest extends ReceiptApiFixture {
         gateway.appendBids(STREAM_ID, 11, 12);
         reportRange(12, 2000);
         sendPost("/v1/receipts:prune?before=" + getBidTime(4), 200);
-        assertThat(exportBids("")).isEqualTo(listConfirmedBids(4, 12));
+        assertThat(exportBids("allow_incomplete=true")).isEqualTo(listConfirmedBids(4, 12));
         assertReconciled(8000, 4000);
     }
 
@@ -344,5 +345,34 @@ class ReceiptApiTest extends ReceiptApiFixture {
         Files.write(openFile, Arrays.copyOf(Files.readAllBytes(openFile), 4096));
         gateway = new TestNode(root, "gateway", NodeInfo.Role.GATEWAY);
         openLease();
+    }
+
+    @Test
+    void exportsEachBidOnceAroundPrune() throws IOException {
+        // Bids 10 and 12 are old, but follow new ones. Bid 12 is charged only after the prune.
+        for (long sequence : List.of(10L, 12L)) {
+            gateway.log.appendReceipt(new Receipt(STREAM_ID, sequence, 0, 1000, 0, "r", "1"));
+            gateway.log.appendOutcome(STREAM_ID, sequence, true);
+            gateway.appendBids(STREAM_ID, sequence + 1, sequence + 2);
+        }
+        reportRange(12, 2000);
+        List<String> bids = new ArrayList<>(exportBids("to=" + getBidTime(4)));
+        sendPost("/v1/receipts:prune?before=" + getBidTime(4), 200);
+        reportRange(14, 2000);
+        bids.addAll(exportBids(""));
+        assertThat(bids).containsExactlyInAnyOrderElementsOf(listConfirmedBids(0, 14));
+    }
+
+    @Test
+    void namesWriteOffAfterPrunes() {
+        gateway.appendBids(STREAM_ID, 10, 11);
+        writeOffLease();
+        for (long cutoffSequence : List.of(11L, 1000L, 1000L)) {
+            sendPost("/v1/receipts:prune?before=" + getBidTime(cutoffSequence), 200);
+            assertThat(admin.getJson(RECONCILE)
+                            .at("/write_offs/0/unattributed_micros")
+                            .asLong())
+                    .isEqualTo(19_000);
+        }
     }
 }

@@ -352,4 +352,18 @@ class ReceiptArchiveTest extends ReceiptApiFixture {
         receiptApi.runArchiveRound();
         assertThat(directory).isEmptyDirectory();
     }
+
+    @Test
+    void answersExportThatNeedsFailingArchiveWithCause() throws Exception {
+        appendLargeBids();
+        archiveLog();
+        List<File> objects = listFiles("archive");
+        Files.move(objects.getLast().toPath(), root.resolve("moved"));
+        assertThat(admin.sendGet("/v1/receipts").expectStatus(503).toString()).contains("has no object");
+
+        Files.move(root.resolve("moved"), objects.getLast().toPath());
+        Files.write(objects.getFirst().toPath(), new byte[1]);
+        assertThat(admin.sendGet("/v1/receipts?format=csv").expectStatus(503).toString())
+                .contains("is damaged");
+    }
 }

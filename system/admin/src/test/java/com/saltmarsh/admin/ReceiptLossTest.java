@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.saltmarsh.protocol.ledger.AdminCommand;
+import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.receipt.TestNode;
 import java.nio.file.Files;
@@ -103,5 +104,48 @@ class ReceiptLossTest extends ReceiptApiFixture {
         reportRange(12, 2000);
         assertThat(admin.getJson(STATUS).path("under_replicated_records").asLong())
                 .isEqualTo(4);
+    }
+
+    /** Charges bids 10 and 11. The ledger does not learn that a second backup has them, so their bidder has dropped them. */
+    private TestNode appendBidsWithUnreportedBackup() throws Exception {
+        gateway.assignBackups(List.of());
+        long position = gateway.appendBids(STREAM_ID, 10, 12);
+        reportRange(12, 2000);
+        TestNode second = startNode("second");
+        gateway.assignBackups(List.of(second.info));
+        waitUntil(() -> gateway.backedUpPosition == position);
+        recoverStream(List.of());
+        return second;
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesExportWithoutChargedBidsAfterBackupPosition(boolean isInvoiced) throws Exception {
+        try (var _ = appendBidsWithUnreportedBackup()) {
+            if (isInvoiced) {
+                runRollup();
+            }
+        }
+        gateway.close();
+
+        admin.sendGet("/v1/receipts").expectStatus(503);
+        assertThat(admin.getJson(STATUS).path("unreachable_records").asLong()).isEqualTo(4);
+        try (var _ = startNode("second")) {
+            assertThat(exportBids("")).isEqualTo(listConfirmedBids(0, 12));
+        }
+    }
+
+    @Test
+    void keepsRecordsThatTheBackupsStillNeed() {
+        long backupPosition = gateway.backedUpPosition;
+        gateway.assignBackups(List.of());
+        gateway.appendBids(STREAM_ID, 10, 20);
+        reportRange(20, 10_000);
+        sendPost("/v1/receipts:prune?before=" + getBidTime(1000), 200);
+        assertThat(wallet.readLedger(Ledger::getPrunedReceipts)
+                        .join()
+                        .mapPositionsByLease()
+                        .get(LEASE_ID))
+                .isLessThanOrEqualTo(backupPosition);
     }
 }

@@ -1,5 +1,6 @@
 package com.saltmarsh.cli;
 
+import com.saltmarsh.security.PrivateFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -27,6 +28,7 @@ final class FileDownload {
             long byteCount = copyStream(input, Channels.newOutputStream(channel));
             channel.force(true);
             Files.move(temporaryFile, target, StandardCopyOption.ATOMIC_MOVE);
+            PrivateFiles.syncDirectory(directory);
             return byteCount;
         } finally {
             Files.deleteIfExists(temporaryFile);

@@ -7,16 +7,23 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** Creates files and directories that only their owner can access, whatever the umask. */
 public final class PrivateFiles {
     private PrivateFiles() {}
 
-    /** Creates {@code directory} and returns it. An existing directory keeps its permissions. */
+    /** Creates {@code directory} durably, and returns it. An existing directory keeps its permissions. */
     public static Path createDirectory(Path directory) throws IOException {
         if (!Files.isDirectory(directory)) {
+            List<Path> newDirectories = Stream.iterate(directory.toAbsolutePath(), Files::notExists, Path::getParent)
+                    .toList();
             Files.createDirectories(directory);
             Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
+            for (Path newDirectory : newDirectories) {
+                syncDirectory(newDirectory.resolve(".."));
+            }
         }
         return directory;
     }
@@ -30,6 +37,11 @@ public final class PrivateFiles {
                 PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
         Files.writeString(temporaryFile, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
         Files.move(temporaryFile, directory.resolve(fileName), StandardCopyOption.ATOMIC_MOVE);
+        syncDirectory(directory);
+    }
+
+    /** Makes the names in {@code directory} durable. */
+    public static void syncDirectory(Path directory) throws IOException {
         try (FileChannel directoryChannel = FileChannel.open(directory)) {
             directoryChannel.force(true);
         }

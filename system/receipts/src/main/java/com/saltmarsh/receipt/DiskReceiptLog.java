@@ -34,6 +34,7 @@ final class DiskReceiptLog implements ReceiptLog, AutoCloseable {
             Thread.ofPlatform().daemon().name("receipt-background").factory());
     private final Set<Long> leaseIdsBeingRead = ConcurrentHashMap.newKeySet();
     private final WireWriter records = new WireWriter();
+    private long openLeaseId;
     private long position;
     private boolean isOpen;
 
@@ -43,11 +44,17 @@ final class DiskReceiptLog implements ReceiptLog, AutoCloseable {
         this.transport = transport;
         this.eventLoop = eventLoop;
         this.listener = listener;
-        shipper = BackupShipper.start(
-                store,
-                transport,
-                (leaseId, backedUpPosition) ->
-                        eventLoop.execute(() -> listener.onLogBackedUp(leaseId, backedUpPosition)));
+        shipper = BackupShipper.start(store, transport, new BackupShipper.Listener() {
+            @Override
+            public void onBackedUp(long leaseId, long backedUpPosition) {
+                eventLoop.execute(() -> listener.onLogBackedUp(leaseId, backedUpPosition));
+            }
+
+            @Override
+            public void onRecordLost(long leaseId, long lostPosition) {
+                eventLoop.execute(() -> failLog(leaseId, lostPosition));
+            }
+        });
         Histogram syncSeconds = metrics.addSyncHistogram();
         writer = new LogWriter(store, background, new LogWriter.Listener() {
             @Override
@@ -71,9 +78,18 @@ final class DiskReceiptLog implements ReceiptLog, AutoCloseable {
         metrics.addGauge("log_failed", "1 if the receipt log has failed", () -> writer.hasFailed() ? 1 : 0);
     }
 
+    /** Ends the lease, so that its bidders report the receipts that they retain for the backups. */
+    private void failLog(long leaseId, long lostPosition) {
+        if (isOpen && leaseId == openLeaseId) {
+            writer.reportFailure(
+                    "leaseId=%d lost position=%d before its backups had it".formatted(leaseId, lostPosition));
+        }
+    }
+
     @Override
     public void openLog(long leaseId) {
         closeLog();
+        openLeaseId = leaseId;
         isOpen = true;
         writer.openLog(leaseId);
         LogRecord.writeOpening(records);

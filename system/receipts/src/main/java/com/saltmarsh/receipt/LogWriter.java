@@ -139,7 +139,7 @@ final class LogWriter implements AutoCloseable {
         return batch.lastPosition();
     }
 
-    private void reportFailure(String cause) {
+    void reportFailure(String cause) {
         if (!hasFailed.getAndSet(true)) {
             LOG.error(
                     "The receipt log failed, so this gateway does not bid until its disk works and has free space: {}",

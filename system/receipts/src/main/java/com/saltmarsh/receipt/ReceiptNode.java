@@ -4,6 +4,7 @@ import com.saltmarsh.protocol.cell.ReceiptLog;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.receipt.archive.ArchiveConfig;
 import com.saltmarsh.receipt.replication.ReplicationRepair;
+import com.saltmarsh.receipt.replication.RunningRequests;
 import com.saltmarsh.receipt.replication.StoreClients;
 import com.saltmarsh.receipt.replication.StoreMessage;
 import com.saltmarsh.receipt.replication.StoreServer;
@@ -40,6 +41,7 @@ public final class ReceiptNode implements AutoCloseable {
     private final ReceiptMetrics metrics;
     private final EventLoop loop = EventLoops.createLoop("receipt-network");
     private final Transport transport;
+    private final RunningRequests runningRequests = new RunningRequests();
     private final List<Runnable> closeActions = new CopyOnWriteArrayList<>();
 
     private ReceiptNode(
@@ -91,7 +93,7 @@ public final class ReceiptNode implements AutoCloseable {
     }
 
     public ConnectionListener createListener() {
-        return new StoreServer(store, archiver, transport, loop);
+        return new StoreServer(store, archiver, transport, loop, runningRequests);
     }
 
     /** Starts a gateway's log. Only {@code eventLoop} may call the log, and {@code listener} is called through it. */

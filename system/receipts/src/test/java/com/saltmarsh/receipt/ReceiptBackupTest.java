@@ -14,6 +14,7 @@ import com.saltmarsh.receipt.replication.StoreMessage;
 import com.saltmarsh.transport.Address;
 import com.saltmarsh.transport.ConnectionListener;
 import com.saltmarsh.transport.ServerSocket;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -172,5 +173,21 @@ class ReceiptBackupTest {
         gateway.log.openLog(9);
         gateway.appendBids(10, 0, 1);
         assertThat(listExtents(gateway)).containsExactly(new Extent(9, 1, 3));
+    }
+
+    @Test
+    void endsLogThatLostRecordsBeforeTheirBackup() throws Exception {
+        gateway.log.openLog(7);
+        File leaseDirectory = root.resolve("gateway/receipts/lease-7").toFile();
+        File[] sealedFiles = {};
+        for (long sequence = 0; sealedFiles.length == 0; sequence += 1000) {
+            gateway.appendBids(8, sequence, sequence + 1000);
+            sealedFiles = leaseDirectory.listFiles((_, name) -> name.startsWith("0000000000000001-"));
+        }
+        Files.delete(sealedFiles[0].toPath());
+
+        gateway.assignBackups(List.of(first.info));
+        waitUntil(() -> gateway.hasFailed);
+        assertThat(gateway.backedUpPosition).isZero();
     }
 }

@@ -92,6 +92,7 @@ public sealed interface AdminCommand extends Command {
      *
      * @param expectedPruneCount the number of earlier prunes that the totals assume
      * @param expectedAdjustmentCount the number of write-off adjustments, which each late receipt raises
+     * @param expiredStreams replaces that of {@link PrunedReceipts}, as does {@code writeOffs}
      */
     record PruneReceipts(
             long expectedPruneCount,
@@ -100,7 +101,9 @@ public sealed interface AdminCommand extends Command {
             List<PrunedReceipts.StreamBound> streams,
             List<PrunedReceipts.LogBound> logs,
             Amounts confirmedSpend,
-            Amounts presumedSpend)
+            Amounts presumedSpend,
+            @Since(3) List<PrunedReceipts.StreamBound> expiredStreams,
+            @Since(3) List<PrunedReceipts.WriteOffTotal> writeOffs)
             implements AdminCommand {}
 
     /** Has every replica store {@code rows} in a file, and returns the file's id. They count once a rollup names it. */

@@ -62,7 +62,9 @@ final class PruneRules {
                 streams,
                 LogBound.mergeBounds(pruned.logs(), command.logs()),
                 confirmedMicros,
-                presumedMicros);
+                presumedMicros,
+                command.expiredStreams(),
+                command.writeOffs());
         return new CommandResult.Applied();
     }
 }

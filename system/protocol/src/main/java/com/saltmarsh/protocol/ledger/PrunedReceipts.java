@@ -2,15 +2,21 @@ package com.saltmarsh.protocol.ledger;
 
 import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.protocol.model.LongColumn;
+import com.saltmarsh.protocol.model.Receipt;
+import com.saltmarsh.wire.Since;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
  * What remains of pruned receipts: which they were, and their totals by campaign. It never changes.
  *
  * @param beforeMillis the latest cutoff of any prune
+ * @param expiredStreams below these bounds, a prune read the bids before {@code beforeMillis}, and kept those that follow a newer one
+ * @param writeOffs the pruned adjustments of written-off leases
  */
 public record PrunedReceipts(
         long pruneCount,
@@ -18,7 +24,12 @@ public record PrunedReceipts(
         List<StreamBound> streams,
         List<LogBound> logs,
         LongColumn confirmedMicros,
-        LongColumn presumedMicros) {
+        LongColumn presumedMicros,
+        @Since(3) List<StreamBound> expiredStreams,
+        @Since(3) List<WriteOffTotal> writeOffs) {
+    /** A sum of adjustments of one lease. */
+    public record WriteOffTotal(long leaseId, long micros) {}
+
     /** The stream's bids below {@code sequence} are in the totals, so any remaining copy of them is ignored. */
     public record StreamBound(long streamId, long sequence) {
         public static NavigableMap<Long, Long> mapSequences(List<StreamBound> bounds) {
@@ -50,7 +61,14 @@ public record PrunedReceipts(
     }
 
     static PrunedReceipts createEmpty() {
-        return new PrunedReceipts(0, 0, List.of(), List.of(), new LongColumn(), new LongColumn());
+        return new PrunedReceipts(0, 0, List.of(), List.of(), new LongColumn(), new LongColumn(), List.of(), List.of());
+    }
+
+    /** Returns a test for the receipts that a prune kept only because of their order in their stream. */
+    public Predicate<Receipt> createExpiryTest() {
+        Map<Long, Long> sequences = StreamBound.mapSequences(expiredStreams);
+        return receipt -> receipt.timeMillis() < beforeMillis
+                && receipt.sequence() < sequences.getOrDefault(receipt.streamId(), 0L);
     }
 
     public NavigableMap<Long, Long> mapSequencesByStream() {

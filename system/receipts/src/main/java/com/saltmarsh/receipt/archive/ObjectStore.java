@@ -28,4 +28,9 @@ public interface ObjectStore {
 
     /** Makes the listed names of {@code directory} durable, which an interrupted {@link #putObject} may not have done. */
     default void syncNames(String directory) throws IOException {}
+
+    /** Returns a value that changes when other storage appears at the same address, as after an unmount. */
+    default Object readStorageKey() throws IOException {
+        return this;
+    }
 }

@@ -50,6 +50,7 @@ public final class ChargedReceipts {
     }
 
     private final ScanContext context;
+    private final Inventory inventory;
     private final List<Part> parts;
     private final boolean isEveryStoreReachable;
 
@@ -67,19 +68,25 @@ public final class ChargedReceipts {
 
     /** Asks the stores what they hold. */
     public ChargedReceipts(Ledger ledger, ScanContext context) {
-        this(ledger, context, List.of(), List.of());
+        this(ledger, context, fetchInventory(ledger, context));
+    }
+
+    /** {@code inventory} must be newer than {@code ledger}. */
+    public ChargedReceipts(Ledger ledger, ScanContext context, Inventory inventory) {
+        this(ledger, context, inventory, List.of(), List.of());
     }
 
     /** Omits the confirmed bids below {@code streams}, and reads each log after its position in {@code logs}. */
     ChargedReceipts(
             Ledger ledger,
             ScanContext context,
+            Inventory inventory,
             List<PrunedReceipts.StreamBound> streams,
             List<PrunedReceipts.LogBound> logs) {
         omittedSequences = new Long2LongOpenHashMap(PrunedReceipts.StreamBound.mapSequences(streams));
         omittedPositions = PrunedReceipts.LogBound.mapPositions(logs);
         this.context = context;
-        Inventory inventory = context.clients().fetchInventory(ledger.getNodes(), INVENTORY_TIMEOUT);
+        this.inventory = inventory;
         parts = inventory.listParts(ledger);
         isEveryStoreReachable = inventory.listUnreachableStores(ledger).isEmpty()
                 && parts.stream()
@@ -96,6 +103,14 @@ public final class ChargedReceipts {
             syncedPositions.merge(stream.leaseId(), stream.logPosition(), Math::max);
         }
         ledger.getRecoveredReceipts().forEach(this::addRecoveredReceipt);
+    }
+
+    static Inventory fetchInventory(Ledger ledger, ScanContext context) {
+        return context.clients().fetchInventory(ledger.getNodes(), INVENTORY_TIMEOUT);
+    }
+
+    Inventory getInventory() {
+        return inventory;
     }
 
     private void addStream(long leaseId, long streamId, long reportedSequence) {
@@ -156,6 +171,15 @@ public final class ChargedReceipts {
 
     Set<Long> getStreamIds(long leaseId) {
         return streamIdsByLease.getOrDefault(leaseId, Set.of());
+    }
+
+    /** Throws unless a store finds a segment or an object for each archived record. It reads only their names. */
+    public void requireArchivedRecords() throws IOException {
+        List<LogCursor> cursors =
+                LogReader.groupByLease(parts.stream().filter(Part::isArchived).toList()).values().stream()
+                        .map(logParts -> new LogCursor(logParts, 1, ReceiptFilter.ofTimes(0, 0), List.of()))
+                        .toList();
+        LogReader.readLogs(context, cursors, (_, _) -> {});
     }
 
     /** Passes every receipt that matches {@code filter} to {@code visitor}. */

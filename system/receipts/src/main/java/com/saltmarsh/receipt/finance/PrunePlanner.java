@@ -4,6 +4,7 @@ import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.CellLease;
 import com.saltmarsh.protocol.ledger.DailySpend;
 import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.PrunedReceipts;
 import com.saltmarsh.protocol.ledger.PrunedReceipts.LogBound;
 import com.saltmarsh.protocol.ledger.PrunedReceipts.StreamBound;
 import com.saltmarsh.protocol.ledger.ReceiptLoss;
@@ -15,6 +16,7 @@ import com.saltmarsh.receipt.storage.ReceiptSummary;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -48,6 +50,8 @@ public final class PrunePlanner {
     private final Map<Long, Long> lastPrunedPositions = new HashMap<>();
 
     private final Map<Long, Long> prunedSequences = new TreeMap<>();
+    private final Map<Long, Long> expiredSequences = new HashMap<>();
+    private final Set<Long> incompleteStreamIds = new HashSet<>();
     private final long beforeMillis;
 
     private PrunePlanner(long beforeMillis) {
@@ -88,7 +92,9 @@ public final class PrunePlanner {
                         .toList(),
                 planner.computeLogBounds(ledger, receipts.findLastPositions()),
                 ReceiptTotals.toAmounts(planner.prunedTotals.confirmedMicros),
-                ReceiptTotals.toAmounts(planner.prunedTotals.presumedMicros));
+                ReceiptTotals.toAmounts(planner.prunedTotals.presumedMicros),
+                planner.listExpiredStreams(ledger.getPrunedReceipts()),
+                Reconciliation.sumWriteOffs(ledger, beforeMillis));
         return new Plan(
                 command,
                 planner.prunedTotals.receiptCount,
@@ -99,7 +105,7 @@ public final class PrunePlanner {
 
     private static ReceiptLoss measureLoss(Ledger ledger, ScanContext context, ChargedReceipts receipts)
             throws IOException {
-        ReceiptLoss loss = new UncoveredSpend(ledger, context).getLoss();
+        ReceiptLoss loss = new UncoveredSpend(ledger, context, receipts.getInventory()).getLoss();
         return new ReceiptLoss(
                 loss.micros(),
                 loss.leaseIds(),
@@ -124,6 +130,7 @@ public final class PrunePlanner {
         for (long leaseId : leaseIds) {
             firstKeptPositions.merge(leaseId, positions.getOrDefault(leaseId, 0L) + 1, Math::min);
             for (long streamId : receipts.getStreamIds(leaseId)) {
+                incompleteStreamIds.add(streamId);
                 firstKeptSequences.merge(streamId, sequences.getOrDefault(streamId, 0L), Math::min);
             }
         }
@@ -144,6 +151,8 @@ public final class PrunePlanner {
             if (lease != null) {
                 // Later receipts may not be charged yet, and recovery needs the log's last segment.
                 position = Math.min(position, lease.getProgress().replayPosition() - 1);
+                // The backups continue from the gateway's disk.
+                position = Math.min(position, lease.getProgress().backupPosition());
             }
             // The stores can hold the log of a lease that was opened after this state of the ledger.
             if (position > 0 && leaseId <= ledger.getLeaseTable().getLastId()) {
@@ -151,6 +160,17 @@ public final class PrunePlanner {
             }
         });
         return bounds;
+    }
+
+    private List<StreamBound> listExpiredStreams(PrunedReceipts pruned) {
+        Map<Long, Long> sequences = StreamBound.mapSequences(pruned.expiredStreams());
+        if (beforeMillis >= pruned.beforeMillis()) {
+            expiredSequences.forEach((streamId, sequence) -> sequences.merge(streamId, sequence, Math::max));
+        }
+        return sequences.entrySet().stream()
+                .filter(entry -> entry.getValue() > prunedSequences.getOrDefault(entry.getKey(), 0L))
+                .map(entry -> new StreamBound(entry.getKey(), entry.getValue()))
+                .toList();
     }
 
     private long getFirstKeptSequence(long streamId) {
@@ -180,6 +200,9 @@ public final class PrunePlanner {
             firstKeptSequences.merge(receipt.streamId(), receipt.sequence(), Math::min);
         }
         if (receipt.sequence() >= getFirstKeptSequence(receipt.streamId())) {
+            if (receipt.timeMillis() < beforeMillis && !incompleteStreamIds.contains(receipt.streamId())) {
+                expiredSequences.merge(receipt.streamId(), receipt.sequence() + 1, Math::max);
+            }
             return true;
         }
         prunedTotals.addReceipt(kind, receipt);

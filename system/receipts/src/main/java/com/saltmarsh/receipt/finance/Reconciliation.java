@@ -39,7 +39,10 @@ public record Reconciliation(
 
     /** Reads every receipt. {@code ledger} must be a private copy. */
     public static Reconciliation reconcileReceipts(Ledger ledger, ScanContext context) throws IOException {
-        var receipts = new ChargedReceipts(ledger, context);
+        return reconcileReceipts(ledger, new ChargedReceipts(ledger, context));
+    }
+
+    static Reconciliation reconcileReceipts(Ledger ledger, ChargedReceipts receipts) throws IOException {
         var totals = new ReceiptTotals();
         receipts.sumReceipts(
                 ReceiptFilter.ALL, _ -> Long.MAX_VALUE, totals::addReceipt, (summary, _) -> totals.addSummary(summary));
@@ -88,14 +91,22 @@ public record Reconciliation(
     }
 
     private static List<WriteOff> listWriteOffs(Ledger ledger) {
+        return sumWriteOffs(ledger, Long.MAX_VALUE).stream()
+                .filter(total -> total.micros() > 0)
+                .map(total -> new WriteOff(total.leaseId(), total.micros()))
+                .toList();
+    }
+
+    /** Sums each written-off lease's adjustments that are pruned, or older than {@code beforeMillis}. */
+    static List<PrunedReceipts.WriteOffTotal> sumWriteOffs(Ledger ledger, long beforeMillis) {
         Map<Long, Long> microsByLease = new TreeMap<>();
-        ledger.getLateReceiptRules()
-                .listAdjustments()
+        ledger.getPrunedReceipts().writeOffs().forEach(total -> microsByLease.put(total.leaseId(), total.micros()));
+        ledger.getLateReceiptRules().listAdjustments().stream()
+                .filter(adjustment -> adjustment.timeMillis() < beforeMillis)
                 .forEach(adjustment ->
                         microsByLease.merge(adjustment.streamId(), adjustment.priceMicros(), Math::addExact));
         return microsByLease.entrySet().stream()
-                .filter(entry -> entry.getValue() > 0)
-                .map(entry -> new WriteOff(entry.getKey(), entry.getValue()))
+                .map(entry -> new PrunedReceipts.WriteOffTotal(entry.getKey(), entry.getValue()))
                 .toList();
     }
 

@@ -12,6 +12,7 @@ import com.saltmarsh.protocol.model.DailyTotals;
 import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;
+import com.saltmarsh.receipt.replication.Inventory;
 import com.saltmarsh.receipt.storage.ReceiptFilter;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -38,9 +39,13 @@ public final class UncoveredSpend {
 
     /** Reads the ends of the logs. {@code ledger} must be a private copy. */
     public UncoveredSpend(Ledger ledger, ScanContext context) throws IOException {
+        this(ledger, context, ChargedReceipts.fetchInventory(ledger, context));
+    }
+
+    UncoveredSpend(Ledger ledger, ScanContext context, Inventory inventory) throws IOException {
         this.ledger = ledger;
         DailySpend rollup = ledger.getDailySpend();
-        receipts = new ChargedReceipts(ledger, context, rollup.streams(), rollup.logs());
+        receipts = new ChargedReceipts(ledger, context, inventory, rollup.streams(), rollup.logs());
         List<RecoveredReceipt> listedReceipts = new ArrayList<>();
         Map<Long, DailyTotals> totalsByLease = new HashMap<>();
         receipts.sumReceipts(

@@ -36,8 +36,6 @@ public final class ArchiveCoordinator {
     /** Pruned records of which the archive has nothing left. The index omits what interrupted uploads have stored. */
     private List<Extent> deletedExtents = List.of();
 
-    private boolean wasWorkDue;
-
     /** Returns the change to commit, if any. {@code ledger} must be a private copy. */
     public Optional<AdminCommand.UpdateArchive> runRound(Ledger ledger, StoreClients clients) {
         Inventory inventory = clients.fetchInventory(ledger.getNodes(), REQUEST_TIMEOUT);
@@ -46,19 +44,32 @@ public final class ArchiveCoordinator {
             return Optional.empty();
         }
         List<Extent> indexed = listUnprunedExtents(ledger);
-        if (!indexed.isEmpty() || !wasWorkDue) {
-            var evidence = new ArchiveEvidence(
-                    indexed.reversed().stream().limit(MAX_EVIDENCE_EXTENT_COUNT).toList(), "");
-            Optional<AdminCommand.UpdateArchive> change = runTasks(ledger, inventory, clients, evidence);
-            if (!indexed.isEmpty() || !wasWorkDue) {
-                return change;
-            }
+        if (!indexed.isEmpty()
+                || checkArchives(stores, clients, new StoreMessage.CheckArchive(ArchiveEvidence.NONE, false))
+                                .size()
+                        == stores.size()) {
+            return runTasks(
+                    ledger,
+                    inventory,
+                    clients,
+                    new ArchiveEvidence(
+                            indexed.reversed().stream()
+                                    .limit(MAX_EVIDENCE_EXTENT_COUNT)
+                                    .toList(),
+                            ""));
         }
         return ArchiveProbe.createSharedProbe(ledger, inventory, clients).flatMap(probe -> {
             try (probe) {
                 return runTasks(ledger, inventory, clients, probe.toEvidence());
             }
         });
+    }
+
+    /** Returns the stores that pass {@code check}. */
+    private static Set<NodeInfo> checkArchives(
+            List<NodeInfo> stores, StoreClients clients, StoreMessage.CheckArchive check) {
+        return clients.sendRequests(stores, _ -> check, StoreMessage.Done.class, TASK_TIMEOUT)
+                .keySet();
     }
 
     private static List<Extent> listUnprunedExtents(Ledger ledger) {
@@ -90,7 +101,7 @@ public final class ArchiveCoordinator {
                 .flatMap(reply -> reply.result().deletedExtents().stream())
                 .toList();
         deletedExtents = Extent.mergeExtents(deletedExtents, removed);
-        wasWorkDue = replies.values().stream().anyMatch(reply -> reply.result().wasWorkDue());
+
         return added.isEmpty() && removed.isEmpty()
                 ? Optional.empty()
                 : Optional.of(new AdminCommand.UpdateArchive(added, removed));
@@ -185,9 +196,8 @@ public final class ArchiveCoordinator {
             return stores;
         }
         for (boolean allowLostObjects : List.of(false, true)) {
-            var request = new StoreMessage.CheckArchive(evidence, allowLostObjects);
-            Set<NodeInfo> mounted = clients.sendRequests(stores, _ -> request, StoreMessage.Done.class, TASK_TIMEOUT)
-                    .keySet();
+            Set<NodeInfo> mounted =
+                    checkArchives(stores, clients, new StoreMessage.CheckArchive(evidence, allowLostObjects));
             if (mounted.size() >= (allowLostObjects ? stores.size() : 1)) {
                 return List.copyOf(mounted);
             }

@@ -33,9 +33,13 @@ public final class BackupShipper implements AutoCloseable {
     /** While enough stores work, the failed ones are probed only once in this many intervals. */
     private static final int SPARE_PROBE_PERIOD = 10;
 
-    /** Learns, on the shipper's thread, that a log is on every backup up to {@code position}. */
+    /** Is called on the shipper's thread. */
     public interface Listener {
+        /** The log is on every backup up to {@code position}. */
         void onBackedUp(long leaseId, long position);
+
+        /** The log has lost the record at {@code position}, so its backups can never continue. */
+        void onRecordLost(long leaseId, long position);
     }
 
     private final ReceiptStore store;
@@ -47,6 +51,7 @@ public final class BackupShipper implements AutoCloseable {
     private final AtomicReference<BackupSelector> selector = new AtomicReference<>(BackupSelector.UNASSIGNED);
     private final SlowBackupDetector slowBackupDetector = new SlowBackupDetector();
     private final Set<Long> unreadableLeaseIds = new HashSet<>();
+    private final Set<Long> abandonedLeaseIds = ConcurrentHashMap.newKeySet();
     private volatile boolean isClosed;
     private List<NodeInfo> lastBackups = List.of();
 
@@ -86,6 +91,7 @@ public final class BackupShipper implements AutoCloseable {
     /** Returns the number of synced records that no backup has acknowledged. */
     public long countLagRecords() {
         return syncedPositions.entrySet().stream()
+                .filter(log -> !abandonedLeaseIds.contains(log.getKey()))
                 .mapToLong(log -> Math.max(0, log.getValue() - backedUpPositions.getOrDefault(log.getKey(), 0L)))
                 .sum();
     }
@@ -114,7 +120,7 @@ public final class BackupShipper implements AutoCloseable {
     private boolean shipBatch(long leaseId, long syncedPosition) {
         long backedUpPosition = backedUpPositions.getOrDefault(leaseId, 0L);
         List<NodeInfo> backups = getSelector().getBackups();
-        if (backedUpPosition >= syncedPosition || backups.isEmpty()) {
+        if (backedUpPosition >= syncedPosition || backups.isEmpty() || abandonedLeaseIds.contains(leaseId)) {
             return false;
         }
         List<Block> blocks;
@@ -123,6 +129,11 @@ public final class BackupShipper implements AutoCloseable {
         } catch (IOException exception) {
             if (unreadableLeaseIds.add(leaseId)) {
                 LOG.warn("Cannot read leaseId={} for its backups: {}", leaseId, exception.getMessage());
+            }
+            if (!store.hasRecord(leaseId, backedUpPosition + 1)) {
+                // Re-replication copies the later records.
+                abandonedLeaseIds.add(leaseId);
+                listener.onRecordLost(leaseId, backedUpPosition + 1);
             }
             return false;
         }

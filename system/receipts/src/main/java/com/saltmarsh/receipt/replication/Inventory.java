@@ -67,7 +67,9 @@ public record Inventory(Map<NodeInfo, StoreMessage.Extents> extentsByStore) {
         Set<Long> neededLeaseIds = new HashSet<>();
         for (CellLease lease : ledger.getLeaseTable().getLeases()) {
             lastPositions.merge(lease.getId(), lease.getProgress().logPosition(), Math::max);
-            neededLeaseIds.add(lease.getId());
+            if (!lease.isOpen()) {
+                neededLeaseIds.add(lease.getId());
+            }
         }
         ledger.getLeaseTable()
                 .getClosedStreamTable()
@@ -80,7 +82,10 @@ public record Inventory(Map<NodeInfo, StoreMessage.Extents> extentsByStore) {
                 lastPositions.merge(stream.leaseId(), stream.backupPosition(), Math::max);
             } else {
                 lastPositions.merge(stream.leaseId(), stream.logPosition(), Math::max);
-                neededLeaseIds.add(stream.leaseId());
+                // A log that settled its lease was whole, whatever a damaged copy suggests.
+                if (stream.closer() != ClosedStream.Closer.LOG) {
+                    neededLeaseIds.add(stream.leaseId());
+                }
             }
         }
         extentsByStore.values().stream()
@@ -123,7 +128,7 @@ public record Inventory(Map<NodeInfo, StoreMessage.Extents> extentsByStore) {
     }
 
     /** The ledger's backupPosition lags, so the backups can hold later records that bidders have released. */
-    private boolean reachesBackupOfEveryRecord(Ledger ledger) {
+    boolean reachesBackupOfEveryRecord(Ledger ledger) {
         List<NodeInfo> unreachableStores = ledger.getNodes().stream()
                 .filter(store -> !extentsByStore.containsKey(store))
                 .toList();

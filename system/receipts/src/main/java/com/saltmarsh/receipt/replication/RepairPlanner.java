@@ -6,6 +6,7 @@ import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.receipt.replication.Inventory.Part;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -36,16 +37,21 @@ final class RepairPlanner {
     /**
      * Returns one round's transfers by target. A store is the source of at most one and the target of at most one, so
      * the rate limit of a transfer is also that of a node. {@code failedAddresses} are used only as a last resort.
-     * The parts on the fewest hosts come first.
+     * The parts on the fewest hosts come first. A part's source is its holder with the fewest failed transfers.
      */
     static Map<NodeInfo, Transfer> planTransfers(
-            List<Part> parts, Collection<NodeInfo> stores, Set<String> failedAddresses) {
+            List<Part> parts,
+            Collection<NodeInfo> stores,
+            Set<String> failedAddresses,
+            Map<String, Integer> failureCountsBySource) {
         Map<NodeInfo, Transfer> transfers = new LinkedHashMap<>();
         Set<NodeInfo> busySources = new HashSet<>();
         for (Part part : parts.stream()
                 .sorted(Comparator.comparingInt(each -> CopyPlacement.countHosts(each.holders())))
                 .toList()) {
-            NodeInfo source = part.holders().getFirst();
+            NodeInfo source = Collections.min(
+                    part.holders(),
+                    Comparator.comparingInt(holder -> failureCountsBySource.getOrDefault(holder.peerAddress(), 0)));
             // Rendezvous hashing spreads the sources, and keeps each one's target between rounds.
             List<NodeInfo> candidates = stores.stream()
                     .sorted(Comparator.comparingLong(

@@ -9,6 +9,7 @@ import com.saltmarsh.receipt.storage.Membership;
 import com.saltmarsh.transport.Transport;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,7 @@ public final class ReplicationRepair implements AutoCloseable {
 
     private final StoreClients clients;
     private final Set<String> failedAddresses = new HashSet<>();
+    private final Map<String, Integer> failureCountsBySource = new HashMap<>();
     private List<Part> previousParts = List.of();
     private volatile long underReplicatedCount;
     private volatile long unreachableCount;
@@ -78,7 +80,11 @@ public final class ReplicationRepair implements AutoCloseable {
         try (clients) {
             while (!isClosed) {
                 long nextRoundNanos = System.nanoTime() + ROUND_INTERVAL.toNanos();
-                leaderLedger.get().ifPresentOrElse(this::runRound, this::clearState);
+                try {
+                    leaderLedger.get().ifPresentOrElse(this::runRound, this::clearState);
+                } catch (RuntimeException exception) {
+                    LOG.error("A round of re-replication failed, and will be repeated", exception);
+                }
                 Thread.sleep(Duration.ofNanos(nextRoundNanos - System.nanoTime()));
             }
         } catch (InterruptedException _) {
@@ -116,11 +122,12 @@ public final class ReplicationRepair implements AutoCloseable {
         } else if (underReplicatedCount > 0 && confirmedParts.isEmpty()) {
             LOG.info("Every reachable receipt record has enough copies again");
             failedAddresses.clear();
+            failureCountsBySource.clear();
         }
         underReplicatedCount = countRecords(confirmedParts);
         unreachableCount = countRecords(
                 allParts.stream().filter(part -> part.holders().isEmpty()).toList());
-        runTransfers(RepairPlanner.planTransfers(confirmedParts, stores, failedAddresses));
+        runTransfers(RepairPlanner.planTransfers(confirmedParts, stores, failedAddresses, failureCountsBySource));
     }
 
     private boolean wasUnderReplicated(Part part) {
@@ -139,12 +146,15 @@ public final class ReplicationRepair implements AutoCloseable {
                 },
                 StoreMessage.Done.class,
                 TRANSFER_TIMEOUT);
-        for (NodeInfo target : transfers.keySet()) {
-            // A target that fails twice was the last resort, so all the others get another attempt.
-            if (!replies.containsKey(target) && !failedAddresses.add(target.peerAddress())) {
-                failedAddresses.retainAll(Set.of(target.peerAddress()));
+        transfers.forEach((target, transfer) -> {
+            if (!replies.containsKey(target)) {
+                failureCountsBySource.merge(transfer.source().peerAddress(), 1, Integer::sum);
+                // A target that fails twice was the last resort, so all the others get another attempt.
+                if (!failedAddresses.add(target.peerAddress())) {
+                    failedAddresses.retainAll(Set.of(target.peerAddress()));
+                }
             }
-        }
+        });
     }
 
     private static long countRecords(List<Part> parts) {

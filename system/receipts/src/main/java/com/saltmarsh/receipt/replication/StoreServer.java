@@ -41,13 +41,20 @@ public final class StoreServer implements ConnectionListener {
     private final ScanSource scanSource;
     private final Transport transport;
     private final EventLoop loop;
+    private final RunningRequests runningRequests;
     private final AtomicBoolean isBusy = new AtomicBoolean();
     private final ExecutorService worker = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().daemon().name("receipt-store").factory());
 
     private boolean isLowPriority;
 
-    public StoreServer(ReceiptStore store, @Nullable SegmentArchiver archiver, Transport transport, EventLoop loop) {
+    public StoreServer(
+            ReceiptStore store,
+            @Nullable SegmentArchiver archiver,
+            Transport transport,
+            EventLoop loop,
+            RunningRequests runningRequests) {
+        this.runningRequests = runningRequests;
         this.archiver = archiver;
         scanSource = new ScanSource(store, archiver);
         this.store = store;
@@ -69,7 +76,7 @@ public final class StoreServer implements ConnectionListener {
         worker.execute(() -> {
             StoreMessage reply;
             try {
-                reply = handleRequest(request);
+                reply = runningRequests.runRequest(connection, request, this::handleRequest);
             } catch (IOException | RuntimeException exception) {
                 LOG.warn("A receipt store request of peer={} failed: {}", connection, exception.toString());
                 reply = new StoreMessage.Failure(Failures.describeFailure(exception));

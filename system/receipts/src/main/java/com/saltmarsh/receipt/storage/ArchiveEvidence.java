@@ -12,7 +12,9 @@ import java.util.List;
  * @param probeName while there are none, an empty object that other nodes have found; otherwise empty
  */
 public record ArchiveEvidence(List<Extent> indexedExtents, String probeName) {
+    /** The node must still have the storage in which it last found other evidence. */
     public static final ArchiveEvidence NONE = new ArchiveEvidence(List.of(), "");
+
     static final String PROBE_DIRECTORY = "probe";
     static final String REMEDY = "mount the archive, and give every node the same --archive";
 

@@ -105,6 +105,11 @@ public record DirectoryObjectStore(Path root) implements ObjectStore {
         return !Files.isDirectory(resolveDirectory(directory));
     }
 
+    @Override
+    public Object readStorageKey() throws IOException {
+        return Files.readAttributes(resolveDirectory("."), "unix:dev,ino");
+    }
+
     private Path resolveDirectory(String directory) throws IOException {
         if (!Files.isDirectory(root)) {
             throw new IOException("archive directory=%s does not exist; create or mount it".formatted(root));

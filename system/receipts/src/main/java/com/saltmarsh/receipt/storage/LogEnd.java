@@ -5,7 +5,8 @@ import java.nio.ByteBuffer;
 /**
  * Distinguishes a torn write from a damaged block at the end of a gateway's open segment. Each write ends with a marker
  * and overwrites the previous marker, and zeros follow. A power loss leaves each sector either old or new, so the old
- * marker, or zeros instead of the new one, prove that the write was never synced and that none of its bids was sent.
+ * marker proves that the write was never synced and that none of its bids was sent. Zeros instead of the new one prove
+ * nothing: synced sectors that a disk has lost look the same.
  */
 public final class LogEnd {
     static final int MARKER_BYTES = Long.BYTES;
@@ -25,9 +26,12 @@ public final class LogEnd {
 
     /** Returns whether {@code file} proves that no synced block starts at {@code offset}, where no valid one does. */
     public static boolean isProven(ByteBuffer file, int offset, long nextPosition, boolean hasEndMarker) {
-        if (isMarkerAt(file, offset)) {
-            return true;
-        }
+        // A file of version 1 never has better evidence.
+        return hasEndMarker ? isMarkerAt(file, offset) : mayBeTorn(file, offset, nextPosition, false);
+    }
+
+    /** Returns whether the bytes from {@code offset} on look like a write that lacks its last sectors. */
+    static boolean mayBeTorn(ByteBuffer file, int offset, long nextPosition, boolean hasEndMarker) {
         if (file.limit() - offset <= Block.HEADER_BYTES) {
             return false; // The file is truncated.
         }

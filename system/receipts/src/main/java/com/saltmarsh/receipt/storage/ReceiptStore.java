@@ -93,7 +93,9 @@ public final class ReceiptStore implements LogSource {
                 position = contents.blocks().getLast().lastPosition();
             }
             var damage = new DamagedFile(
-                    System.currentTimeMillis(), contents.isEndKnown() ? position : position + 1, contents.isEndKnown());
+                    System.currentTimeMillis(),
+                    contents.mayLackLastBlock() ? position + 1 : position,
+                    contents.isEndKnown());
             quarantineFile(failure.getKey(), leaseId, damage, failure.getValue());
         }
     }
@@ -102,11 +104,14 @@ public final class ReceiptStore implements LogSource {
         return directory;
     }
 
-    /** Returns the synced records, as maximal extents ordered by lease and position. */
+    /** Returns the synced and readable records, as maximal extents ordered by lease and position. */
     public List<Extent> listExtents() {
         List<Extent> extents = new ArrayList<>();
         for (LogSegments log : logs.values()) {
             for (Segment segment : log.segments.values()) {
+                if (segment.hasOpenFailed()) {
+                    continue;
+                }
                 boolean isAdjacent = !extents.isEmpty()
                         && extents.getLast().containsPosition(segment.leaseId, segment.firstPosition - 1);
                 long firstPosition = isAdjacent ? extents.removeLast().firstPosition() : segment.firstPosition;
@@ -114,6 +119,13 @@ public final class ReceiptStore implements LogSource {
             }
         }
         return extents;
+    }
+
+    /** Waits for a quarantine in progress, which puts the valid blocks back. */
+    public boolean hasRecord(long leaseId, long position) {
+        synchronized (getLog(leaseId)) {
+            return findSegment(leaseId, position) != null;
+        }
     }
 
     @Override

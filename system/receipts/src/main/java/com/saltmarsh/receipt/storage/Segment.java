@@ -46,6 +46,7 @@ final class Segment {
     private volatile TimeRange timeRange = TimeRange.ALL;
     private volatile boolean isRemoved;
     private volatile boolean isKnownCompressed;
+    private volatile boolean hasOpenFailed;
 
     Segment(Path file, long leaseId, long firstPosition) {
         this.file = file;
@@ -189,9 +190,29 @@ final class Segment {
         return file;
     }
 
+    /** Returns whether the last read could not open the file. The cause can be temporary, so it is not damage. */
+    boolean hasOpenFailed() {
+        return hasOpenFailed;
+    }
+
+    private FileChannel openFile() throws IOException {
+        try {
+            FileChannel channel = FileChannel.open(file);
+            hasOpenFailed = false;
+            return channel;
+        } catch (IOException exception) {
+            hasOpenFailed = true;
+            throw exception;
+        }
+    }
+
+    private SegmentHeader readHeader(FileChannel channel) throws IOException {
+        return SegmentHeader.decode(readBytes(channel, 0, SegmentHeader.BYTE_COUNT), file, leaseId);
+    }
+
     synchronized SegmentHeader readHeader() throws IOException {
-        try (FileChannel channel = FileChannel.open(file)) {
-            SegmentHeader header = SegmentHeader.read(channel, file, leaseId);
+        try (FileChannel channel = openFile()) {
+            SegmentHeader header = readHeader(channel);
             isKnownCompressed = header.isCompressed();
             return header;
         }
@@ -206,8 +227,8 @@ final class Segment {
         Map.Entry<Long, Boundary> nearest = readBoundaries.lowerEntry(position);
         Boundary boundary = nearest == null ? getStart() : nearest.getValue();
         List<Block> blocks = new ArrayList<>();
-        try (FileChannel channel = FileChannel.open(file)) {
-            boolean isCompressed = SegmentHeader.read(channel, file, leaseId).isCompressed();
+        try (FileChannel channel = openFile()) {
+            boolean isCompressed = readHeader(channel).isCompressed();
             while (blocks.isEmpty()) {
                 for (Block block : readChunk(channel, boundary, isCompressed)) {
                     boundary = new Boundary(block.lastPosition(), boundary.offset() + block.getByteCount());

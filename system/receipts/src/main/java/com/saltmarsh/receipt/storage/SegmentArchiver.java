@@ -13,6 +13,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.commons.io.function.IORunnable;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,7 +31,7 @@ public final class SegmentArchiver {
      *
      * @param evictions archived records, whose local segments are deleted once this node has compared them with the archive
      * @param deletions pruned records, whose objects are deleted
-     * @param evidence must be present around each change; with {@link ArchiveEvidence#NONE}, nothing is changed
+     * @param evidence must be present around each change
      */
     public record Task(
             List<Upload> uploads,
@@ -39,8 +40,8 @@ public final class SegmentArchiver {
             long durationMillis,
             ArchiveEvidence evidence) {}
 
-    /** The records that were uploaded and read back, the deletions that are complete, and whether any work was due. */
-    public record Result(List<Extent> archivedExtents, List<Extent> deletedExtents, boolean wasWorkDue) {}
+    /** The records that were uploaded and read back, and the deletions that are complete. */
+    public record Result(List<Extent> archivedExtents, List<Extent> deletedExtents) {}
 
     /** One page of a log's archived records. {@code lastName} is empty at the end. */
     public record Listing(List<Extent> extents, String lastName) {}
@@ -50,6 +51,9 @@ public final class SegmentArchiver {
     private final Duration minimumAge;
     private final AtomicBoolean isBusy = new AtomicBoolean();
     private volatile String lastFailure = "";
+
+    /** Only a task sets it, because the writer of a probe also finds one that no other node shares. */
+    private volatile @Nullable Object verifiedStorageKey;
 
     public SegmentArchiver(ReceiptStore store, ArchiveConfig config) {
         this.store = store;
@@ -76,7 +80,13 @@ public final class SegmentArchiver {
 
     /** See {@link ArchiveEvidence#requirePresent}. */
     public void requireEvidence(ArchiveEvidence evidence, boolean allowLostObjects) throws IOException {
-        evidence.requirePresent(objects, allowLostObjects);
+        Object storageKey = objects.readStorageKey();
+        if (!evidence.equals(ArchiveEvidence.NONE)) {
+            verifiedStorageKey = null;
+            evidence.requirePresent(objects, allowLostObjects);
+        } else if (!storageKey.equals(verifiedStorageKey)) {
+            throw new IOException("no other node has confirmed this node's archive; " + ArchiveEvidence.REMEDY);
+        }
     }
 
     /** Stores an empty object, for other nodes to find. */
@@ -105,14 +115,14 @@ public final class SegmentArchiver {
         if (isBusy.getAndSet(true)) {
             // A hung mount must not collect one thread per round.
             recordFailure("the archive has not answered since an earlier round");
-            return new Result(List.of(), List.of(), false);
+            return new Result(List.of(), List.of());
         }
         try (ArchiveReader reader = openReader()) {
             var round = new Round(
                     reader, task.evidence(), System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(task.durationMillis()));
             round.runSteps(task);
             recordFailure(round.failure);
-            return new Result(round.archivedExtents, round.deletedExtents, round.wasWorkDue);
+            return new Result(round.archivedExtents, round.deletedExtents);
         } finally {
             isBusy.set(false);
         }
@@ -130,7 +140,7 @@ public final class SegmentArchiver {
     private final class Round {
         final List<Extent> archivedExtents = new ArrayList<>();
         final List<Extent> deletedExtents = new ArrayList<>();
-        boolean wasWorkDue;
+
         String failure = "";
         private final ArchiveReader reader;
         private final ArchiveEvidence evidence;
@@ -144,7 +154,8 @@ public final class SegmentArchiver {
 
         void runSteps(Task task) {
             // This finds a wrong address or credential long before the first segment is due.
-            runStep(evidence.equals(ArchiveEvidence.NONE) ? () -> reader.listNames(0, 0) : this::requireArchive);
+            runStep(() -> reader.listNames(0, 0));
+            runStep(this::requireArchive);
             if (!failure.isEmpty()) {
                 return;
             }
@@ -175,17 +186,16 @@ public final class SegmentArchiver {
         }
 
         private void requireArchive() throws IOException {
+            Object storageKey = objects.readStorageKey();
             requireEvidence(evidence, false);
+            verifiedStorageKey = storageKey;
         }
 
         private void runChange(IORunnable change) {
-            wasWorkDue = true;
-            if (!evidence.equals(ArchiveEvidence.NONE)) {
-                runStep(() -> {
-                    requireArchive();
-                    change.run();
-                });
-            }
+            runStep(() -> {
+                requireArchive();
+                change.run();
+            });
         }
 
         private boolean hasTimeLeft() {

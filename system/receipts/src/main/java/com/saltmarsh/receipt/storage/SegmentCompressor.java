@@ -62,7 +62,7 @@ public final class SegmentCompressor implements AutoCloseable {
                         && !segment.readHeader().isCompressed()) {
                     compressSegment(segment);
                 }
-            } catch (IOException exception) {
+            } catch (IOException | RuntimeException exception) {
                 if (isComplete && segment.isSealed()) { // Otherwise it is pruned or quarantined.
                     LOG.warn("Cannot compress file={}: {}", segment.getFile(), exception.toString());
                     isComplete = false;

@@ -2,9 +2,11 @@ package com.saltmarsh.receipt.storage;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,17 +16,37 @@ import org.jspecify.annotations.Nullable;
  * @param blocks the valid blocks in log order, including those after a damaged one
  * @param isIntact no synced byte is unreadable
  * @param isEndKnown false if the gateway's log may have ended in this file, and after {@code blocks}
+ * @param mayLackLastBlock the end is unknown for another reason than an invalid header
  */
-record SegmentContents(List<Block> blocks, boolean isIntact, boolean isEndKnown) {
+record SegmentContents(List<Block> blocks, boolean isIntact, boolean isEndKnown, boolean mayLackLastBlock) {
+    private static final int PAGE_BYTES = 4096;
+
     /** Throws if the file has an unknown format version. */
     static SegmentContents read(Path file, long leaseId) throws IOException {
+        ByteBuffer bytes = readPages(file);
+        try {
+            return scanBlocks(bytes, leaseId, SegmentHeader.decode(bytes.duplicate(), file, leaseId));
+        } catch (CorruptSegmentException _) {
+            return scanBlocks(bytes, leaseId, null);
+        }
+    }
+
+    /** Fills each page that cannot be read with bytes that are neither a block nor padding. */
+    private static ByteBuffer readPages(Path file) throws IOException {
         try (FileChannel channel = FileChannel.open(file)) {
-            ByteBuffer bytes = FileAccess.readBytes(channel, 0, channel.size());
-            try {
-                return scanBlocks(bytes, leaseId, SegmentHeader.read(channel, file, leaseId));
-            } catch (CorruptSegmentException _) {
-                return scanBlocks(bytes, leaseId, null);
+            var bytes = new byte[Math.toIntExact(channel.size())];
+            for (int offset = 0; offset < bytes.length; offset += PAGE_BYTES) {
+                int byteCount = Math.min(PAGE_BYTES, bytes.length - offset);
+                try {
+                    ByteBuffer page = FileAccess.readBytes(channel, offset, byteCount);
+                    page.get(bytes, offset, page.limit());
+                } catch (ClosedChannelException exception) {
+                    throw exception;
+                } catch (IOException _) {
+                    Arrays.fill(bytes, offset, offset + byteCount, (byte) -1);
+                }
             }
+            return ByteBuffer.wrap(bytes);
         }
     }
 
@@ -32,7 +54,7 @@ record SegmentContents(List<Block> blocks, boolean isIntact, boolean isEndKnown)
             throws IOException {
         int paddingOffset = LogEnd.findPaddingOffset(bytes);
         if (paddingOffset == 0) {
-            return new SegmentContents(List.of(), true, true);
+            return new SegmentContents(List.of(), true, true, false);
         }
         List<Block> blocks = new ArrayList<>();
         boolean hasGap = header == null;
@@ -58,9 +80,17 @@ record SegmentContents(List<Block> blocks, boolean isIntact, boolean isEndKnown)
         if (blocks.isEmpty() && bytes.limit() >= endOffset + Block.HEADER_BYTES) {
             nextPosition = Block.peekFirstPosition(bytes, endOffset);
         }
-        boolean isEndProven = header != null && LogEnd.isProven(bytes, endOffset, nextPosition, header.hasEndMarker());
-        boolean canEndLog = header == null || header.isLastOriginal();
-        boolean isTailIntact = isEndProven || (!canEndLog && paddingOffset <= endOffset);
-        return new SegmentContents(blocks, !hasGap && isTailIntact, isEndProven || !canEndLog);
+        boolean hasEndMarker = header == null || header.hasEndMarker();
+        boolean isEndProven = LogEnd.isProven(bytes, endOffset, nextPosition, hasEndMarker);
+        if (header == null) {
+            // A copy ends with its last block.
+            return new SegmentContents(blocks, false, false, !isEndProven && endOffset != bytes.limit());
+        }
+        boolean mayBeTorn = LogEnd.mayBeTorn(bytes, endOffset, nextPosition, hasEndMarker);
+        boolean canEndLog = header.isLastOriginal();
+        boolean isTailIntact = isEndProven || (!canEndLog && (mayBeTorn || paddingOffset <= endOffset));
+        // The valid blocks of a file that is not intact become a copy, which settles a lease only once it is confirmed.
+        boolean isEndKnown = isEndProven || mayBeTorn || !canEndLog;
+        return new SegmentContents(blocks, !hasGap && isTailIntact, isEndKnown, !isEndKnown);
     }
 }

@@ -58,10 +58,6 @@ record SegmentHeader(int version, long leaseId, FileIdentity identity, boolean h
         return !hasSuccessor && !identity.equals(FileIdentity.NONE);
     }
 
-    static SegmentHeader read(FileChannel channel, Path file, long leaseId) throws IOException {
-        return decode(FileAccess.readBytes(channel, 0, BYTE_COUNT), file, leaseId);
-    }
-
     static SegmentHeader decode(ByteBuffer bytes, Path file, long leaseId) throws IOException {
         if (bytes.limit() < BYTE_COUNT
                 || bytes.getInt() != MAGIC

@@ -64,7 +64,7 @@ public final class SegmentScrubber implements AutoCloseable {
                 isClosed =
                         closed.await(TimeUnit.SECONDS.toNanos(1) * byteCount / BYTES_PER_SECOND, TimeUnit.NANOSECONDS);
             }
-        } catch (IOException exception) {
+        } catch (IOException | RuntimeException exception) {
             if (store.getSegments(segment.leaseId).containsValue(segment)) { // Otherwise it is pruned or quarantined.
                 LOG.warn("Cannot scrub file={}: {}", segment.getFile(), exception.toString());
             }

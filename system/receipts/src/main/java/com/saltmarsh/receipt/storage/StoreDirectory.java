@@ -52,9 +52,8 @@ public final class StoreDirectory {
     /** Creates an empty open segment file with a durable name. */
     Path createFile(long leaseId) throws IOException {
         Path leaseDirectory = getLeaseDirectory(leaseId);
-        if (!Files.isDirectory(leaseDirectory)) {
-            FileAccess.createDirectory(leaseDirectory);
-        }
+        // An earlier attempt can have created the directory without syncing its name.
+        FileAccess.createDirectory(leaseDirectory);
         Path file = Files.createTempFile(leaseDirectory, "", Segment.OPEN_SUFFIX);
         FileAccess.syncDirectory(leaseDirectory);
         return file;

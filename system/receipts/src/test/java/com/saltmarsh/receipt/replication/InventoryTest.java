@@ -92,4 +92,16 @@ class InventoryTest {
         ledger.applyCommand(2, 1, new AdminCommand.RegisterNode(createGateway("backup")));
         assertThat(listMissingExtents(ledger)).containsExactly(GAP);
     }
+
+    @Test
+    void ignoresDamagedCopyOfLogThatSettledItsLease() {
+        Ledger ledger = createLedger(10);
+        ledger.getLeaseTable()
+                .getClosedStreamTable()
+                .putStreams(List.of(new ClosedStream(8, LEASE_ID, 0, Closer.LOG, 10, 10, false, 0)));
+        var extents = new StoreMessage.Extents(List.of(BEFORE_GAP), List.of(new Extent(LEASE_ID, 1, 11)), false, "");
+        assertThat(new Inventory(Map.of(GATEWAY, extents)).listParts(ledger))
+                .extracting(Part::extent)
+                .containsExactly(BEFORE_GAP);
+    }
 }

@@ -80,14 +80,14 @@ class ReplicationRepairTest {
                 .map(name -> createNode(GATEWAY, name, name))
                 .toList();
         var onTwoHosts = new Part(LOG, stores.subList(0, 2), false);
-        assertThat(RepairPlanner.planTransfers(List.of(onTwoHosts), stores, Set.of()))
+        assertThat(RepairPlanner.planTransfers(List.of(onTwoHosts), stores, Set.of(), Map.of()))
                 .containsOnlyKeys(stores.getLast());
         assertThat(RepairPlanner.isUnderReplicated(
                         new Part(LOG, stores, false), List.of(createNode(GATEWAY, "d", "d"))))
                 .isFalse();
 
         var onOneHost = new Part(new Extent(9, 1, 5), stores.subList(0, 1), false);
-        assertThat(RepairPlanner.planTransfers(List.of(onTwoHosts, onOneHost), stores, Set.of())
+        assertThat(RepairPlanner.planTransfers(List.of(onTwoHosts, onOneHost), stores, Set.of(), Map.of())
                         .values())
                 .extracting(transfer -> transfer.extents().getFirst())
                 .containsExactly(onOneHost.extent());
@@ -100,8 +100,9 @@ class ReplicationRepairTest {
         NodeInfo gateway = createNode(GATEWAY, "gateway", "host-2");
         List<NodeInfo> stores = List.of(source, createNode(GATEWAY, "local", "host-0"), wallet, gateway);
         List<Part> parts = List.of(new Part(LOG, List.of(source), false));
-        assertThat(RepairPlanner.planTransfers(parts, stores, Set.of())).containsOnlyKeys(gateway);
-        assertThat(RepairPlanner.planTransfers(parts, stores, Set.of(gateway.peerAddress())))
+        assertThat(RepairPlanner.planTransfers(parts, stores, Set.of(), Map.of()))
+                .containsOnlyKeys(gateway);
+        assertThat(RepairPlanner.planTransfers(parts, stores, Set.of(gateway.peerAddress()), Map.of()))
                 .containsOnlyKeys(wallet);
     }
 
@@ -112,6 +113,19 @@ class ReplicationRepairTest {
                 .toList();
         var part = new Part(LOG, stores.subList(0, 2), false);
         assertThat(RepairPlanner.isUnderReplicated(part, stores)).isTrue();
-        assertThat(RepairPlanner.planTransfers(List.of(part), stores, Set.of())).containsOnlyKeys(stores.getLast());
+        assertThat(RepairPlanner.planTransfers(List.of(part), stores, Set.of(), Map.of()))
+                .containsOnlyKeys(stores.getLast());
+    }
+
+    @Test
+    void copiesFromAnotherHolderAfterFailedTransfer() {
+        List<NodeInfo> stores = Stream.of("a", "b", "c")
+                .map(name -> createNode(GATEWAY, name, name))
+                .toList();
+        List<Part> parts = List.of(new Part(LOG, stores.subList(0, 2), false));
+        assertThat(RepairPlanner.planTransfers(parts, stores, Set.of(), Map.of("a:1", 1))
+                        .values())
+                .extracting(RepairPlanner.Transfer::source)
+                .containsExactly(stores.get(1));
     }
 }

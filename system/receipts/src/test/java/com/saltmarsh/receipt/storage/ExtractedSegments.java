@@ -21,7 +21,8 @@ public final class ExtractedSegments {
                 long leaseId =
                         Long.parseLong(file.getParent().getFileName().toString().substring("lease-".length()));
                 try (var channel = FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
-                    SegmentHeader header = SegmentHeader.read(channel, file, leaseId);
+                    SegmentHeader header = SegmentHeader.decode(
+                            FileAccess.readBytes(channel, 0, SegmentHeader.BYTE_COUNT), file, leaseId);
                     if (!header.identity().equals(FileIdentity.NONE)) {
                         new SegmentHeader(header.version(), leaseId, FileIdentity.read(file), header.hasSuccessor())
                                 .write(channel);

@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -112,7 +113,7 @@ class LogRecoveryTest {
 
     @ParameterizedTest
     @ValueSource(ints = {0b001, 0b010, 0b011, 0b100, 0b110})
-    void toleratesWriteThatLacksItsFirstOrLastSector(int writtenSectorMask) throws IOException {
+    void dropsTornWriteAndNeedsConfirmationUnlessOldMarkerRemains(int writtenSectorMask) throws IOException {
         Path file = getLastSegment().getFile();
         byte[] bytes = Files.readAllBytes(file);
         appendBlock(output -> LogRecord.writeReceipt(new Receipt(6, 3, 0, 1, 1, "x".repeat(1000), "1"), output));
@@ -124,7 +125,7 @@ class LogRecoveryTest {
         }
         Files.write(file, bytes);
         LogReport report = recoverLog();
-        assertThat(report.origin()).isEqualTo(LogOrigin.ORIGINAL);
+        assertThat(report.origin()).isEqualTo((writtenSectorMask & 1) == 0 ? LogOrigin.ORIGINAL : LogOrigin.COPY);
         assertThat(report.logPosition()).isEqualTo(6);
         assertThat(report.receipts()).extracting(RecoveredReceipt::kind).containsExactly(Kind.CONFIRMED, Kind.PRESUMED);
     }
@@ -177,5 +178,18 @@ class LogRecoveryTest {
     @Test
     void refusesToOpenLogTwice() {
         assertThatThrownBy(() -> new LogAppender(store, LEASE_ID, background)).hasMessageContaining("another cluster");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {512, 1024, 4096})
+    void needsConfirmationAfterSyncedBlocksBecameZeros(int firstZeroOffset) throws IOException {
+        while (getLastSegment().getByteCount() < 5000) {
+            appendBlock(output -> LogRecord.writeReceipt(createReceipt(6, position), output));
+        }
+        byte[] bytes = Files.readAllBytes(getLastSegment().getFile());
+        Arrays.fill(bytes, firstZeroOffset, bytes.length, (byte) 0);
+        Files.write(getLastSegment().getFile(), bytes);
+        assertThat(recoverLog().origin()).isEqualTo(LogOrigin.COPY);
+        assertThat(recoverLog().origin()).isEqualTo(LogOrigin.COPY);
     }
 }

@@ -28,7 +28,7 @@ import java.util.Map;
 import java.util.Set;
 
 /** A view of a real directory that remembers which file contents and directory entries were synced. */
-final class PowerLossFileSystem extends FileSystem {
+public final class PowerLossFileSystem extends FileSystem {
     private static final class Inode {
         byte[] syncedBytes = new byte[0];
         Map<Path, Inode> syncedEntries = Map.of();
@@ -40,16 +40,16 @@ final class PowerLossFileSystem extends FileSystem {
     private final Map<Path, Inode> inodes = new HashMap<>();
     private final Provider provider = new Provider();
 
-    PowerLossFileSystem(Path root) {
+    public PowerLossFileSystem(Path root) {
         this.root = root;
     }
 
-    Path getRoot() {
+    public Path getRoot() {
         return wrapPath(root);
     }
 
     /** Writes what a power loss would leave. A file system may persist directory entries before they are synced. */
-    synchronized void writeImage(Path outputDirectory, boolean keepsUnsyncedEntries) throws IOException {
+    public synchronized void writeImage(Path outputDirectory, boolean keepsUnsyncedEntries) throws IOException {
         writeEntries(root, outputDirectory, keepsUnsyncedEntries);
     }
 
@@ -270,7 +270,7 @@ final class PowerLossFileSystem extends FileSystem {
 
         @Override
         public <V extends FileAttributeView> V getFileAttributeView(Path path, Class<V> type, LinkOption... options) {
-            throw new UnsupportedOperationException();
+            return Files.getFileAttributeView(unwrapPath(path), type, options);
         }
 
         @Override

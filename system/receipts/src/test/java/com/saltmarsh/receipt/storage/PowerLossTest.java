@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.saltmarsh.protocol.message.CellMessage.LogOrigin;
 import com.saltmarsh.protocol.model.Receipt;
+import com.saltmarsh.security.PrivateFiles;
 import com.saltmarsh.wire.WireWriter;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -125,5 +126,19 @@ class PowerLossTest {
                 .hasSize(1);
         assertThat(createImage(false).resolve("lease-5")).isDirectoryNotContaining("glob:**.open");
         assertDurable();
+    }
+
+    @Test
+    void keepsCopyInDirectoryThatAnEarlierAttemptCreated() throws IOException {
+        Files.createDirectory(store.getDirectory().getLeaseDirectory(LEASE_ID));
+        WireWriter payload = createNextRecord();
+        store.storeBlocks(LEASE_ID, List.of(Block.encode(LEASE_ID, position, position, payload)));
+        assertDurable();
+    }
+
+    @Test
+    void keepsNewDataDirectoryWithItsParents() throws IOException {
+        PrivateFiles.createDirectory(disk.getRoot().resolve("cluster/gateway"));
+        assertThat(createImage(false).resolveSibling("cluster/gateway")).isDirectory();
     }
 }

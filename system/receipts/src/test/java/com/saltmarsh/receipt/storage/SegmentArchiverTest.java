@@ -7,7 +7,11 @@ import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.receipt.archive.ArchiveConfig;
 import com.saltmarsh.wire.WireWriter;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -73,5 +77,41 @@ class SegmentArchiverTest {
                 assertThat(source.readBlocks(LEASE_ID, index + 1).getFirst()).isEqualTo(blocks.get(index));
             }
         }
+    }
+
+    @Test
+    void syncsNameOfObjectThatAnInterruptedUploadLeft(@TempDir Path image) throws IOException {
+        ReceiptStore store = createFullStore();
+        Segment segment = store.listSegments().getFirst();
+        var disk = new PowerLossFileSystem(archiveDirectory);
+        String key = "lease-5/" + segment.getName().formatObjectName();
+        FileAccess.createDirectory(disk.getRoot().resolve("lease-5"));
+        try (FileChannel channel =
+                FileChannel.open(disk.getRoot().resolve(key), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            FileAccess.writeBytes(channel, 0, ByteBuffer.wrap(Files.readAllBytes(segment.getFile())));
+            channel.force(true);
+        }
+        var archiver =
+                new SegmentArchiver(store, new ArchiveConfig(new DirectoryObjectStore(disk.getRoot()), Duration.ZERO));
+        archiver.createProbe(PROBE.probeName());
+
+        assertThat(archiver.runTask(TASK).archivedExtents()).containsExactly(LOG);
+        disk.writeImage(image, false);
+        assertThat(image.resolve(key)).hasSameBinaryContentAs(segment.getFile());
+    }
+
+    @Test
+    void usesConfirmedDirectoryOnlyUntilItIsUnmounted() throws IOException {
+        SegmentArchiver archiver = createArchiver(createFullStore(), 1);
+        var task = new SegmentArchiver.Task(TASK.uploads(), List.of(), List.of(), 60_000, ArchiveEvidence.NONE);
+        assertThat(archiver.runTask(task).archivedExtents()).isEmpty();
+
+        archiver.runTask(new SegmentArchiver.Task(List.of(), List.of(), List.of(), 60_000, PROBE));
+        assertThat(archiver.runTask(task).archivedExtents()).containsExactly(LOG);
+
+        Files.move(archiveDirectory, directory.resolve("unmounted"));
+        Files.createDirectory(archiveDirectory);
+        assertThat(archiver.runTask(task).archivedExtents()).isEmpty();
+        assertThat(archiveDirectory).isEmptyDirectory();
     }
 }

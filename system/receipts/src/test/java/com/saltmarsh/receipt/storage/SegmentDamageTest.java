@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
@@ -137,6 +138,52 @@ class SegmentDamageTest {
         assertThat(store.getLastDamageMillis()).isPositive();
         assertThat(store.listExtents()).hasSize(2);
         store.storeBlocks(LEASE_ID, createBlocks(6));
+        assertThat(store.listExtents()).containsExactly(new Extent(LEASE_ID, 1, 3));
+    }
+
+    @Test
+    void claimsNoFurtherRecordForDamagedHeader() throws IOException {
+        Path file = storeCopy();
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[20] ^= 1;
+        Files.write(file, bytes);
+        assertThat(ReceiptStore.open(directory).listDamagedLogs()).containsExactly(new Extent(LEASE_ID, 1, 3));
+    }
+
+    /** A directory can be opened, and each read of it fails. */
+    private static void makeReadsFail(Path file) throws IOException {
+        Files.delete(file);
+        Files.createDirectories(file.resolve("entry"));
+    }
+
+    @Test
+    void quarantinesSegmentWhoseHeaderCannotBeRead() throws IOException {
+        storeCopy();
+        var store = ReceiptStore.open(directory);
+        makeReadsFail(store.listSegments().getFirst().getFile());
+        assertThatThrownBy(() -> store.readBlocks(LEASE_ID, 1)).isInstanceOf(IOException.class);
+        assertThat(store.listExtents()).isEmpty();
+        assertThat(store.getLastDamageMillis()).isPositive();
+    }
+
+    @Test
+    void startsWithOpenSegmentThatCannotBeRead() throws IOException {
+        makeReadsFail(storeCopy());
+        assertThat(ReceiptStore.open(directory).getLastDamageMillis()).isPositive();
+    }
+
+    @Test
+    void omitsSegmentWhileItCannotBeOpened() throws IOException {
+        storeCopy();
+        var store = ReceiptStore.open(directory);
+        Path file = store.listSegments().getFirst().getFile();
+        Path movedFile = Files.move(file, directory.resolve("moved"));
+        Files.createSymbolicLink(file, file);
+        assertThatThrownBy(() -> store.readBlocks(LEASE_ID, 1)).isInstanceOf(IOException.class);
+        assertThat(store.listExtents()).isEmpty();
+
+        Files.move(movedFile, file, StandardCopyOption.ATOMIC_MOVE);
+        assertThat(store.readBlocks(LEASE_ID, 1)).isEqualTo(createBlocks(6));
         assertThat(store.listExtents()).containsExactly(new Extent(LEASE_ID, 1, 3));
     }
 }

@@ -54,8 +54,8 @@ final class SyncObservingChannel extends FileChannel {
     }
 
     @Override
-    public int read(ByteBuffer bytes) {
-        throw new UnsupportedOperationException();
+    public int read(ByteBuffer bytes) throws IOException {
+        return delegate.read(bytes);
     }
 
     @Override
@@ -64,8 +64,8 @@ final class SyncObservingChannel extends FileChannel {
     }
 
     @Override
-    public int write(ByteBuffer bytes) {
-        throw new UnsupportedOperationException();
+    public int write(ByteBuffer bytes) throws IOException {
+        return delegate.write(bytes);
     }
 
     @Override
@@ -74,8 +74,8 @@ final class SyncObservingChannel extends FileChannel {
     }
 
     @Override
-    public long position() {
-        throw new UnsupportedOperationException();
+    public long position() throws IOException {
+        return delegate.position();
     }
 
     @Override

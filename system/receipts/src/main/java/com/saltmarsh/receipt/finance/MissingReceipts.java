@@ -1,0 +1,39 @@
+package com.saltmarsh.receipt.finance;
+
+import com.saltmarsh.protocol.ledger.DailySpend;
+import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.PrunedReceipts;
+import com.saltmarsh.protocol.model.Extent;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Finds the parts of logs without which charged receipts are missing. Positions cannot decide that for the end of a
+ * recovered log: the ledger's backup position lags, so bidders may have dropped receipts after it. The totals decide.
+ */
+public final class MissingReceipts {
+    private MissingReceipts() {}
+
+    /** {@code receipts} must be those of {@code ledger}, a private copy. */
+    public static List<Extent> findExtents(Ledger ledger, ScanContext context, ChargedReceipts receipts)
+            throws IOException {
+        DailySpend rollup = ledger.getDailySpend();
+        List<Extent> missing = receipts.listMissingExtents();
+        List<Extent> unreadable = Extent.subtractExtents(
+                receipts.listUnreadableExtents(), rollup.acceptedLoss().extents());
+        if (!missing.isEmpty() || unreadable.isEmpty()) {
+            return missing;
+        }
+        Map<Long, Long> coveredPositions = PrunedReceipts.LogBound.mapPositions(rollup.logs());
+        boolean isAfterRollup = unreadable.stream()
+                .allMatch(extent -> extent.firstPosition() > coveredPositions.getOrDefault(extent.leaseId(), 0L));
+        boolean isComplete = isAfterRollup
+                ? new UncoveredSpend(ledger, context, receipts.getInventory())
+                                .getLoss()
+                                .micros()
+                        == 0
+                : Reconciliation.reconcileReceipts(ledger, receipts).isReconciled();
+        return isComplete ? List.of() : unreadable;
+    }
+}
