@@ -7,6 +7,9 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
+import java.util.Objects;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
@@ -17,10 +20,22 @@ import org.slf4j.LoggerFactory;
 final class ConnectionHandler extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(ConnectionHandler.class);
 
+    /**
+     * Covers name resolution, TCP, TLS and the first frame. It is long, because a server that a whole fleet dials at
+     * once would otherwise spend its time on handshakes that have already timed out.
+     */
+    private static final int OPEN_TIMEOUT_SECONDS = 10;
+
+    /** A side that waits in the handshake has nothing to retransmit, so only a probe finds that its peer has rebooted. */
+    private static final int HANDSHAKE_KEEPALIVE_SECONDS = 1;
+
+    private static final int OPEN_KEEPALIVE_SECONDS = 60;
+
     private final FramedConnection connection;
     private final Function<WireReader, ConnectionListener> handshake;
     private final FrameDecoder decoder = new FrameDecoder(this::deliverFrame);
     private @Nullable ConnectionListener listener;
+    private @Nullable Future<?> openTimeout;
     private boolean isOpen;
 
     /**
@@ -40,7 +55,10 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
 
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
+        connection.setKeepAliveInterval(HANDSHAKE_KEEPALIVE_SECONDS);
+        openTimeout = context.executor().schedule(connection::close, OPEN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
         context.channel().closeFuture().addListener(_ -> {
+            cancelOpenTimeout();
             connection.markClosed();
             context.executor().execute(this::notifyClose);
         });
@@ -96,8 +114,14 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
         } else {
             listener = handshake.apply(new WireReader(bytes, 0, length));
             isOpen = true;
+            cancelOpenTimeout();
+            connection.setKeepAliveInterval(OPEN_KEEPALIVE_SECONDS);
             listener.onOpen(connection);
         }
+    }
+
+    private void cancelOpenTimeout() {
+        Objects.requireNonNull(openTimeout).cancel(false);
     }
 
     private void notifyClose() {

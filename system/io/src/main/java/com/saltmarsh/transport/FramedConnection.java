@@ -119,6 +119,14 @@ public final class FramedConnection {
         maxPendingBytes = service.maxPendingBytes();
     }
 
+    /** Sets both the idle time before the first TCP keepalive probe and the time between probes. */
+    void setKeepAliveInterval(int seconds) {
+        if (channel.isOpen()) {
+            channel.config().setOption(EpollChannelOption.TCP_KEEPIDLE, seconds);
+            channel.config().setOption(EpollChannelOption.TCP_KEEPINTVL, seconds);
+        }
+    }
+
     void markClosed() {
         isClosed = true;
     }

@@ -100,6 +100,18 @@ class TransportTest {
     }
 
     @Test
+    void closesWhenServerIsSilentAfterTlsHandshake() throws Exception {
+        var context = ClusterTls.load(directory).serverContext();
+        try (var silentServer = ServerSocket.bind(
+                group,
+                new Address("127.0.0.1", 0),
+                channel -> channel.pipeline().addLast(context.newHandler(channel.alloc())))) {
+            transport.connect(new Address("127.0.0.1", silentServer.getPort()), ECHO, client);
+            assertNeverOpened();
+        }
+    }
+
+    @Test
     void closesWhenPendingBytesExceedLimit() throws Exception {
         FramedConnection connection = transport.connect(address, new Service("echo", 1, 1000), client);
         connection.getEventLoop().execute(() -> IntStream.range(0, 3).forEach(_ -> connection.send(new byte[600])));

@@ -212,7 +212,7 @@ public final class RaftTransport implements AutoCloseable {
                     new RaftRequestException(
                             RaftError.ETIMEDOUT,
                             "replica=%s did not answer within timeoutMillis=%d".formatted(address, timeoutMillis)));
-            // Before the connection opens, the transport's connect and handshake timeouts apply.
+            // Before the connection opens, the transport's own timeout applies.
             if (isOpen && isSilent && System.nanoTime() - silenceStartNanos > MAX_SILENCE_NANOS) {
                 discardConnections();
             }
