@@ -2,12 +2,13 @@ package com.saltmarsh.admin;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.saltmarsh.http.ApiJson;
+import com.saltmarsh.raft.ClusterIdentity;
+import com.saltmarsh.raft.ClusterSelector;
 import com.saltmarsh.raft.RaftClient;
 import com.saltmarsh.raft.RaftTransport;
 import com.saltmarsh.raft.ReplicaStatus;
 import com.saltmarsh.transport.Address;
 import java.io.IOException;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,7 +20,13 @@ public final class ReplicaAdministrator {
     private static final long TIMEOUT_MILLIS = 5_000;
 
     record ReplicaRow(
-            String address, String name, String state, long term, long lastLogIndex, List<String> awaitedPeers) {}
+            String address,
+            String name,
+            String clusterId,
+            String state,
+            long term,
+            long lastLogIndex,
+            List<String> awaitedPeers) {}
 
     /** The replicas to add and to remove in one commit. */
     public record MemberChange(List<Address> added, List<Address> removed) {
@@ -42,18 +49,21 @@ public final class ReplicaAdministrator {
     /** Returns the state of every replica. This needs no quorum. */
     public JsonNode describeReplicas() throws IOException {
         List<ReplicaStatus> statuses = client.probeReplicas(knownAddresses);
-        ReplicaStatus newest = statuses.stream()
-                .max(Comparator.comparing(ReplicaStatus::lastLogId).thenComparing(status -> status.identity() != null))
-                .orElseThrow(() -> new IOException("none of replicas=%s answers".formatted(knownAddresses)));
+        if (statuses.isEmpty()) {
+            throw new IOException("none of replicas=%s answers".formatted(knownAddresses));
+        }
+        ReplicaStatus newest = ClusterSelector.findNewestStatus(statuses).orElse(null);
         Map<String, ReplicaRow> rows = new TreeMap<>();
-        newest.members()
-                .forEach(address -> rows.put(address, new ReplicaRow(address, "", "unreachable", 0, 0, List.of())));
+        ClusterSelector.listMembers(statuses)
+                .forEach(address -> rows.put(address, new ReplicaRow(address, "", "", "unreachable", 0, 0, List.of())));
         for (ReplicaStatus status : statuses) {
+            ClusterIdentity identity = status.identity();
             rows.put(
                     status.address(),
                     new ReplicaRow(
                             status.address(),
                             status.name(),
+                            identity == null ? "" : Long.toString(identity.clusterId()),
                             describeState(status, newest),
                             status.term(),
                             status.lastLogId().index(),
@@ -81,11 +91,14 @@ public final class ReplicaAdministrator {
         client.overrideVoteFilter(replica.toString());
     }
 
-    private static String describeState(ReplicaStatus status, ReplicaStatus newest) {
+    private static String describeState(ReplicaStatus status, @Nullable ReplicaStatus newest) {
         if (status.identity() == null) {
             return "no-cluster-id";
         }
-        if (!status.identity().equals(newest.identity())) {
+        if (newest == null) {
+            return "cluster-conflict";
+        }
+        if (!status.hasIdentityOf(newest)) {
             return "other-cluster";
         }
         if (!newest.members().contains(status.address())) {

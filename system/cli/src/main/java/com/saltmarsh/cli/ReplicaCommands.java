@@ -125,7 +125,7 @@ final class ReplicaCommands {
                 group.path("replicas").forEach(output::println);
                 return;
             }
-            var table = new TextTable("ADDRESS", "NAME", "STATE", "TERM", "LAST INDEX", "WAITS FOR");
+            var table = new TextTable("ADDRESS", "NAME", "STATE", "TERM", "LAST INDEX", "CLUSTER ID", "WAITS FOR");
             for (JsonNode replica : group.path("replicas")) {
                 table.addRow(
                         replica.path("address").asText(),
@@ -133,6 +133,7 @@ final class ReplicaCommands {
                         replica.path("state").asText(),
                         replica.path("term").asLong(),
                         replica.path("last_log_index").asLong(),
+                        replica.path("cluster_id").asText(),
                         joinValues(replica.path("awaited_peers")));
             }
             output.print(table);

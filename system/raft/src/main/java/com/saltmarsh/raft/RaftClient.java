@@ -33,11 +33,7 @@ public final class RaftClient {
         List<ReplicaStatus> statuses = new ArrayList<>(requestStatuses(probed));
         List<String> remaining;
         do {
-            remaining = statuses.stream()
-                    .max(Comparator.comparing(ReplicaStatus::lastLogId)
-                            .thenComparingInt(status -> status.members().size()))
-                    .stream()
-                    .flatMap(status -> status.members().stream())
+            remaining = ClusterSelector.listMembers(statuses).stream()
                     .filter(member -> !probed.contains(member))
                     .toList();
             statuses.addAll(requestStatuses(remaining));
@@ -81,7 +77,7 @@ public final class RaftClient {
                 boolean isExpected = address.isEmpty()
                         ? !status.address().equals(oldLeader.address())
                         : status.address().equals(address);
-                if (status.isLeader() && isExpected) {
+                if (status.isLeader() && status.hasIdentityOf(oldLeader) && isExpected) {
                     return status;
                 }
             }
@@ -97,9 +93,11 @@ public final class RaftClient {
     }
 
     public ReplicaStatus findLeader(Collection<String> replicas) {
-        return probeReplicas(replicas).stream()
-                .filter(ReplicaStatus::isLeader)
-                .max(Comparator.comparingLong(ReplicaStatus::term))
+        List<ReplicaStatus> statuses = probeReplicas(replicas);
+        return ClusterSelector.findNewestStatus(statuses)
+                .flatMap(newest -> statuses.stream()
+                        .filter(status -> status.isLeader() && status.hasIdentityOf(newest))
+                        .max(Comparator.comparingLong(ReplicaStatus::term)))
                 .orElseThrow(RaftRequestException::createNotLeader);
     }
 

@@ -3,6 +3,7 @@ package com.saltmarsh.raft;
 import com.saltmarsh.wire.WireReader;
 import com.saltmarsh.wire.WireWriter;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,10 @@ public record ReplicaStatus(
         List<String> members,
         long memberChangeCount,
         List<String> awaitedPeers) {
+
+    public boolean hasIdentityOf(ReplicaStatus other) {
+        return Objects.equals(identity, other.identity);
+    }
 
     byte[] encode() {
         var writer = new WireWriter();

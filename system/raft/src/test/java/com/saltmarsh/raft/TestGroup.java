@@ -131,6 +131,10 @@ final class TestGroup implements AutoCloseable {
         }
 
         void start() throws IOException {
+            start(listAddresses());
+        }
+
+        void start(List<String> replicas) throws IOException {
             entries.clear();
             transport = new RaftTransport(tls);
             executor = Executors.newSingleThreadExecutor();
@@ -138,7 +142,7 @@ final class TestGroup implements AutoCloseable {
                     name,
                     address,
                     "service-of-" + name,
-                    listAddresses(),
+                    replicas,
                     dataDirectory,
                     electionTimeoutMillis,
                     1,
