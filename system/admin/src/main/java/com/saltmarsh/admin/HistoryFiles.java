@@ -20,6 +20,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.apache.commons.io.function.IOConsumer;
 import org.apache.commons.io.function.Uncheck;
 import org.slf4j.Logger;
@@ -65,11 +66,47 @@ final class HistoryFiles<R> {
     void linkFiles(List<Path> files) {
         files.stream()
                 .filter(source -> source.getFileName().toString().startsWith(filePrefix))
-                .map(source -> addFile(
-                        Long.parseLong(source.getFileName().toString().substring(filePrefix.length())),
-                        file -> Files.createLink(file, source)))
+                .map(source -> addFile(parseNumber(source.getFileName().toString()), file -> linkFile(file, source)))
                 .toList()
                 .forEach(CompletableFuture::join);
+    }
+
+    /** Keeps an existing {@code file} if {@code source} is damaged, because a repair may have followed the snapshot. */
+    private void linkFile(Path file, Path source) throws IOException {
+        if (Files.notExists(source)) {
+            markDamaged(file, "the snapshot lacks it");
+        } else if (Files.notExists(file) || (!Files.isSameFile(file, source) && ChecksummedFile.isIntact(source))) {
+            Files.deleteIfExists(file);
+            Files.createLink(file, source);
+        }
+    }
+
+    /** Returns the file {@code name} if it belongs here and has been written. */
+    Optional<Path> findFile(String name) {
+        return Optional.of(name)
+                .filter(_ -> name.startsWith(filePrefix))
+                .map(_ -> filesByNumber.get(parseNumber(name)))
+                .filter(CompletableFuture::isDone)
+                .map(CompletableFuture::join);
+    }
+
+    /** Schedules the repair of the file {@code name}, if it belongs here. */
+    void reportDamagedFile(String name) {
+        if (name.startsWith(filePrefix)) {
+            markDamaged(directory.resolve(filePrefix + parseNumber(name)), "it failed the verification of a copy");
+        }
+    }
+
+    /** Passes each damaged file to {@code repairer}, and returns the number of those that remain damaged. */
+    int repairFiles(Predicate<Path> repairer) {
+        for (Path file : damagedFiles) {
+            if (findFile(file.getFileName().toString()).isPresent()
+                    && tryReadRows(file).isEmpty()
+                    && repairer.test(file)) {
+                var _ = tryReadRows(file);
+            }
+        }
+        return damagedFiles.size();
     }
 
     /** Waits for the files up to {@code lastNumber}, and returns them. */
@@ -100,7 +137,7 @@ final class HistoryFiles<R> {
         return tryReadRows(file)
                 .orElseThrow(() -> new HttpProblem(
                         500,
-                        "file=%s is damaged on this replica; use another replica, and overwrite the file with its copy"
+                        "file=%s is damaged on this replica; use another replica until this one has copied the file from it"
                                 .formatted(file.getFileName())));
     }
 
@@ -119,14 +156,19 @@ final class HistoryFiles<R> {
             damagedFiles.remove(file);
             return Optional.of(rows);
         } catch (IOException exception) {
-            if (damagedFiles.add(file)) {
-                LOG.error(
-                        "History file={} is damaged; overwrite it with another replica's copy: {}",
-                        file,
-                        exception.toString());
-            }
+            markDamaged(file, exception.toString());
             return Optional.empty();
         }
+    }
+
+    private void markDamaged(Path file, String reason) {
+        if (damagedFiles.add(file)) {
+            LOG.error("History file={} is damaged, and needs another replica's copy: {}", file, reason);
+        }
+    }
+
+    private long parseNumber(String name) {
+        return Long.parseLong(name.substring(filePrefix.length()));
     }
 
     private CompletableFuture<Path> addFile(long number, IOConsumer<Path> creator) {
@@ -142,7 +184,6 @@ final class HistoryFiles<R> {
 
     private Path replaceFile(long number, IOConsumer<Path> creator) throws IOException {
         Path file = PrivateFiles.createDirectory(directory).resolve(filePrefix + number);
-        Files.deleteIfExists(file);
         creator.accept(file);
         return file;
     }

@@ -13,9 +13,11 @@ import com.saltmarsh.wire.Codecs;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** All that has left the ledger's heap: old audit entries, closed streams, and the daily spend of past days. Thread-safe. */
@@ -101,6 +103,19 @@ public final class LedgerHistory {
     /** Reads every file, with {@code pause} after each, and returns the number of damaged ones. */
     public int scrubFiles(Duration pause) {
         return streamKinds().mapToInt(kind -> kind.scrubFiles(pause)).sum();
+    }
+
+    public Optional<Path> findFile(String name) {
+        return streamKinds().flatMap(kind -> kind.findFile(name).stream()).findFirst();
+    }
+
+    public void reportDamagedFile(String name) {
+        streamKinds().forEach(kind -> kind.reportDamagedFile(name));
+    }
+
+    /** Passes each file that is known to be damaged to {@code repairer}, and returns the number of those that remain so. */
+    public int repairFiles(Predicate<Path> repairer) {
+        return streamKinds().mapToInt(kind -> kind.repairFiles(repairer)).sum();
     }
 
     private Stream<HistoryFiles<?>> streamKinds() {

@@ -107,6 +107,29 @@ class AuditArchiveTest {
         }
     }
 
+    @Test
+    void keepsRepairedFileWhenStartingFromSnapshotWithDamagedCopy() throws IOException {
+        editBudgets(20);
+        Path file = history.listFiles().getFirst();
+        Path intactCopy = Files.copy(file, directory.resolve("copy"));
+        Path snapshotLink = Files.createLink(directory.resolve(file.getFileName()), file);
+        Files.write(file, new byte[0]);
+        history.reportDamagedFile(file.getFileName().toString());
+        assertThat(history.repairFiles(_ -> false)).isOne();
+        assertThat(history.repairFiles(damaged -> intactCopy.toFile().renameTo(damaged.toFile())))
+                .isZero();
+
+        LedgerHistory restarted = createHistory("first");
+        restarted.linkFiles(List.of(snapshotLink));
+        assertThat(restarted.scrubFiles(Duration.ZERO)).isZero();
+    }
+
+    @Test
+    void reportsFileThatSnapshotLacks() {
+        history.linkFiles(List.of(directory.resolve("audit-1")));
+        assertThat(history.repairFiles(_ -> false)).isOne();
+    }
+
     private LedgerHistory createHistory(String name) {
         return new LedgerHistory(directory.resolve(name), Runnable::run, Assertions::fail);
     }

@@ -12,14 +12,18 @@ import com.saltmarsh.wire.WireFormatException;
 import com.saltmarsh.wire.WireReader;
 import com.saltmarsh.wire.WireWriter;
 import java.io.BufferedOutputStream;
+import java.io.FileInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.apache.commons.io.function.IOBiFunction;
 import org.apache.commons.io.function.Uncheck;
+import org.apache.commons.io.input.CloseShieldInputStream;
 
 /**
  * A file that is replaced atomically and durably: one Zstandard frame with a checksum, which holds a format version
@@ -48,20 +52,42 @@ public final class ChecksummedFile {
 
     /** Verifies the whole file before {@code contentReader} sees any of it. */
     public static <T> T read(Path file, int expectedVersion, Function<WireReader, T> contentReader) throws IOException {
-        try (InputStream verifiedInput = new ZstdInputStreamNoFinalizer(Files.newInputStream(file));
-                InputStream input = new ZstdInputStreamNoFinalizer(Files.newInputStream(file))) {
-            verifiedInput.transferTo(OutputStream.nullOutputStream());
-            var reader = new WireReader(
-                    (bytes, offset, length) -> Uncheck.getAsInt(() -> input.readNBytes(bytes, offset, length)));
-            int version = reader.readInt();
+        return readAnyVersion(file, (version, reader) -> {
             if (version != expectedVersion) {
                 throw new IOException(
                         "file=%s has formatVersion=%d, expected %d".formatted(file, version, expectedVersion));
             }
             return contentReader.apply(reader);
+        });
+    }
+
+    /** Returns false if {@code file} is missing, unreadable or damaged. */
+    public static boolean isIntact(Path file) {
+        try {
+            return readAnyVersion(file, (_, _) -> true);
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    /** Like {@link #read}, but passes the format version to {@code contentReader}. */
+    static <T> T readAnyVersion(Path file, IOBiFunction<Integer, WireReader, T> contentReader) throws IOException {
+        // Both passes use one descriptor, because a repair can replace the file between them.
+        try (var source = new RandomAccessFile(file.toFile(), "r");
+                var fileInput = new FileInputStream(source.getFD())) {
+            try (var input = new ZstdInputStreamNoFinalizer(CloseShieldInputStream.wrap(fileInput))) {
+                input.transferTo(OutputStream.nullOutputStream());
+            }
+            source.seek(0);
+            try (var input = new ZstdInputStreamNoFinalizer(fileInput)) {
+                var reader = new WireReader(
+                        (bytes, offset, length) -> Uncheck.getAsInt(() -> input.readNBytes(bytes, offset, length)));
+                return contentReader.apply(reader.readInt(), reader);
+            } catch (UncheckedIOException exception) {
+                throw exception.getCause();
+            }
         } catch (ZstdIOException | WireFormatException exception) {
-            throw new IOException(
-                    "file=%s is corrupt or of another version: %s".formatted(file, exception.getMessage()), exception);
+            throw new DamagedFileException(file, exception);
         }
     }
 }

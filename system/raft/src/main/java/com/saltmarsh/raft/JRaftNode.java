@@ -30,7 +30,7 @@ final class JRaftNode {
     static final String DIRECTORY_NAME = "raft";
     static final String GROUP_ID = "wallet";
     /** The size of a batch of entries or of a piece of a snapshot. It occupies a link of 4 MB/s for 4 ms. */
-    private static final int MAX_REQUEST_BYTES = 16 << 10;
+    static final int MAX_REQUEST_BYTES = 16 << 10;
 
     // The vote filter needs the term, configuration and last log id, for which JRaft 1.4.1 has no public accessor.
     private static final Field READ_LOCK = findField("readLock");
@@ -128,6 +128,21 @@ final class JRaftNode {
         } catch (IllegalAccessException exception) {
             throw new LinkageError("cannot read the fields of NodeImpl", exception);
         }
+    }
+
+    /** Returns whether this replica leads, or transfers the leadership. Does not block. */
+    boolean isLeaderOrTransferring() {
+        return switch (node.getNodeState()) {
+            case STATE_LEADER, STATE_TRANSFERRING -> true;
+            default -> false;
+        };
+    }
+
+    /** Writes a snapshot, unless the last one has every applied entry. */
+    CompletableFuture<Void> writeSnapshot() {
+        var result = new CompletableFuture<Void>();
+        node.snapshot(status -> completeFuture(result, status));
+        return result;
     }
 
     /** Does not block. */

@@ -18,6 +18,7 @@ import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,9 +28,11 @@ import org.jspecify.annotations.Nullable;
 final class JRaftRequestHandler {
     private final NodeImpl node;
     private final VoteFilter voteFilter;
+    private final LongPredicate canEnterTerm;
     private final Executor blockingExecutor;
 
-    JRaftRequestHandler(NodeImpl node, VoteFilter voteFilter, Executor blockingExecutor) {
+    JRaftRequestHandler(NodeImpl node, VoteFilter voteFilter, LongPredicate canEnterTerm, Executor blockingExecutor) {
+        this.canEnterTerm = canEnterTerm;
         this.node = node;
         this.voteFilter = voteFilter;
         this.blockingExecutor = blockingExecutor;
@@ -55,6 +58,9 @@ final class JRaftRequestHandler {
         if (!passesFilter(voteFilter, request)) {
             throw new RaftRequestException(RaftError.EPERM, "the receiver's vote filter refused the request");
         }
+        if (!canEnterTerm.test(findResultingTerm(request))) {
+            throw new RaftRequestException(RaftError.EBUSY, "the receiver's disk has stalled");
+        }
         // JRaft's leader dates its own lease by its slowest live follower, so it could grant that follower's pre-vote.
         if (request instanceof RequestVoteRequest vote && vote.getPreVote() && node.isLeader(false)) {
             throw new RaftRequestException(RaftError.EPERM, "the leader grants no pre-vote");
@@ -67,6 +73,17 @@ final class JRaftRequestHandler {
             blockingExecutor.execute(() -> dispatchRequest(request, responder));
         }
         return responder.response;
+    }
+
+    /** Returns the term that {@code request} makes its receiver store, or 0. */
+    private static long findResultingTerm(Message request) {
+        return switch (request) {
+            case AppendEntriesRequest append -> append.getTerm();
+            case InstallSnapshotRequest install -> install.getTerm();
+            case RequestVoteRequest vote -> vote.getTerm();
+            case TimeoutNowRequest timeoutNow -> timeoutNow.getTerm() + 1;
+            default -> 0;
+        };
     }
 
     private void dispatchRequest(Message request, Responder responder) {

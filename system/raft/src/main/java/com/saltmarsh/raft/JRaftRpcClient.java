@@ -9,6 +9,7 @@ import com.alipay.sofa.jraft.rpc.InvokeContext;
 import com.alipay.sofa.jraft.rpc.RpcClient;
 import com.alipay.sofa.jraft.rpc.RpcRequests;
 import com.alipay.sofa.jraft.util.Endpoint;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
@@ -18,6 +19,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,8 +30,18 @@ final class JRaftRpcClient implements RpcClient {
         private final RaftTransport transport;
         private final VoteFilter voteFilter;
         private final long clusterId;
+        private final BooleanSupplier canLead;
+        private final Runnable damagedSnapshotHandler;
 
-        Options(RaftTransport transport, VoteFilter voteFilter, long clusterId) {
+        /** No entry or heartbeat is sent unless {@code canLead}. Neither callback may block. */
+        Options(
+                RaftTransport transport,
+                VoteFilter voteFilter,
+                long clusterId,
+                BooleanSupplier canLead,
+                Runnable damagedSnapshotHandler) {
+            this.canLead = canLead;
+            this.damagedSnapshotHandler = damagedSnapshotHandler;
             this.transport = transport;
             this.voteFilter = voteFilter;
             this.clusterId = clusterId;
@@ -67,12 +79,16 @@ final class JRaftRpcClient implements RpcClient {
                 : CompletableFuture.failedFuture(
                         new RaftRequestException(RaftError.EPERM, "the local vote filter refused the request"));
         var _ = response.<Message>thenApply(body -> parseMessage(method.responseParser(), body))
-                .exceptionally(JRaftRpcClient::createErrorResponse)
+                .exceptionally(failure -> handleFailure(options, method.type(), RaftRequestException.from(failure)))
                 .thenAcceptAsync(result -> callback.complete(result, null), callback.executor());
     }
 
     private CompletableFuture<byte[]> sendRequest(
             Options options, String address, RequestType type, Message message, long timeoutMillis) {
+        if (type == RequestType.APPEND_ENTRIES && !options.canLead.getAsBoolean()) {
+            return CompletableFuture.failedFuture(
+                    new RaftRequestException(RaftError.EPERM, "the sender's term has ended, or its disk has stalled"));
+        }
         byte[] body = message.toByteArray();
         // JRaft marks a probe, which must stay in order with the entries, with empty data. A heartbeat has none.
         boolean isReplication = message instanceof RpcRequests.AppendEntriesRequest append
@@ -116,8 +132,18 @@ final class JRaftRpcClient implements RpcClient {
         };
     }
 
-    private static Message createErrorResponse(Throwable failure) {
-        RaftRequestException exception = RaftRequestException.from(failure);
+    private static Message handleFailure(Options options, RequestType type, RaftRequestException exception) {
+        if (type == RequestType.GET_FILE && exception.error() == RaftError.EIO) {
+            // JRaft would take the leader's read error for its own. A truncated file is handled like any other damage.
+            return RpcRequests.GetFileResponse.newBuilder()
+                    .setEof(true)
+                    .setData(ByteString.EMPTY)
+                    .build();
+        }
+        if (type == RequestType.INSTALL_SNAPSHOT
+                && exception.error() == VerifyingSnapshotStorage.DAMAGED_SNAPSHOT_ERROR) {
+            options.damagedSnapshotHandler.run();
+        }
         return RpcRequests.ErrorResponse.newBuilder()
                 .setErrorCode(exception.error().getNumber())
                 .setErrorMsg(exception.getMessage())

@@ -45,7 +45,7 @@ public final class RaftBootstrap {
             @Override
             public void onSnapshotSave(SnapshotWriter writer, Closure done) {
                 try {
-                    StateMachineAdapter.writeSnapshot(writer, new EntrySequence(), snapshot, attachedFiles);
+                    SnapshotFiles.writeSnapshot(writer, new EntrySequence(), snapshot, attachedFiles);
                     done.run(Status.OK());
                 } catch (IOException exception) {
                     done.run(new Status(RaftError.EIO, "%s", exception));

@@ -6,6 +6,7 @@ import com.saltmarsh.transport.Address;
 import com.saltmarsh.wire.WireReader;
 import com.saltmarsh.wire.WireWriter;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -15,17 +16,21 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.apache.commons.io.function.Uncheck;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One replica of a log of opaque entries, which a Raft group keeps in order and on a majority of disks.
+ * One replica of a log of opaque, nonempty entries, which a Raft group keeps in order and on a majority of disks.
  *
- * <p>Every method is thread-safe. Only {@link #start}, {@link #transferLeadership} and {@link #close} block, and must
- * not run on the executor. State machine callbacks and completions of returned futures run in order on the executor.
+ * <p>Every method is thread-safe. Only {@link #start}, {@link #transferLeadership}, {@link #repairAttachedFile} and
+ * {@link #close} block, and must not run on the executor. State machine callbacks and
+ * completions of returned futures run in order on the executor.
  */
 public final class RaftLog implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RaftLog.class);
@@ -49,6 +54,8 @@ public final class RaftLog implements AutoCloseable {
     private final Thread probeThread =
             Thread.ofPlatform().name("raft-probe").daemon().unstarted(this::runProbeLoop);
     private final Replica replica;
+    private final AttachedFileCopier fileCopier;
+    private final AtomicBoolean isReplacingSnapshot = new AtomicBoolean();
     private final ReadBarrierBatcher readBarriers = new ReadBarrierBatcher(this::requestReadIndex, RETRY_EXECUTOR);
     private final AtomicInteger restoreCount = new AtomicInteger();
     private volatile long leaderStartNanos;
@@ -84,7 +91,9 @@ public final class RaftLog implements AutoCloseable {
         this.failureHandler = failureHandler;
         var adapter = new StateMachineAdapter<>(
                 stateMachine, executor, blockingExecutor, new LeadershipListener(), eventLogger);
-        this.replica = new Replica(config, transport, adapter, blockingExecutor, eventLogger);
+        this.fileCopier = new AttachedFileCopier(config, transport, stateMachine, this::getClusterId, this::listPeers);
+        this.replica = new Replica(
+                config, transport, adapter, fileCopier, this::replaceSnapshot, blockingExecutor, eventLogger);
     }
 
     /** Opens the storage and the Raft port. The replica joins its group in the background. */
@@ -135,6 +144,11 @@ public final class RaftLog implements AutoCloseable {
     /** Returns the replicas that answered the last probe, about a second ago, including this one. */
     public List<ReplicaStatus> listReachableReplicas() {
         return replica.reachableReplicas();
+    }
+
+    /** Replaces a damaged or missing attached file by an intact copy. Returns false if no reachable replica has one. */
+    public boolean repairAttachedFile(Path file) {
+        return fileCopier.repairFile(file);
     }
 
     /** Returns the size of the entries that this leader has accepted and not yet committed. */
@@ -223,6 +237,10 @@ public final class RaftLog implements AutoCloseable {
             return CompletableFuture.runAsync(() -> handleLeadershipRequest(new WireReader(body)), blockingExecutor)
                     .thenApply(_ -> new byte[0]);
         }
+        if (type == RequestType.READ_ATTACHED_FILE && clusterId == replica.getClusterId()) {
+            return CompletableFuture.supplyAsync(
+                    () -> Uncheck.apply(fileCopier::readChunk, new WireReader(body)), blockingExecutor);
+        }
         if (type != RequestType.PROPOSE || clusterId != replica.getClusterId()) {
             return replica.handleRequest(type, clusterId, body);
         }
@@ -273,10 +291,34 @@ public final class RaftLog implements AutoCloseable {
     }
 
     private CompletableFuture<Void> requestReadIndex() {
-        JRaftNode node = replica.findNode();
-        return node == null
-                ? CompletableFuture.failedFuture(RaftRequestException.createNotLeader())
-                : node.requestReadIndex();
+        return replica.requestReadIndex();
+    }
+
+    private long getClusterId() {
+        return replica.getClusterId();
+    }
+
+    /** Returns the peers that answered the last probe first. */
+    private List<String> listPeers() {
+        return Stream.concat(
+                        replica.reachableReplicas().stream().map(ReplicaStatus::address), config.replicas().stream())
+                .filter(address -> !address.equals(config.address()))
+                .distinct()
+                .toList();
+    }
+
+    /** Replaces the snapshot that a follower found damaged. JRaft needs a new entry for that, so an empty one is committed. */
+    private void replaceSnapshot() {
+        TermAppender current = appender;
+        if (current != null && isReplacingSnapshot.compareAndSet(false, true)) {
+            LOG.warn(
+                    "A follower received a damaged snapshot from dataDirectory={}; writing another",
+                    config.dataDirectory());
+            var _ = current.proposeEntry(new byte[0])
+                    .thenCompose(_ -> requestReadBarrier(Duration.ofMillis(FORWARD_TIMEOUT_MILLIS)))
+                    .thenComposeAsync(_ -> replica.awaitNode().writeSnapshot(), blockingExecutor)
+                    .whenComplete((_, _) -> isReplacingSnapshot.set(false));
+        }
     }
 
     private static void repeatUntilDone(CompletableFuture<?> result, Runnable attempt) {

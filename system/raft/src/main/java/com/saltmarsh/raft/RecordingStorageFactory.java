@@ -2,24 +2,42 @@ package com.saltmarsh.raft;
 
 import com.alipay.sofa.jraft.core.DefaultJRaftServiceFactory;
 import com.alipay.sofa.jraft.entity.LogEntry;
-import com.alipay.sofa.jraft.entity.PeerId;
-import com.alipay.sofa.jraft.option.RaftMetaStorageOptions;
+import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
-import com.alipay.sofa.jraft.storage.impl.LocalRaftMetaStorage;
+import com.alipay.sofa.jraft.storage.SnapshotStorage;
 import com.alipay.sofa.jraft.storage.impl.RocksDBLogStorage;
+import java.nio.file.Path;
 import java.util.List;
 
 /**
- * Creates JRaft's default storage, which also tells the {@link RestartRecorder} of each change. JRaft acknowledges or
+ * Creates JRaft's storage, which times each write, and tells the {@link RestartRecorder} of each change. JRaft acknowledges or
  * counts a change only after the storage call has returned. A snapshot needs no record: its entries are committed.
  */
 final class RecordingStorageFactory extends DefaultJRaftServiceFactory {
     private final RestartRecorder recorder;
+    private final AttachedFileCopier fileCopier;
+    private final WriteTimer logTimer = new WriteTimer();
+    private final WriteTimer voteTimer = new WriteTimer();
 
-    RecordingStorageFactory(RestartRecorder recorder) {
+    RecordingStorageFactory(RestartRecorder recorder, AttachedFileCopier fileCopier) {
         this.recorder = recorder;
+        this.fileCopier = fileCopier;
+    }
+
+    boolean isLogStalled() {
+        return logTimer.isStalled();
+    }
+
+    /** JRaft holds its lock while it stores a vote, so every call of the node then blocks. */
+    boolean isVoteStalled() {
+        return voteTimer.isStalled();
+    }
+
+    @Override
+    public SnapshotStorage createSnapshotStorage(NodeOptions options) {
+        return new VerifyingSnapshotStorage(options, fileCopier);
     }
 
     @Override
@@ -27,24 +45,31 @@ final class RecordingStorageFactory extends DefaultJRaftServiceFactory {
         return new RocksDBLogStorage(uri, options) {
             @Override
             public int appendEntries(List<LogEntry> entries) {
-                int appendedCount = super.appendEntries(entries);
-                if (appendedCount > 0) {
-                    var lastId = entries.get(appendedCount - 1).getId();
-                    recorder.recordLastLogId(new LogId(lastId.getTerm(), lastId.getIndex()));
-                }
-                return appendedCount;
+                return logTimer.timeWrite(() -> {
+                    int appendedCount = super.appendEntries(entries);
+                    if (appendedCount > 0) {
+                        var lastId = entries.get(appendedCount - 1).getId();
+                        recorder.recordLastLogId(new LogId(lastId.getTerm(), lastId.getIndex()));
+                    }
+                    return appendedCount;
+                });
+            }
+
+            @Override
+            public boolean truncatePrefix(long firstIndexKept) {
+                return logTimer.timeWrite(() -> super.truncatePrefix(firstIndexKept));
             }
 
             @Override
             public boolean truncateSuffix(long lastIndexKept) {
                 recordLastIndex(lastIndexKept);
-                return super.truncateSuffix(lastIndexKept);
+                return logTimer.timeWrite(() -> super.truncateSuffix(lastIndexKept));
             }
 
             @Override
             public boolean reset(long nextLogIndex) {
                 recordLastIndex(nextLogIndex - 1);
-                return super.reset(nextLogIndex);
+                return logTimer.timeWrite(() -> super.reset(nextLogIndex));
             }
 
             // An entry that the log lacks is in the snapshot, and its term is then not compared.
@@ -58,35 +83,6 @@ final class RecordingStorageFactory extends DefaultJRaftServiceFactory {
 
     @Override
     public RaftMetaStorage createRaftMetaStorage(String uri, RaftOptions options) {
-        return new LocalRaftMetaStorage(uri, options) {
-            @Override
-            public boolean init(RaftMetaStorageOptions storageOptions) {
-                return recordIfStored(super.init(storageOptions));
-            }
-
-            @Override
-            public boolean setTerm(long term) {
-                return recordIfStored(super.setTerm(term));
-            }
-
-            @Override
-            public boolean setVotedFor(PeerId candidate) {
-                return recordIfStored(super.setVotedFor(candidate));
-            }
-
-            @Override
-            public boolean setTermAndVotedFor(long term, PeerId candidate) {
-                return recordIfStored(super.setTermAndVotedFor(term, candidate));
-            }
-
-            private boolean recordIfStored(boolean isStored) {
-                if (isStored) {
-                    PeerId candidate = getVotedFor();
-                    recorder.recordVote(
-                            new RestartRecord.Vote(getTerm(), candidate.isEmpty() ? "" : candidate.toString()));
-                }
-                return isStored;
-            }
-        };
+        return new VoteStorage(Path.of(uri), recorder, voteTimer);
     }
 }

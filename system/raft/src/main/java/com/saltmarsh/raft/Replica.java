@@ -15,6 +15,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.commons.io.function.Uncheck;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
@@ -40,6 +41,9 @@ final class Replica {
     private final Executor blockingExecutor;
     private final Logger logger;
     private final RestartRecorder restartRecorder;
+    private final RecordingStorageFactory storage;
+    private final StorageQuarantine quarantine;
+    private final Runnable damagedSnapshotHandler;
     private final AtomicLong memberChangeCount = new AtomicLong();
     private final Object memberChangeLock = new Object();
     private final VoteFilter voteFilter;
@@ -52,6 +56,8 @@ final class Replica {
             RaftConfig config,
             RaftTransport transport,
             StateMachineAdapter<?, ?> stateMachine,
+            AttachedFileCopier fileCopier,
+            Runnable damagedSnapshotHandler,
             Executor blockingExecutor,
             Logger logger) {
         this.config = config;
@@ -61,6 +67,9 @@ final class Replica {
         this.blockingExecutor = blockingExecutor;
         this.logger = logger;
         this.restartRecorder = new RestartRecorder(config, logger);
+        this.storage = new RecordingStorageFactory(restartRecorder, fileCopier);
+        this.quarantine = new StorageQuarantine(config.dataDirectory());
+        this.damagedSnapshotHandler = damagedSnapshotHandler;
         this.voteFilter = new VoteFilter(config.listPeers(), restartRecorder::recordMinimum);
     }
 
@@ -68,6 +77,7 @@ final class Replica {
     void openStorage() throws IOException {
         ClusterIdentity identity = ClusterIdentity.load(config.dataDirectory());
         if (identity != null) {
+            verifyStorage();
             startNode(identity);
         } else if (config.listPeers().isEmpty()) {
             throw new IOException(("dataDirectory=%s has no cluster id, and there is no peer to copy it from. "
@@ -75,6 +85,42 @@ final class Replica {
                     .formatted(config.dataDirectory()));
         }
         lastStatusByAddress.put(config.address(), readStatus());
+    }
+
+    private void verifyStorage() throws IOException {
+        boolean hasPeers = !config.listPeers().isEmpty();
+        try {
+            StorageVerifier.verifyStorage(config.dataDirectory().resolve(JRaftNode.DIRECTORY_NAME), hasPeers);
+        } catch (DamagedFileException exception) {
+            if (!hasPeers) {
+                throw exception;
+            }
+            logger.error(
+                    "Moving the damaged Raft storage aside, to copy it from the leader: {}", exception.getMessage());
+            quarantine.isolateStorage();
+        }
+        if (quarantine.isActive() && !hasPeers) {
+            throw new IOException(
+                    "the Raft storage in dataDirectory=%s is damaged, and there is no peer to copy it from"
+                            .formatted(config.dataDirectory()));
+        }
+        voteFilter.setVotingSuspended(quarantine.isActive());
+    }
+
+    /** See {@link JRaftNode#requestReadIndex}. A success ends the quarantine, because this replica then has every commit. */
+    CompletableFuture<Void> requestReadIndex() {
+        JRaftNode node = findNode();
+        if (node == null) {
+            return CompletableFuture.failedFuture(RaftRequestException.createNotLeader());
+        }
+        return voteFilter.isVotingSuspended()
+                ? node.requestReadIndex().thenRunAsync(this::endQuarantine, blockingExecutor)
+                : node.requestReadIndex();
+    }
+
+    private void endQuarantine() {
+        Uncheck.run(quarantine::releaseStorage);
+        voteFilter.setVotingSuspended(false);
     }
 
     /** Probes the peers until the thread is interrupted. */
@@ -87,6 +133,9 @@ final class Replica {
             }
             if (member != null) {
                 voteFilter.recordStatuses(readStatus(), replies);
+            }
+            if (voteFilter.isVotingSuspended()) {
+                var _ = requestReadIndex();
             }
             ReplicaStatus local = readStatus();
             publishStatuses(local, replies);
@@ -138,6 +187,10 @@ final class Replica {
     }
 
     CompletableFuture<byte[]> handleRequest(RequestType type, long clusterId, byte[] body) {
+        if (storage.isVoteStalled()) {
+            throw new RaftRequestException(
+                    RaftError.EBUSY, "the disk of replica=%s has stalled".formatted(config.address()));
+        }
         if (type == RequestType.GET_STATUS) {
             return CompletableFuture.supplyAsync(() -> readStatus().encode(), blockingExecutor);
         }
@@ -169,6 +222,7 @@ final class Replica {
         } else {
             logger.warn("An operator overrode the vote filter, which had awaitedPeers={}", voteFilter.awaitedPeers());
             voteFilter.override(readStatus(), probePeers());
+            endQuarantine();
         }
     }
 
@@ -228,9 +282,10 @@ final class Replica {
     }
 
     private synchronized void startNode(ClusterIdentity identity) throws IOException {
-        var options = new JRaftRpcClient.Options(transport, voteFilter, identity.clusterId());
+        var options = new JRaftRpcClient.Options(
+                transport, voteFilter, identity.clusterId(), this::canLead, damagedSnapshotHandler);
         options.setFsm(stateMachine);
-        options.setServiceFactory(new RecordingStorageFactory(restartRecorder));
+        options.setServiceFactory(storage);
         var node = new JRaftNode(config, identity, options);
         // The only member of a group elects itself without any request, so the vote filter could not stop it.
         if (node.readState().members().equals(List.of(config.address()))
@@ -244,7 +299,23 @@ final class Replica {
             voteFilter.setMinimum(previousMinimum);
         }
         member = new Member(
-                identity, node, new JRaftRequestHandler(node.implementation(), voteFilter, blockingExecutor));
+                identity,
+                node,
+                new JRaftRequestHandler(node.implementation(), voteFilter, this::canEnterTerm, blockingExecutor));
+    }
+
+    /**
+     * A leader with a stalled disk falls silent, so that its followers elect another. JRaft would keep sending heartbeats, even
+     * after the term has ended, because it stops them only once it has stored the next term.
+     */
+    private boolean canLead() {
+        JRaftNode node = findNode();
+        return node != null && node.isLeaderOrTransferring() && !storage.isLogStalled();
+    }
+
+    /** Storing a term on a stalled disk would block the node and the transport's event loop. */
+    private boolean canEnterTerm(long term) {
+        return term <= restartRecorder.getStoredTerm() || !storage.isLogStalled();
     }
 
     private ReplicaStatus readStatus() {
@@ -287,6 +358,8 @@ final class Replica {
                     "Waiting for peers={}, because this replica's disk may be old. If they are lost for good, run "
                             + "'saltmarsh wallet override-vote-filter'",
                     local.awaitedPeers());
+        } else if (voteFilter.isVotingSuspended()) {
+            logger.warn("This replica's storage was damaged, so it does not vote until it has copied a leader's state");
         }
         for (ReplicaStatus reply : replies) {
             if (reply.identity() != null && !reply.identity().equals(local.identity())) {

@@ -15,5 +15,7 @@ enum RequestType {
     TRANSFER_LEADERSHIP,
     OVERRIDE_VOTE_FILTER,
     /** A follower asks the leader of a given term for a transfer to itself. */
-    REQUEST_LEADERSHIP
+    REQUEST_LEADERSHIP,
+    /** Answered with a chunk of an attached file, unless the receiver's copy is damaged. */
+    READ_ATTACHED_FILE
 }

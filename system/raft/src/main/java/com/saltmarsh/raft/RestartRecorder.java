@@ -39,7 +39,7 @@ final class RestartRecorder {
     private @Nullable RestartRecordFile recordFile;
     private @Nullable Minimum minimum;
     private List<String> diskIds = List.of();
-    private Vote vote = new Vote(0, "");
+    private volatile Vote vote = new Vote(0, "");
     private LogId lastLogId = new LogId(0, 0);
 
     RestartRecorder(RaftConfig config, Logger logger) {
@@ -91,6 +91,11 @@ final class RestartRecorder {
     synchronized void recordVote(Vote newVote) {
         vote = newVote;
         Uncheck.run(this::writeRecord);
+    }
+
+    /** Does not block. */
+    long getStoredTerm() {
+        return vote.term();
     }
 
     synchronized void recordLastLogId(LogId newLogId) {

@@ -4,6 +4,7 @@ import com.saltmarsh.wire.WireReader;
 import com.saltmarsh.wire.WireWriter;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -31,8 +32,8 @@ public interface StateMachine<E, S> {
     Consumer<WireWriter> captureSnapshot();
 
     /**
-     * Returns the files that snapshots link to instead of rewriting. Each is synced and immutable, and its name identifies its
-     * content on every replica. Called on a worker thread, after {@link #captureSnapshot}.
+     * Returns the files that snapshots link to instead of rewriting. Each is an immutable {@link ChecksummedFile}, whose name
+     * identifies its content on every replica. Called on a worker thread, after {@link #captureSnapshot}.
      */
     default List<Path> listAttachedFiles() {
         return List.of();
@@ -40,6 +41,14 @@ public interface StateMachine<E, S> {
 
     /** Adopts a snapshot's attached files, which may be deleted afterwards. Called on a Raft thread. */
     default void restoreAttachedFiles(List<Path> files) {}
+
+    /** Returns the attached file {@code name}, which may be damaged or missing on the disk. Called on a worker thread. */
+    default Optional<Path> findAttachedFile(String name) {
+        return Optional.empty();
+    }
+
+    /** Reports an attached file for which the application must call {@link RaftLog#repairAttachedFile}. Called on any thread. */
+    default void reportDamagedFile(String name) {}
 
     /** Replaces the whole state. */
     void restoreSnapshot(S snapshot);

@@ -5,16 +5,13 @@ import com.alipay.sofa.jraft.Iterator;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.entity.LeaderChangeContext;
-import com.alipay.sofa.jraft.entity.LocalFileMetaOutter.LocalFileMeta;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.error.RaftException;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import com.saltmarsh.wire.WireWriter;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
@@ -23,8 +20,6 @@ import org.slf4j.Logger;
 
 /** Receives JRaft's callbacks on its state machine thread, and passes them in order to the application's executor. */
 final class StateMachineAdapter<E, S> implements com.alipay.sofa.jraft.StateMachine {
-    private static final int SNAPSHOT_VERSION = 1;
-    private static final String STATE_FILE = "state";
     /** Backpressure: JRaft's thread waits while this many callbacks are queued on the executor. */
     private static final int MAX_QUEUED_CALLBACKS = 64;
 
@@ -72,23 +67,20 @@ final class StateMachineAdapter<E, S> implements com.alipay.sofa.jraft.StateMach
         for (; iterator.hasNext(); iterator.next()) {
             long index = iterator.getIndex();
             long term = iterator.getTerm();
-            byte[] data = sequence.acceptEntry(term, iterator.getData());
-            if (data != null) {
-                E entry;
-                try {
-                    entry = stateMachine.decodeEntry(data);
-                } catch (RuntimeException exception) {
-                    // JRaft would only log an exception that leaves this method, and keep the replica running.
-                    iterator.setErrorAndRollback(
-                            1,
-                            new Status(
-                                    RaftError.ESTATEMACHINE,
-                                    "cannot decode the entry at index=%d: %s",
-                                    index,
-                                    exception));
-                    return;
+            byte[] data;
+            try {
+                data = sequence.acceptEntry(term, iterator.getData());
+                if (data != null && data.length > 0) {
+                    E entry = stateMachine.decodeEntry(data);
+                    queueCallback(() -> stateMachine.applyEntry(index, term, entry));
                 }
-                queueCallback(() -> stateMachine.applyEntry(index, term, entry));
+            } catch (RuntimeException exception) {
+                // JRaft would only log an exception that leaves this method, and keep the replica running.
+                iterator.setErrorAndRollback(
+                        1,
+                        new Status(
+                                RaftError.ESTATEMACHINE, "cannot apply the entry at index=%d: %s", index, exception));
+                return;
             }
             if (iterator.done() != null) {
                 iterator.done()
@@ -104,7 +96,7 @@ final class StateMachineAdapter<E, S> implements com.alipay.sofa.jraft.StateMach
             Consumer<WireWriter> view = stateMachine.captureSnapshot();
             blockingExecutor.execute(() -> {
                 try {
-                    writeSnapshot(writer, capturedSequence, view, stateMachine.listAttachedFiles());
+                    SnapshotFiles.writeSnapshot(writer, capturedSequence, view, stateMachine.listAttachedFiles());
                     done.run(Status.OK());
                 } catch (IOException | RuntimeException exception) {
                     listener.handleFailure(exception);
@@ -114,33 +106,16 @@ final class StateMachineAdapter<E, S> implements com.alipay.sofa.jraft.StateMach
         });
     }
 
-    static void writeSnapshot(
-            SnapshotWriter writer, EntrySequence sequence, Consumer<WireWriter> stateWriter, List<Path> attachedFiles)
-            throws IOException {
-        for (Path file : attachedFiles) {
-            String name = file.getFileName().toString();
-            Files.createLink(Path.of(writer.getPath(), name), file);
-            // A follower downloads only the files whose name and checksum its last snapshot lacks.
-            writer.addFile(name, LocalFileMeta.newBuilder().setChecksum(name).build());
-        }
-        // This also syncs the directory, and with it the links.
-
-        ChecksummedFile.write(Path.of(writer.getPath(), STATE_FILE), SNAPSHOT_VERSION, output -> {
-            sequence.write(output);
-            stateWriter.accept(output);
-        });
-        writer.addFile(STATE_FILE);
-    }
-
     @Override
     public boolean onSnapshotLoad(SnapshotReader reader) {
         try {
-            S snapshot = ChecksummedFile.read(Path.of(reader.getPath(), STATE_FILE), SNAPSHOT_VERSION, input -> {
-                sequence = EntrySequence.read(input);
-                return stateMachine.decodeSnapshot(input);
-            });
+            S snapshot = SnapshotFiles.readSnapshot(
+                    Path.of(reader.getPath()), reader.load(), reader.listFiles(), (header, input) -> {
+                        sequence = header.sequence();
+                        return stateMachine.decodeSnapshot(input);
+                    });
             stateMachine.restoreAttachedFiles(reader.listFiles().stream()
-                    .filter(name -> !name.equals(STATE_FILE))
+                    .filter(name -> !name.equals(SnapshotFiles.STATE_FILE))
                     .map(name -> Path.of(reader.getPath(), name))
                     .toList());
             listener.handleSnapshotRestore();

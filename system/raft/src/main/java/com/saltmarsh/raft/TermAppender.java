@@ -39,6 +39,7 @@ final class TermAppender {
     private final EntryQueue appends = new EntryQueue(APPEND_WINDOW_BYTES);
     private final EntryQueue proposals = new EntryQueue(PROPOSAL_WINDOW_BYTES);
     private long nextSequence;
+    private long acceptedCount;
     private boolean isClosed;
 
     TermAppender(long term, Consumer<Task> taskConsumer, Runnable stepDownAction) {
@@ -83,6 +84,7 @@ final class TermAppender {
     private synchronized void completeEntry(EntryQueue queue, Entry entry, Status status) {
         queue.submittedBytes -= entry.weightBytes();
         if (status.isOk()) {
+            acceptedCount++;
             queue.submitEntries();
         } else if (!isClosed) {
             endTerm(status.toString());
@@ -126,7 +128,7 @@ final class TermAppender {
                 Entry entry = entries.remove();
                 queuedBytes -= entry.weightBytes();
                 submittedBytes += entry.weightBytes();
-                ByteBuffer buffer = EntrySequence.addPrefix(nextSequence++, entry.data());
+                ByteBuffer buffer = EntrySequence.addPrefix(nextSequence++, acceptedCount, entry.data());
                 taskConsumer.accept(new Task(buffer, status -> completeEntry(this, entry, status), term));
             }
         }

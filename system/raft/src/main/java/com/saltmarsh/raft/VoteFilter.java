@@ -27,6 +27,7 @@ final class VoteFilter {
     private final Consumer<Minimum> minimumRecorder;
     private volatile @Nullable Minimum minimum;
     private volatile List<String> awaitedPeers;
+    private volatile boolean isVotingSuspended;
 
     /** {@code minimumRecorder} receives each minimum before it applies. */
     VoteFilter(List<String> configuredPeers, Consumer<Minimum> minimumRecorder) {
@@ -79,6 +80,15 @@ final class VoteFilter {
         open(listStatuses(local));
     }
 
+    /** While set, the replica can follow a leader, but takes no part in elections. */
+    void setVotingSuspended(boolean isSuspended) {
+        isVotingSuspended = isSuspended;
+    }
+
+    boolean isVotingSuspended() {
+        return isVotingSuspended;
+    }
+
     boolean isOpen() {
         return minimum != null;
     }
@@ -90,7 +100,7 @@ final class VoteFilter {
 
     boolean allowsPreVote(LogId candidateLogId) {
         Minimum current = minimum;
-        return current != null && candidateLogId.compareTo(current.logId()) >= 0;
+        return current != null && !isVotingSuspended && candidateLogId.compareTo(current.logId()) >= 0;
     }
 
     boolean allowsVote(long term, LogId candidateLogId) {

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.apache.commons.io.function.Uncheck;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -49,6 +50,28 @@ class ChecksummedFileTest {
             Files.write(file, damaged);
             assertThatIOException().isThrownBy(() -> readFile(1)).withMessageContaining("is corrupt");
         }
+    }
+
+    @Test
+    void findsNoTruncatedOrMissingFileIntact() throws IOException {
+        ChecksummedFile.write(file, 1, output -> output.writeString("content"));
+        assertThat(ChecksummedFile.isIntact(file)).isTrue();
+        byte[] original = Files.readAllBytes(file);
+        for (int length = 0; length < original.length; length++) {
+            Files.write(file, Arrays.copyOf(original, length));
+            assertThat(ChecksummedFile.isIntact(file)).as("length=%d", length).isFalse();
+        }
+        Files.delete(file);
+        assertThat(ChecksummedFile.isIntact(file)).isFalse();
+    }
+
+    @Test
+    void throwsCheckedExceptionWhenFileChangesAfterVerification() {
+        assertThatIOException()
+                .isThrownBy(() -> ChecksummedFile.read(file, 1, input -> {
+                    Uncheck.run(() -> Files.write(file, new byte[0]));
+                    return input.readList(WireReader::readString);
+                }));
     }
 
     private List<String> readFile(int version) throws IOException {

@@ -253,8 +253,7 @@ class RaftLogTest {
             for (var snapshot : snapshots.listFiles()) {
                 Files.writeString(snapshot.toPath().resolve("state"), "corrupt content");
             }
-            assertThatThrownBy(member::start).isInstanceOf(IOException.class);
-            assertThat(member.failure.getNow(null)).hasMessageContaining("is corrupt");
+            assertThatThrownBy(member::start).isInstanceOf(IOException.class).hasMessageContaining("is corrupt");
         }
     }
 

@@ -13,10 +13,14 @@ import com.saltmarsh.wire.WireWriter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -25,10 +29,14 @@ import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.apache.commons.io.FileUtils;
+import org.apache.commons.io.function.Uncheck;
 
 /** Replicas with real sockets and disks in one JVM. Their state is the list of applied entries. */
 final class TestGroup implements AutoCloseable {
     static final String UNDECODABLE_ENTRY = "undecodable";
+    /** Applying this entry writes an attached file of the same name. */
+    static final String FILE_ENTRY = "file-1";
+
     static final Duration TIMEOUT = Duration.ofSeconds(30);
     static final int ELECTION_TIMEOUT_MILLIS = 500;
 
@@ -115,7 +123,9 @@ final class TestGroup implements AutoCloseable {
         final Path dataDirectory;
         final List<String> entries = new CopyOnWriteArrayList<>();
         final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+        final Set<String> damagedFileNames = ConcurrentHashMap.newKeySet();
         volatile long leaderTerm;
+        volatile long appliedIndex;
         volatile int snapshotCount;
         volatile boolean hasRestoredSnapshot;
         int electionTimeoutMillis = ELECTION_TIMEOUT_MILLIS;
@@ -190,6 +200,31 @@ final class TestGroup implements AutoCloseable {
                     entry.getBytes(UTF_8), proposals.computeIfAbsent(entry, _ -> new CompletableFuture<>()), TIMEOUT);
         }
 
+        /** Waits for two more snapshots, after which the log lacks every earlier entry. */
+        void truncateLog() throws InterruptedException {
+            for (int count = 0; count < 2; count++) {
+                commitEntry("padding-" + entries.size());
+                waitUntil(() -> findSnapshot()
+                        .filter(snapshot -> SnapshotFiles.parseIndex(snapshot) >= appliedIndex)
+                        .isPresent());
+            }
+        }
+
+        Optional<Path> findSnapshot() {
+            return Uncheck.get(() -> SnapshotFiles.listSnapshots(dataDirectory.resolve("raft/snapshot")))
+                    .reversed()
+                    .stream()
+                    .findFirst();
+        }
+
+        Path getAttachedFile() {
+            return dataDirectory.resolve(FILE_ENTRY);
+        }
+
+        List<Member> listPeers() {
+            return members.stream().filter(member -> !member.equals(this)).toList();
+        }
+
         List<String> readEntries() {
             log.requestReadBarrier(TIMEOUT).join();
             return List.copyOf(entries);
@@ -211,6 +246,12 @@ final class TestGroup implements AutoCloseable {
 
         @Override
         public void applyEntry(long index, long term, String entry) {
+            if (entry.equals(FILE_ENTRY)) {
+                byte[] content = new byte[100_000];
+                new Random(1).nextBytes(content);
+                Uncheck.run(() -> ChecksummedFile.write(getAttachedFile(), 1, output -> output.writeBytes(content)));
+            }
+            appliedIndex = index;
             entries.add(entry);
             if (proposals.containsKey(entry)) {
                 proposals.get(entry).complete(null);
@@ -232,6 +273,27 @@ final class TestGroup implements AutoCloseable {
             snapshotCount++;
             List<String> view = List.copyOf(entries);
             return output -> output.writeList(view, (entry, _) -> output.writeString(entry));
+        }
+
+        @Override
+        public List<Path> listAttachedFiles() {
+            return findAttachedFile(FILE_ENTRY).stream().toList();
+        }
+
+        @Override
+        public Optional<Path> findAttachedFile(String fileName) {
+            return Optional.of(dataDirectory.resolve(fileName)).filter(_ -> entries.contains(fileName));
+        }
+
+        @Override
+        public void reportDamagedFile(String fileName) {
+            damagedFileNames.add(fileName);
+        }
+
+        @Override
+        public void restoreAttachedFiles(List<Path> files) {
+            files.forEach(file ->
+                    Uncheck.run(() -> Files.copy(file, getAttachedFile(), StandardCopyOption.REPLACE_EXISTING)));
         }
 
         @Override

@@ -37,6 +37,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -93,13 +94,15 @@ final class ReplicatedWallet implements WalletAccess {
     }
 
     private void startHistoryScrubbing() {
-        var _ = Executors.newSingleThreadScheduledExecutor(
-                        Thread.ofPlatform().name("history-scrub").daemon().factory())
-                .scheduleWithFixedDelay(
-                        Halt.guardTask(() -> metrics.damagedHistoryFiles.set(history.scrubFiles(HISTORY_SCRUB_PAUSE))),
-                        1,
-                        1,
-                        TimeUnit.MINUTES);
+        ScheduledExecutorService executor = Executors.newScheduledThreadPool(
+                2, Thread.ofPlatform().name("history-scrub-", 0).daemon().factory());
+        var _ = executor.scheduleWithFixedDelay(
+                Halt.guardTask(() -> history.scrubFiles(HISTORY_SCRUB_PAUSE)), 1, 1, TimeUnit.MINUTES);
+        var _ = executor.scheduleWithFixedDelay(
+                Halt.guardTask(() -> metrics.damagedHistoryFiles.set(history.repairFiles(log::repairAttachedFile))),
+                1,
+                1,
+                TimeUnit.SECONDS);
     }
 
     RaftLog getLog() {
@@ -260,6 +263,16 @@ final class ReplicatedWallet implements WalletAccess {
         @Override
         public void restoreAttachedFiles(List<Path> files) {
             history.linkFiles(files);
+        }
+
+        @Override
+        public Optional<Path> findAttachedFile(String name) {
+            return history.findFile(name);
+        }
+
+        @Override
+        public void reportDamagedFile(String name) {
+            history.reportDamagedFile(name);
         }
 
         @Override
