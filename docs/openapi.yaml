@@ -794,11 +794,12 @@ components:
     RaftAddress: {type: string, description: "HOST:PORT of a replica's Raft port"}
     Replica:
       type: object
-      required: [address, name, state, term, last_log_index, awaited_peers]
+      required: [address, name, cluster_id, state, term, last_log_index, awaited_peers]
       properties:
         address: {$ref: "#/components/schemas/RaftAddress"}
         name: {type: string}
-        state: {enum: [leader, follower, waiting, unreachable, not-a-member, other-cluster, no-cluster-id]}
+        cluster_id: {type: string, description: Empty if the replica has none or is unreachable}
+        state: {enum: [leader, follower, waiting, unreachable, not-a-member, other-cluster, cluster-conflict, no-cluster-id]}
         term: {type: integer}
         last_log_index: {type: integer}
         awaited_peers: {type: array, items: {$ref: "#/components/schemas/RaftAddress"}}
