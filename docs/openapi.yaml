@@ -510,6 +510,10 @@ paths:
       parameters:
         - $ref: "#/components/parameters/DryRun"
         - $ref: "#/components/parameters/AllowIncomplete"
+        - name: confirm_gateways
+          in: query
+          description: The comma-separated names of all gateways that have bid since the backup. A 409 asks for them if no reachable node can prove the list.
+          schema: {type: string}
         - $ref: "#/components/parameters/Progress"
       responses:
         "200":

@@ -22,7 +22,12 @@ public final class AdminApi {
     private final ExplainEndpoint explain;
     private final ClusterEndpoints cluster;
 
-    public AdminApi(WalletAccess wallet, Clock clock, Timeouts timeouts) {
+    /** Creates the API of a wallet without receipt stores. */
+    AdminApi(WalletAccess wallet, Clock clock, Timeouts timeouts) {
+        this(wallet, clock, timeouts, () -> {});
+    }
+
+    public AdminApi(WalletAccess wallet, Clock clock, Timeouts timeouts, RestoreRecorder recorder) {
         var ledgerClient = new LedgerClient(wallet);
         var campaignWriter = new CampaignWriter(ledgerClient, clock);
         delivery = new DeliveryMonitor(ledgerClient, clock);
@@ -31,7 +36,7 @@ public final class AdminApi {
         audit = new AuditEndpoints(ledgerClient);
         spend = new SpendEndpoints(wallet, clock);
         explain = new ExplainEndpoint(wallet, clock);
-        cluster = new ClusterEndpoints(wallet, timeouts);
+        cluster = new ClusterEndpoints(wallet, timeouts, recorder);
     }
 
     /** Starts the samples from which the campaign list computes spend rates. */

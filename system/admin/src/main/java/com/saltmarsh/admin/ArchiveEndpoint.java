@@ -42,10 +42,6 @@ final class ArchiveEndpoint {
     }
 
     /** Makes the index agree with the archive, and returns the change, or nothing if no node has an archive. */
-    Optional<AdminCommand.UpdateArchive> rescanArchive(StoreClients clients) {
-        return rescanArchive(clients, false);
-    }
-
     private Optional<AdminCommand.UpdateArchive> rescanArchive(StoreClients clients, boolean allowEmpty) {
         try {
             Optional<AdminCommand.UpdateArchive> change =

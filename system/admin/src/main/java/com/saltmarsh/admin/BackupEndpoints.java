@@ -10,10 +10,16 @@ import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.LedgerSnapshot;
 import com.saltmarsh.protocol.model.Receipt;
+import com.saltmarsh.receipt.finance.DivergedBackupException;
 import com.saltmarsh.receipt.finance.RestorePlanner;
+import com.saltmarsh.receipt.replication.ArchiveCoordinator;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,12 +28,10 @@ final class BackupEndpoints {
     private static final Logger LOG = LoggerFactory.getLogger(BackupEndpoints.class);
 
     private final LedgerClient ledgerClient;
-    private final ArchiveEndpoint archive;
     private final ReceiptScans scans;
     private final Clock clock;
 
-    BackupEndpoints(LedgerClient ledgerClient, ArchiveEndpoint archive, ReceiptScans scans, Clock clock) {
-        this.archive = archive;
+    BackupEndpoints(LedgerClient ledgerClient, ReceiptScans scans, Clock clock) {
         this.ledgerClient = ledgerClient;
         this.scans = scans;
         this.clock = clock;
@@ -45,16 +49,24 @@ final class BackupEndpoints {
         boolean allowIncomplete = Exchanges.getBoolean(exchange, "allow_incomplete");
         copyRestoredLedger();
         scans.sendResult(exchange, context -> {
+            Ledger ledger = ledgerClient.getHistory().addArchivedStreams(copyRestoredLedger());
+            List<String> problems = new ArrayList<>();
             try {
-                // The backup does not know what was archived after it.
-                var _ = archive.rescanArchive(context.clients());
-            } catch (HttpProblem problem) {
+                // The backup does not know what was archived after it. Only the private copy changes here.
+                ArchiveCoordinator.rescanArchive(ledger, context.clients(), /* allowEmpty= */ false)
+                        .ifPresent(change -> ledger.applyCommand(ledger.getAppliedIndex(), 0, change));
+            } catch (IOException exception) {
+                String problem = "cannot list the archive: " + exception.getMessage();
                 if (!allowIncomplete) {
-                    throw problem;
+                    throw new HttpProblem(503, problem);
                 }
+                problems.add(problem);
+                var _ = ledger.applyCommand(
+                        ledger.getAppliedIndex(),
+                        0,
+                        new AdminCommand.UpdateArchive(List.of(), ledger.getArchivedExtents()));
             }
-            var planner =
-                    new RestorePlanner(ledgerClient.getHistory().addArchivedStreams(copyRestoredLedger()), context);
+            var planner = new RestorePlanner(ledger, context);
             List<String> gateways = planner.listUnrestartedGateways();
             if (!gateways.isEmpty()) {
                 throw new HttpProblem(
@@ -62,15 +74,36 @@ final class BackupEndpoints {
                         "gateways %s have run since before the restore; restart every gateway and bidder"
                                 .formatted(gateways));
             }
-            List<String> problems = planner.listProblems();
+            problems.addAll(planner.listProblems());
             if (!problems.isEmpty() && !allowIncomplete) {
                 throw new HttpProblem(
                         409,
                         "receipts may be missing: %s. Start those nodes, or set allow_incomplete, after which the missing spend can be spent again"
                                 .formatted(String.join("; ", problems)));
             }
-            AdminCommand.FinishRestore command = planner.createCommand(exchange.getTokenName(), clock.getEpochMillis());
+            planner.findGatewaysToConfirm()
+                    .filter(names -> !isConfirmed(exchange, names))
+                    .ifPresent(names -> {
+                        String problem = "no reachable node can prove that only gateways %s have bid since the backup"
+                                .formatted(names);
+                        if (!allowIncomplete) {
+                            throw new HttpProblem(
+                                    409,
+                                    "%s. Start every other one. If there is none, and these have kept their data directories, set confirm_gateways=%s"
+                                            .formatted(problem, String.join(",", names)));
+                        }
+                        problems.add(problem);
+                    });
+            AdminCommand.FinishRestore command;
+            try {
+                command = planner.createCommand(exchange.getTokenName(), clock.getEpochMillis());
+            } catch (DivergedBackupException exception) {
+                throw new HttpProblem(409, String.valueOf(exception.getMessage()));
+            }
             if (!isDryRun) {
+                // An object that the listing lacks stays in the index, because the archive may be only unavailable.
+                LedgerClient.awaitProposal(ledgerClient.startProposal(
+                        new AdminCommand.UpdateArchive(ledger.getArchivedExtents(), List.of())));
                 ledgerClient.proposeCommand(exchange, command);
                 LOG.warn("Finished the restore: problems={} token_name={}", problems, exchange.getTokenName());
             }
@@ -78,6 +111,15 @@ final class BackupEndpoints {
             problems.forEach(result.putArray("problems")::add);
             return result;
         });
+    }
+
+    private static boolean isConfirmed(HttpExchange exchange, Set<String> gatewayNames) {
+        String names = exchange.getQueryParameter("confirm_gateways");
+        return names != null
+                && gatewayNames.equals(Arrays.stream(names.split(","))
+                        .map(String::strip)
+                        .filter(name -> !name.isEmpty())
+                        .collect(Collectors.toSet()));
     }
 
     private Ledger copyRestoredLedger() {

@@ -23,8 +23,10 @@ final class ClusterEndpoints {
     private final WalletAccess wallet;
     private final LedgerClient ledgerClient;
     private final Timeouts timeouts;
+    private final RestoreRecorder recorder;
 
-    ClusterEndpoints(WalletAccess wallet, Timeouts timeouts) {
+    ClusterEndpoints(WalletAccess wallet, Timeouts timeouts, RestoreRecorder recorder) {
+        this.recorder = recorder;
         this.wallet = wallet;
         this.ledgerClient = new LedgerClient(wallet);
         this.timeouts = timeouts;
@@ -82,6 +84,7 @@ final class ClusterEndpoints {
     private void applyCommand(HttpExchange exchange, AdminCommand command) {
         ledgerClient.proposeCommand(exchange, command);
         LOG.warn("Applied operator command={} token_name={}", command, exchange.getTokenName());
+        recorder.recordMembership();
         getCluster(exchange);
     }
 

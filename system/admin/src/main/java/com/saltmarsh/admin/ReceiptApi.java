@@ -16,6 +16,7 @@ public final class ReceiptApi {
     private final ReceiptEndpoints receipts;
     private final DailySpendEndpoint dailySpend;
     private final BackupEndpoints backups;
+    private final MembershipPublisher membership;
     private final ArchiveEndpoint archive;
     private final SpendRollup rollup;
     private final Supplier<StoreClients> clientFactory;
@@ -29,21 +30,40 @@ public final class ReceiptApi {
         receipts = new ReceiptEndpoints(ledgerClient, ledgerReader, rollup, scans, clock);
         dailySpend = new DailySpendEndpoint(ledgerClient, ledgerReader, scans);
         archive = new ArchiveEndpoint(ledgerClient, scans);
-        backups = new BackupEndpoints(ledgerClient, archive, scans, clock);
+        backups = new BackupEndpoints(ledgerClient, scans, clock);
+        membership = new MembershipPublisher(ledgerClient);
     }
 
-    /** Keeps the daily spend current and archives receipts, while {@code isLeader} holds. */
+    public RestoreRecorder getRestoreRecorder() {
+        return () -> {
+            try (StoreClients clients = clientFactory.get()) {
+                membership.publishMembership(clients);
+            }
+        };
+    }
+
+    /** Keeps the daily spend and the stored memberships current and archives receipts, while {@code isLeader} holds. */
     public void startLeaderTasks(BooleanSupplier isLeader, PrometheusRegistry registry) {
         GaugeWithCallback.builder()
                 .name("saltmarsh_wallet_rollup_failure_seconds")
                 .help("For how long the rollup of daily spend has failed; 0 except on the leader")
                 .callback(callback -> callback.call((double) rollup.getFailureSeconds()))
                 .register(registry);
+        Thread.ofPlatform()
+                .daemon()
+                .name("membership")
+                .start(() -> membership.runPeriodically(isLeader, clientFactory.get()));
         Thread.ofPlatform().daemon().name("spend-rollup").start(() -> rollup.runPeriodically(isLeader, clientFactory));
         Thread.ofPlatform()
                 .daemon()
                 .name("receipt-archive")
                 .start(() -> archive.runPeriodically(isLeader, clientFactory.get()));
+    }
+
+    void runMembershipRound() {
+        try (StoreClients clients = clientFactory.get()) {
+            membership.runRound(clients);
+        }
     }
 
     void runArchiveRound() {
@@ -75,7 +95,7 @@ public final class ReceiptApi {
                 .addRoute("GET", "/v1/wallet:backup", ADMIN, backups::getBackup)
                 .addRoute(
                         "POST",
-                        "/v1/wallet:finish-restore{?dry_run,allow_incomplete,progress}",
+                        "/v1/wallet:finish-restore{?dry_run,allow_incomplete,confirm_gateways,progress}",
                         ADMIN,
                         backups::finishRestore);
     }

@@ -62,6 +62,7 @@ abstract class ReceiptApiFixture {
     ApiCaller admin;
     ReceiptApi receiptApi;
     long reportedSequence;
+    private int restoreCount;
 
     @BeforeEach
     void startCell() throws Exception {
@@ -73,8 +74,8 @@ abstract class ReceiptApiFixture {
                 .secret();
         tokens = new TokenStore(new TokenFile(root.resolve("secrets")).readTokens());
         var router = new Router();
-        new AdminApi(wallet, wallet, Timeouts.DEFAULT).addRoutes(router);
         receiptApi = new ReceiptApi(wallet, wallet, backup.node::createClients);
+        new AdminApi(wallet, wallet, Timeouts.DEFAULT, receiptApi.getRestoreRecorder()).addRoutes(router);
         receiptApi.addRoutes(router);
         int port = HttpServer.start(group, new HttpBinding(new Address("127.0.0.1", 0), null), router, tokens)
                 .getPort();
@@ -92,6 +93,7 @@ abstract class ReceiptApiFixture {
         long position = gateway.appendBids(STREAM_ID, 0, 10);
         waitUntil(() -> gateway.backedUpPosition == position);
         reportRange(10, 10_000);
+        publishMembership();
     }
 
     @Nullable
@@ -106,8 +108,19 @@ abstract class ReceiptApiFixture {
         group.shutdownGracefully();
     }
 
+    /** The rounds draw the cluster id, admit the new gateways, and tell them so. */
+    void publishMembership() {
+        for (int round = 0; round < 3; round++) {
+            receiptApi.runMembershipRound();
+        }
+    }
+
     CommandResult openLease() {
-        var terms = new LeaseTerms(gateway.info, LeaseTerms.Durability.LOCAL, LeaseTerms.GrantMode.COMMITTED);
+        return openLease(gateway.info);
+    }
+
+    CommandResult openLease(NodeInfo node) {
+        var terms = new LeaseTerms(node, LeaseTerms.Durability.LOCAL, LeaseTerms.GrantMode.COMMITTED);
         return wallet.applyCommand(new LeaderCommand.OpenLease(terms, wallet.epochMillis));
     }
 
@@ -197,7 +210,8 @@ abstract class ReceiptApiFixture {
         WalletBackup decoded = readBackup(bytes);
         wallet.history = new LedgerHistory(root.resolve("restored"), Runnable::run, Assertions::fail);
         wallet.history.linkFiles(decoded.historyFiles());
-        wallet.restoreSnapshot(PendingRestore.prepareSnapshot(decoded.snapshot(), decoded.timeMillis(), 1));
+        wallet.restoreSnapshot(
+                PendingRestore.prepareSnapshot(decoded.snapshot(), decoded.timeMillis(), ++restoreCount));
         wallet.epochMillis = getBidTime(60_000).toEpochMilli();
     }
 

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.saltmarsh.http.Router;
-import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.model.NodeInfo;
@@ -230,10 +229,8 @@ class ReceiptApiTest extends ReceiptApiFixture {
         waitUntil(() -> gateway.backedUpPosition > position);
         gateway.close();
         recoverStream(List.of());
-        wallet.applyCommand(new AdminCommand.RemoveNode("gateway"));
-        var ledger = new Ledger(wallet.readLedger(Ledger::captureSnapshot).join());
-        backup.node.startRepair(() -> Optional.of(ledger));
-        waitUntil(() -> root.resolve("backup/receipts/membership-1").toFile().length() > 0);
+        admin.sendRequest("DELETE", "/v1/nodes/gateway", "").expectStatus(200);
+
         restoreBackup(bytes);
         sendPost(FINISH_RESTORE, 200);
         assertReconciled(15_000, 0);

@@ -156,7 +156,7 @@ class ReceiptArchiveTest extends ReceiptApiFixture {
 
     /** Leaves the archive as the only holder of the start of the log. */
     private void removeBackup() {
-        wallet.applyCommand(new AdminCommand.RemoveNode("backup"));
+        admin.sendRequest("DELETE", "/v1/nodes/backup", "").expectStatus(200);
     }
 
     private JsonNode getStatus() {
@@ -243,6 +243,36 @@ class ReceiptArchiveTest extends ReceiptApiFixture {
         assertThat(sendPost(FINISH_RESTORE, 200).path("confirmed_micros").asLong())
                 .isEqualTo((BID_COUNT - 10) * 1000);
         assertReconciled(BID_COUNT * 1000, 0);
+    }
+
+    @Test
+    void keepsIndexOfObjectThatIsUnavailableDuringRestore() throws Exception {
+        appendLargeBids();
+        archiveLog();
+        long archivedCount = getStatus().path("archived_records").asLong();
+        restoreBackup(createBackup());
+        restartGateway();
+        Path object = listFiles("archive").getFirst().toPath();
+        Files.move(object, root.resolve("moved"));
+
+        sendPost(FINISH_RESTORE + "?allow_incomplete=true&dry_run=true", 200);
+        assertThat(getStatus().path("archived_records").asLong()).isEqualTo(archivedCount);
+        sendPost(FINISH_RESTORE + "?allow_incomplete=true", 200);
+        Files.move(root.resolve("moved"), object);
+        assertReconciled(BID_COUNT * 1000, 0);
+    }
+
+    @Test
+    void refusesRestoreWithoutArchiveThatWasFilledAfterBackup() throws Exception {
+        appendLargeBids();
+        byte[] bytes = createBackup();
+        archiveLog();
+        publishMembership();
+        restoreBackup(bytes);
+        Files.move(root.resolve("archive"), root.resolve("unmounted"));
+        createArchiveDirectory();
+        restartGateway();
+        assertThat(sendPost(FINISH_RESTORE, 409).toString()).contains("no node finds the archived positions");
     }
 
     @Test

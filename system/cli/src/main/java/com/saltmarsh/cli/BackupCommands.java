@@ -5,9 +5,12 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.saltmarsh.admin.client.AdminClient;
 import com.saltmarsh.node.wallet.WalletNode;
 import java.io.IOException;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -85,13 +88,24 @@ final class BackupCommands {
                 description = "Finish although receipts may be missing. Their spend can then be spent again.")
         private boolean allowIncomplete;
 
+        @Option(
+                names = "--confirm-gateways",
+                paramLabel = "NAME,...",
+                description =
+                        "State that no other gateway has bid since the backup. Needed only if the command asks for it.")
+        private @Nullable String confirmedGateways;
+
         @Override
         void runCommand(AdminClient client) throws IOException {
             runScan(
                     client,
                     "POST",
                     "/v1/wallet:finish-restore",
-                    "&dry_run=" + isDryRun + "&allow_incomplete=" + allowIncomplete);
+                    "&dry_run=" + isDryRun + "&allow_incomplete=" + allowIncomplete
+                            + (confirmedGateways == null
+                                    ? ""
+                                    : "&confirm_gateways="
+                                            + URLEncoder.encode(confirmedGateways, StandardCharsets.UTF_8)));
         }
 
         @Override

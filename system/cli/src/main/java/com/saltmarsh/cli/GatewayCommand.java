@@ -112,7 +112,7 @@ final class GatewayCommand implements Callable<Integer> {
                                 StreamConnection.SERVICE,
                                 cell::createStreamListener,
                                 ReceiptNode.SERVICE,
-                                receipts::createListener,
+                                () -> receipts.createListener(nodeOptions.getName()),
                                 TokenService.SERVICE,
                                 () -> tokenService));
         cell.setWarmingUp(true);
@@ -124,6 +124,7 @@ final class GatewayCommand implements Callable<Integer> {
         });
         cell.joinCluster();
         warmUp.warmGateway(context, process, durability);
+        receipts.awaitAdmission(config.terms().gateway());
         cell.setWarmingUp(false);
         process.awaitExit();
         return 0;

@@ -34,8 +34,10 @@ abstract class ReceiptScanCommand extends AdminApiCommand {
                 printText(line.path("result"));
             }
             if (!problem.isMissingNode()) {
-                throw new IOException(
-                        problem.path("detail").asText().replace("allow_incomplete", "--allow-incomplete"));
+                throw new IOException(problem.path("detail")
+                        .asText()
+                        .replace("allow_incomplete", "--allow-incomplete")
+                        .replace("confirm_gateways", "--confirm-gateways"));
             }
             return line.path("result");
         }

@@ -131,6 +131,27 @@ class ReceiptsIT {
         assertThat(reconciliation.path("write_offs")).isNotEmpty();
     }
 
+    @Test
+    void settlesCrashedGatewaysAndCopiesTheirReceiptsBeforeScalingIn() throws Exception {
+        cluster.scale(4, 4);
+        manifest = cluster.readManifest();
+        receiveBids(200);
+        List<ClusterNode> crashedNodes = Stream.concat(
+                        manifest.getNodes(NodeRole.GATEWAY).stream().skip(1),
+                        manifest.getNodes(NodeRole.BIDDER).stream())
+                .toList();
+        crashedNodes.forEach(node -> node.findProcess().orElseThrow().destroyForcibly());
+        waitUntil(() -> !listLeasesInDoubt().isEmpty());
+
+        cluster.scale(1, 1);
+        assertThat(wallet.getJson("/v1/cluster").path("leases")).hasSize(1);
+        assertThat(wallet.getJson("/v1/receipts:status")
+                        .required("unreachable_records")
+                        .asLong())
+                .isZero();
+        assertEachBidExportedOnce();
+    }
+
     private void signalWallets(String signal) throws IOException {
         for (ClusterNode replica : manifest.getNodes(NodeRole.WALLET)) {
             CommandRun.runProcess(

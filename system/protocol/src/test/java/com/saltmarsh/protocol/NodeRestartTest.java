@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.saltmarsh.protocol.EventListener.Event;
 import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.AdminCommand.PutCampaigns;
+import com.saltmarsh.protocol.ledger.ClusterHistory;
 import com.saltmarsh.protocol.ledger.LeaderCommand;
 import com.saltmarsh.protocol.ledger.LedgerSnapshot;
 import com.saltmarsh.protocol.ledger.PendingRestore;
@@ -42,7 +43,13 @@ class NodeRestartTest {
         cluster.startWallet(PendingRestore.prepareSnapshot(backup, 1, 7));
         cluster.electWallet();
         cluster.applyCommand(new AdminCommand.FinishRestore(
-                1_000_000, new PutCampaigns(0, 0, List.of(), "test", 0), List.of(), new Amounts(), List.of()));
+                1_000_000,
+                new PutCampaigns(0, 0, List.of(), "test", 0),
+                List.of(),
+                new Amounts(),
+                List.of(),
+                List.of(),
+                ClusterHistory.EMPTY));
         // It gets the index and the revision of the lost campaign.
         cluster.putCampaign("new", 1000, BUDGET);
         cluster.connectGateway();

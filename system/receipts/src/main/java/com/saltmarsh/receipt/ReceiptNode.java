@@ -2,6 +2,7 @@ package com.saltmarsh.receipt;
 
 import com.saltmarsh.protocol.cell.ReceiptLog;
 import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.receipt.archive.ArchiveConfig;
 import com.saltmarsh.receipt.replication.ReplicationRepair;
 import com.saltmarsh.receipt.replication.RunningRequests;
@@ -22,18 +23,24 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The receipt subsystem of a gateway or wallet replica: its store, and an event loop for all receipt traffic. */
 public final class ReceiptNode implements AutoCloseable {
     /** The service to offer on the node's peer port, with {@link #createListener}. */
     public static final Service SERVICE = StoreMessage.SERVICE;
 
+    private static final Logger LOG = LoggerFactory.getLogger(ReceiptNode.class);
+    private static final Duration ADMISSION_POLL_INTERVAL = Duration.ofMillis(10);
+    private static final int ADMISSION_POLLS_PER_WARNING = 3000;
     private static final long WALLET_RESERVED_BYTES = 4L << 30;
 
     private final ReceiptStore store;
@@ -92,8 +99,20 @@ public final class ReceiptNode implements AutoCloseable {
                 ReceiptStore.open(dataDirectory.resolve("receipts"), reservedBytes), archive, tls, registry);
     }
 
-    public ConnectionListener createListener() {
-        return new StoreServer(store, archiver, transport, loop, runningRequests);
+    public ConnectionListener createListener(String nodeName) {
+        return new StoreServer(nodeName, store, archiver, transport, loop, runningRequests);
+    }
+
+    /** Blocks until a restore would learn of this process of {@code gateway}, which must not bid earlier. */
+    public void awaitAdmission(NodeInfo gateway) throws InterruptedException {
+        for (int pollCount = 1; !store.getDirectory().getMembershipFiles().isAdmitted(gateway); pollCount++) {
+            if (pollCount % ADMISSION_POLLS_PER_WARNING == 0) {
+                LOG.warn(
+                        "This gateway does not bid until the wallet leader has stored its name here and on an earlier gateway."
+                                + " If no earlier gateway runs, start one, or remove them with `saltmarsh node remove`");
+            }
+            Thread.sleep(ADMISSION_POLL_INTERVAL);
+        }
     }
 
     /** Starts a gateway's log. Only {@code eventLoop} may call the log, and {@code listener} is called through it. */

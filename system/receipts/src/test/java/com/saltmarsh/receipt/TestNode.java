@@ -46,7 +46,8 @@ public final class TestNode implements LogListener, AutoCloseable {
         ClusterTls tls = ClusterTls.load(root.resolve("secrets"));
         node = ReceiptNode.open(root.resolve(name), archive, tls, new PrometheusRegistry());
         transport = new Transport(loop, tls);
-        socket = transport.listen(new Address("127.0.0.1", 0), Map.of(ReceiptNode.SERVICE, node::createListener));
+        socket = transport.listen(
+                new Address("127.0.0.1", 0), Map.of(ReceiptNode.SERVICE, () -> node.createListener(name)));
         info = new NodeInfo(role, name, 1, name, "", "127.0.0.1:" + socket.getPort(), "");
         log = node.startLog(Runnable::run, this);
     }

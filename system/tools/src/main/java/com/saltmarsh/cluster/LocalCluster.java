@@ -9,7 +9,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -149,7 +148,7 @@ public final class LocalCluster {
         try (FileChannel _ = lockDirectory()) {
             ClusterLayout layout = ClusterLayout.load(directory);
             for (NodeRole role : List.of(NodeRole.GATEWAY, NodeRole.BIDDER, NodeRole.WALLET)) {
-                stopNodes(layout.getNodes(role));
+                NodeProcesses.stopProcesses(layout.getNodes(role), progress);
             }
         }
     }
@@ -191,36 +190,15 @@ public final class LocalCluster {
             // Three gateways can hold all copies of a receipt, so they leave one at a time.
             for (ClusterNode gateway : surplusNodes) {
                 try (AdminClient client = layout.createAdminClient()) {
-                    retireGateway(gateway, client);
+                    new GatewayRemoval(layout, gateway, client, progress).removeGateway();
                 }
+                layout.removeNode(gateway);
+                layout.save();
             }
         } else {
-            stopNodes(surplusNodes);
-        }
-        surplusNodes.forEach(layout::removeNode);
-        layout.save();
-    }
-
-    private void retireGateway(ClusterNode gateway, AdminClient client) throws IOException, InterruptedException {
-        awaitReceiptReplication(client);
-        stopNodes(List.of(gateway));
-        try {
-            awaitReceiptReplication(client);
-            var _ = client.sendJson("DELETE", "/v1/nodes/" + gateway.name(), Map.of());
-        } catch (IOException exception) {
-            progress.accept(
-                    "%s is stopped, but was not unregistered: %s".formatted(gateway.name(), exception.getMessage()));
-        }
-    }
-
-    private void awaitReceiptReplication(AdminClient client) throws IOException, InterruptedException {
-        long recordCount;
-        while ((recordCount = client.getJson("/v1/receipts:status")
-                        .path("under_replicated_records")
-                        .asLong())
-                > 0) {
-            progress.accept("Waiting for further copies of %,d receipt records".formatted(recordCount));
-            Thread.sleep(Duration.ofSeconds(1));
+            NodeProcesses.stopProcesses(surplusNodes, progress);
+            surplusNodes.forEach(layout::removeNode);
+            layout.save();
         }
     }
 
@@ -233,12 +211,6 @@ public final class LocalCluster {
             launcher.killStartedNodes();
             previousManifest.write(directory);
             throw exception;
-        }
-    }
-
-    private void stopNodes(List<ClusterNode> nodes) throws IOException, InterruptedException {
-        for (ClusterNode node : NodeProcesses.stopProcesses(nodes)) {
-            progress.accept(node.name() + " did not exit after SIGTERM, and was killed");
         }
     }
 

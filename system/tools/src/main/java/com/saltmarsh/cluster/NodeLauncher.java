@@ -55,6 +55,18 @@ final class NodeLauncher {
         }
     }
 
+    /** Starts {@code node} unless it runs, and waits only until it answers: a gateway that is leaving may get no bidder. */
+    void startUntilHealthy(ClusterNode node) throws IOException, InterruptedException {
+        long deadlineNanos = System.nanoTime() + READY_TIMEOUT.toNanos();
+        for (ensureRunning(node); !NodeProcesses.isHealthy(node); ensureRunning(node)) {
+            if (System.nanoTime() - deadlineNanos >= 0) {
+                throw new IOException("%s does not answer after %d s. %s"
+                        .formatted(node.name(), READY_TIMEOUT.toSeconds(), NodeProcesses.readLogTail(node)));
+            }
+            Thread.sleep(NodeProcesses.POLL_INTERVAL);
+        }
+    }
+
     private void awaitReady(List<ClusterNode> nodes, Consumer<String> listener)
             throws IOException, InterruptedException {
         Queue<ClusterNode> queuedNodes = new ArrayDeque<>(nodes);

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.apache.commons.io.input.ReversedLinesFileReader;
 
 /** Starts, probes and stops the operating system processes of nodes on this machine. */
@@ -51,12 +52,13 @@ final class NodeProcesses {
                 .start();
     }
 
-    /** Sends SIGTERM, then SIGKILL after the drain timeout. Returns the nodes that had to be killed. */
-    static List<ClusterNode> stopProcesses(List<ClusterNode> nodes) throws IOException, InterruptedException {
+    /** Sends SIGTERM, then SIGKILL after the drain timeout. */
+    static void stopProcesses(List<ClusterNode> nodes, Consumer<String> progress)
+            throws IOException, InterruptedException {
         nodes.forEach(node -> node.findProcess().ifPresent(ProcessHandle::destroy));
         List<ClusterNode> runningNodes = awaitExit(nodes);
         killProcesses(runningNodes);
-        return runningNodes;
+        runningNodes.forEach(node -> progress.accept(node.name() + " did not exit after SIGTERM, and was killed"));
     }
 
     static void killProcesses(List<ClusterNode> nodes) throws IOException, InterruptedException {

@@ -104,7 +104,7 @@ public final class WalletNode {
                         WalletConnection.SERVICE,
                         wallet::createPeerListener,
                         ReceiptNode.SERVICE,
-                        receipts::createListener,
+                        () -> receipts.createListener(options.getName()),
                         TokenService.SERVICE,
                         () -> tokenService));
 
@@ -112,10 +112,10 @@ public final class WalletNode {
         var router = new Router();
         new HealthEndpoints(process.getRegistry(), () -> process.getTokens().isLoaded() && node.isReady())
                 .addRoutes(router);
-        var adminApi = new AdminApi(wallet, clock, timeouts);
+        var receiptApi = new ReceiptApi(wallet, clock, receipts::createClients);
+        var adminApi = new AdminApi(wallet, clock, timeouts, receiptApi.getRestoreRecorder());
         adminApi.addRoutes(router);
         adminApi.startSamplingSpend();
-        var receiptApi = new ReceiptApi(wallet, clock, receipts::createClients);
         receiptApi.addRoutes(router);
         receiptApi.startLeaderTasks(
                 () -> wallet.findLeaderName().equals(Optional.of(options.getName())), process.getRegistry());

@@ -84,6 +84,9 @@ public sealed interface AdminCommand extends Command {
     /** See {@link TokenTable#mergeTable}. */
     record MergeTokens(TokenTable changes) implements AdminCommand {}
 
+    /** Lets the named gateways bid, and sets the {@link ClusterHistory#clusterId} if there is none. */
+    record AdmitGateways(long clusterId, long expectedRevision, List<String> names) implements AdminCommand {}
+
     /** Forgets a wallet replica or gateway that will not return. */
     record RemoveNode(String name) implements AdminCommand {}
 
@@ -138,6 +141,8 @@ public sealed interface AdminCommand extends Command {
             PutCampaigns placeholders,
             List<ClosedStream> streams,
             Amounts confirmedSpend,
-            List<Receipt> undecidedReceipts)
+            List<Receipt> undecidedReceipts,
+            @Since(3) List<String> removedGateways,
+            @Since(3) ClusterHistory history)
             implements AdminCommand {}
 }

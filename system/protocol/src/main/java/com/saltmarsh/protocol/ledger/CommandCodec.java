@@ -36,7 +36,8 @@ public final class CommandCodec {
             AdminCommand.CommitRollup.class,
             LeaderCommand.RecoverFromWitness.class,
             AdminCommand.UpdateArchive.class,
-            LeaderCommand.ReadBarrier.class));
+            LeaderCommand.ReadBarrier.class,
+            AdminCommand.AdmitGateways.class));
 
     private CommandCodec() {}
 }

@@ -16,8 +16,6 @@ import com.saltmarsh.protocol.model.TokenTable;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.stream.Stream;
@@ -32,7 +30,7 @@ public final class Ledger {
     private final WriteOrder writeOrder;
     private final LeaseTable leases;
     private final PagedList<RecoveredReceipt> recoveredReceipts;
-    private final Map<String, NodeInfo> nodes = new TreeMap<>();
+    private final NodeTable nodes;
     private final Escrow escrow;
     private final ReportValidator validator;
     private final ReportRules reportRules;
@@ -66,8 +64,8 @@ public final class Ledger {
         lateReceiptRules = new LateReceiptRules(campaigns, leases, pruneRules, recoveredReceipts);
         dailySpendRules = new DailySpendRules(snapshot.dailySpend());
         archivedExtents = snapshot.archivedExtents();
-        restoreRules = new RestoreRules(snapshot.pendingRestore(), campaigns, leases, escrow);
-        snapshot.nodes().forEach(node -> nodes.put(node.name(), node));
+        nodes = new NodeTable(snapshot.nodes(), snapshot.clusterHistory());
+        restoreRules = new RestoreRules(snapshot.pendingRestore(), campaigns, leases, escrow, nodes);
     }
 
     /** Applies a committed log entry of the current format version. */
@@ -145,9 +143,10 @@ public final class Ledger {
             case AdminCommand.AddToken(var token) -> tokenRules.addToken(token);
             case AdminCommand.MergeTokens(var changes) -> tokenRules.mergeTokens(changes);
             case AdminCommand.RegisterNode(var node) -> {
-                nodes.put(node.name(), node);
+                nodes.putNode(node, /* needsAdmission= */ false);
                 yield new Applied();
             }
+            case AdminCommand.AdmitGateways admit -> nodes.admitGateways(admit);
             case AdminCommand.RemoveNode(var name) -> removeNode(name, formatVersion);
         };
     }
@@ -204,7 +203,7 @@ public final class Ledger {
                 recoveryRules.fenceLease(lease, term);
             }
         }
-        nodes.put(gateway.name(), gateway);
+        nodes.putNode(gateway, /* needsAdmission= */ formatVersion >= 3);
         if (getPendingRestore().isPending()) {
             return PendingRestore.REFUSAL;
         }
@@ -228,7 +227,8 @@ public final class Ledger {
                     Reason.WRONG_STATE,
                     "gateway %s still has a lease; drain the gateway, or settle the lease".formatted(name));
         }
-        return nodes.remove(name) != null
+        // A pending restore compares its backup's history with the stored memberships.
+        return nodes.removeNode(name, formatVersion >= 3 && !getPendingRestore().isPending())
                 ? new Applied()
                 : new Refused(Reason.NOT_FOUND, "node %s is not registered".formatted(name));
     }
@@ -251,7 +251,11 @@ public final class Ledger {
 
     /** Returns the wallet replicas and every gateway that has had a lease, by name. All of them store receipts. */
     public Collection<NodeInfo> getNodes() {
-        return Collections.unmodifiableCollection(nodes.values());
+        return nodes.getNodes();
+    }
+
+    public ClusterHistory getClusterHistory() {
+        return nodes.getHistory();
     }
 
     public List<RecoveredReceipt> getRecoveredReceipts() {
@@ -345,11 +349,12 @@ public final class Ledger {
                 writeOrder.captureSnapshot(),
                 leases.captureSnapshot(isForQueries),
                 PagedList.copyOf(recoveredReceipts),
-                List.copyOf(nodes.values()),
+                List.copyOf(getNodes()),
                 getPrunedReceipts(),
                 dailySpendRules.captureSnapshot(),
                 archivedExtents,
                 getPendingRestore(),
-                getTokens());
+                getTokens(),
+                getClusterHistory());
     }
 }

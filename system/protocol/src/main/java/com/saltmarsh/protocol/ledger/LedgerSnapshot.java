@@ -29,7 +29,8 @@ public record LedgerSnapshot(
         @Since(2) DailySpend dailySpend,
         @Since(2) List<Extent> archivedExtents,
         PendingRestore pendingRestore,
-        @Since(2) TokenTable tokens) {
+        @Since(2) TokenTable tokens,
+        @Since(3) ClusterHistory clusterHistory) {
     /** The version of the stored forms of the ledger: its snapshots, commands and backups. */
     public static final int FORMAT_VERSION = 3;
 
@@ -101,6 +102,7 @@ public record LedgerSnapshot(
                 DailySpend.EMPTY,
                 List.of(),
                 PendingRestore.NONE,
-                TokenTable.EMPTY);
+                TokenTable.EMPTY,
+                ClusterHistory.EMPTY);
     }
 }

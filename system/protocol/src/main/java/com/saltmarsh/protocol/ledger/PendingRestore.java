@@ -1,6 +1,7 @@
 package com.saltmarsh.protocol.ledger;
 
 import com.saltmarsh.protocol.model.NodeInfo;
+import com.saltmarsh.wire.Since;
 import java.util.List;
 
 /**
@@ -10,9 +11,14 @@ import java.util.List;
  * @param asOfMillis the backup includes every bid sent before this time
  * @param lastId the last lease or stream id in the backup
  * @param leases the leases that were not closed in the backup
+ * @param backupRestoreId the restore id of the ledger that the backup saved
  */
-public record PendingRestore(long asOfMillis, long lastId, List<LedgerSnapshot.Lease> leases) {
-    static final PendingRestore NONE = new PendingRestore(Long.MAX_VALUE, 0, List.of());
+public record PendingRestore(
+        long asOfMillis,
+        long lastId,
+        List<LedgerSnapshot.Lease> leases,
+        @Since(3) long backupRestoreId) {
+    static final PendingRestore NONE = new PendingRestore(Long.MAX_VALUE, 0, List.of(), 0);
 
     static final CommandResult.Refused REFUSAL = new CommandResult.Refused(
             CommandResult.Reason.WRONG_STATE,
@@ -46,8 +52,9 @@ public record PendingRestore(long asOfMillis, long lastId, List<LedgerSnapshot.L
                 backup.archivedExtents(),
                 backup.pendingRestore().isPending()
                         ? backup.pendingRestore()
-                        : new PendingRestore(asOfMillis, leases.lastId(), leases.leases()),
-                backup.tokens());
+                        : new PendingRestore(asOfMillis, leases.lastId(), leases.leases(), leases.restoreId()),
+                backup.tokens(),
+                backup.clusterHistory());
     }
 
     public boolean isPending() {

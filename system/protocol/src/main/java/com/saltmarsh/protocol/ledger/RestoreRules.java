@@ -9,9 +9,12 @@ final class RestoreRules {
     private final CampaignTable campaigns;
     private final LeaseTable leases;
     private final Escrow escrow;
+    private final NodeTable nodes;
     private PendingRestore pendingRestore;
 
-    RestoreRules(PendingRestore pendingRestore, CampaignTable campaigns, LeaseTable leases, Escrow escrow) {
+    RestoreRules(
+            PendingRestore pendingRestore, CampaignTable campaigns, LeaseTable leases, Escrow escrow, NodeTable nodes) {
+        this.nodes = nodes;
         this.pendingRestore = pendingRestore;
         this.campaigns = campaigns;
         this.leases = leases;
@@ -36,6 +39,8 @@ final class RestoreRules {
             escrow.storeReceipt(new RecoveredReceipt(RecoveredReceipt.Kind.PRESUMED, receipt));
         }
         leases.adoptRestoredStreams(command.streams(), command.lastId());
+        command.removedGateways().forEach(name -> nodes.removeNode(name, /* changesHistory= */ false));
+        nodes.setHistory(command.history());
         pendingRestore = PendingRestore.NONE;
         return new CommandResult.Applied();
     }

@@ -8,7 +8,8 @@ import java.util.Optional;
 
 /**
  * Where the copies of a receipt belong: on {@link #HOST_COUNT} hosts and in two zones, as far as the stores allow, and on
- * two stores even if there is only one host. A gateway's backups and the leader's repair both follow this rule.
+ * two stores even if there is only one host. One copy is on a gateway, because a restore follows the loss of the replicas'
+ * disks. A gateway's backups and the leader's repair both follow this rule.
  */
 public final class CopyPlacement {
     /** One copy survives the loss of any two hosts. */
@@ -46,6 +47,10 @@ public final class CopyPlacement {
 
     private static int scoreProtection(List<NodeInfo> holders) {
         boolean spansZones = holders.stream().anyMatch(store -> store.rankSharedFailure(holders.getFirst()) == 0);
-        return Math.min(2, holders.size()) + Math.min(HOST_COUNT, countHosts(holders)) + (spansZones ? 1 : 0);
+        boolean hasGateway = holders.stream().anyMatch(store -> store.role() == NodeInfo.Role.GATEWAY);
+        return (hasGateway ? 1 : 0)
+                + Math.min(2, holders.size())
+                + Math.min(HOST_COUNT, countHosts(holders))
+                + (spansZones ? 1 : 0);
     }
 }

@@ -9,6 +9,7 @@ import com.saltmarsh.protocol.ledger.ClosedStream;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.LedgerSnapshot;
 import com.saltmarsh.protocol.ledger.PendingRestore;
+import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;
@@ -19,8 +20,8 @@ import com.saltmarsh.receipt.storage.Membership;
 import com.saltmarsh.receipt.storage.ReceiptFilter;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -30,6 +31,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -50,12 +52,13 @@ public final class RestorePlanner {
     /** The highest position of each log on any store or in the backup. */
     private final Map<Long, Long> knownPositions;
 
+    private final RestoreEvidence evidence;
     private final List<Part> parts;
     private final Map<Long, Long> chargedSequences = new HashMap<>();
     private final NavigableMap<Long, ClosedStream> streams = new TreeMap<>();
     private final ReceiptTotals totals = new ReceiptTotals();
     private final List<Receipt> undecidedReceipts = new ArrayList<>();
-    private int campaignCount;
+    private final Map<Long, Integer> campaignCountsByLease = new TreeMap<>();
 
     /** Asks the stores what they hold. {@code ledger} must be a private copy with a pending restore. */
     public RestorePlanner(Ledger ledger, ScanContext context) {
@@ -64,12 +67,7 @@ public final class RestorePlanner {
         restore = ledger.getPendingRestore();
         long firstLeaseId =
                 restore.leases().stream().mapToLong(LedgerSnapshot.Lease::id).reduce(restore.lastId() + 1, Math::min);
-        logsByStore = context.clients()
-                .sendRequests(
-                        ledger.getNodes(),
-                        _ -> new StoreMessage.ListLogs(firstLeaseId),
-                        StoreMessage.Logs.class,
-                        ChargedReceipts.INVENTORY_TIMEOUT);
+        logsByStore = fetchLogs(firstLeaseId);
         Inventory inventory = context.clients().fetchInventory(logsByStore.keySet(), ChargedReceipts.INVENTORY_TIMEOUT);
         logsByStore.keySet().retainAll(inventory.extentsByStore().keySet());
         logsByStore.values().stream()
@@ -82,6 +80,25 @@ public final class RestorePlanner {
             replayPositions.put(lease.id(), lease.progress().replayPosition());
             lease.streams().forEach(stream -> chargedSequences.put(stream.id(), stream.reportedSequence()));
         }
+        evidence = new RestoreEvidence(
+                ledger,
+                logsByStore.values().stream()
+                        .collect(Collectors.toMap(StoreMessage.Logs::nodeName, StoreMessage.Logs::memberships)));
+        for (Membership.Log log : evidence.getLatestMembership().logs()) {
+            if (log.leaseId() > restore.lastId()) {
+                replayPositions.put(log.leaseId(), 0L);
+            }
+            knownPositions.merge(log.leaseId(), log.position(), Math::max);
+        }
+        Set<Long> damagedLeaseIds = inventory.extentsByStore().values().stream()
+                .flatMap(extents -> extents.damagedLogs().stream())
+                .map(Extent::leaseId)
+                .collect(Collectors.toSet());
+        replayPositions
+                .keySet()
+                .removeIf(leaseId -> knownPositions.getOrDefault(leaseId, 0L) == 0
+                        && !damagedLeaseIds.contains(leaseId)
+                        && evidence.isLeaseUnused(leaseId));
         ledger.getLeaseTable()
                 .getClosedStreams()
                 .forEach(stream -> chargedSequences.put(stream.streamId(), Long.MAX_VALUE));
@@ -91,12 +108,34 @@ public final class RestorePlanner {
                 .toList();
     }
 
+    /** Credits each reply to the node that sent it, which can have the address of a removed one. */
+    private Map<NodeInfo, StoreMessage.Logs> fetchLogs(long firstLeaseId) {
+        Map<NodeInfo, StoreMessage.Logs> logsByNode = new LinkedHashMap<>();
+        context.clients()
+                .sendRequests(
+                        ledger.getNodes(),
+                        _ -> new StoreMessage.ListLogs(firstLeaseId),
+                        StoreMessage.Logs.class,
+                        ChargedReceipts.INVENTORY_TIMEOUT)
+                .forEach((addressee, logs) -> ledger.getNodes().stream()
+                        .filter(node -> node.name().equals(logs.nodeName())
+                                && node.peerAddress().equals(addressee.peerAddress()))
+                        .forEach(node -> logsByNode.put(node, logs)));
+        return logsByNode;
+    }
+
+    /** Returns the known gateways, if no reachable node can prove that no other one has bid since the backup. */
+    public Optional<Set<String>> findGatewaysToConfirm() {
+        Set<String> names = new TreeSet<>(evidence.getLatestMembership().listGatewayNames());
+        logsByStore.keySet().stream()
+                .filter(node -> node.role() == NodeInfo.Role.GATEWAY)
+                .forEach(node -> names.add(node.name()));
+        return evidence.isGatewayListProven() ? Optional.empty() : Optional.of(names);
+    }
+
     /** Returns each reason to doubt that the reachable logs hold every bid that was or can still be sent. */
     public List<String> listProblems() {
-        List<String> problems = new ArrayList<>();
-        Set<String> unreachableNames = listRequiredNodes();
-        logsByStore.keySet().forEach(node -> unreachableNames.remove(node.name()));
-        unreachableNames.forEach(name -> problems.add("node=%s is unreachable".formatted(name)));
+        List<String> problems = evidence.listProblems();
         Map<Long, Long> endPositions = new HashMap<>();
         logsByStore.values().stream()
                 .flatMap(logs -> logs.wholeLogs().stream())
@@ -110,24 +149,6 @@ public final class RestorePlanner {
                 .filter(part -> part.holders().isEmpty())
                 .forEach(part -> problems.add("no reachable store has " + part.extent()));
         return problems;
-    }
-
-    /** Returns the names of the ledger's nodes, corrected by the latest membership since the backup on any store. */
-    private Set<String> listRequiredNodes() {
-        long lastId = logsByStore.values().stream()
-                .mapToLong(logs -> logs.membership().lastId())
-                .reduce(restore.lastId(), Math::max);
-        // Only removals happen between two ids, so the shortest list is the latest.
-        Optional<Membership> latest = logsByStore.values().stream()
-                .map(StoreMessage.Logs::membership)
-                .filter(membership -> membership.lastId() == lastId)
-                .min(Comparator.comparingInt(
-                        membership -> membership.gatewayNames().size()));
-        Set<String> names = new TreeSet<>(latest.map(Membership::gatewayNames).orElse(List.of()));
-        ledger.getNodes().stream()
-                .filter(node -> latest.isEmpty() || node.role() != NodeInfo.Role.GATEWAY)
-                .forEach(node -> names.add(node.name()));
-        return names;
     }
 
     /** Returns the gateways that have run since before the restore. They may still bid, and their catalog is invalid. */
@@ -149,20 +170,32 @@ public final class RestorePlanner {
                             lease.progress().logPosition()));
         }
         readLogs();
+        int campaignCount = 0;
+        for (Map.Entry<Long, Integer> log : campaignCountsByLease.entrySet()) {
+            int sharedCount = evidence.countSharedCampaigns(log.getKey());
+            if (sharedCount < Math.min(log.getValue(), ledger.getCampaigns().size())) {
+                throw new DivergedBackupException(
+                        log.getKey(),
+                        ledger.getCampaigns().getDefinition(sharedCount).id());
+            }
+            campaignCount = Math.max(campaignCount, log.getValue());
+        }
         long highestId = Stream.concat(streams.keySet().stream(), replayPositions.keySet().stream())
-                .reduce(restore.lastId(), Math::max);
+                .reduce(evidence.getLatestMembership().lastId(), Math::max);
         // The time separates two restores of one backup, even if all logs of the first are lost.
         long lastId = Math.max(highestId + ID_MARGIN, TimeUnit.MILLISECONDS.toSeconds(nowMillis));
         List<CampaignChange> placeholders = IntStream.range(
                         ledger.getCampaigns().size(), campaignCount)
-                .mapToObj(RestorePlanner::createPlaceholder)
+                .mapToObj(this::createPlaceholder)
                 .toList();
         return new AdminCommand.FinishRestore(
                 lastId,
                 new AdminCommand.PutCampaigns(lastId, 0, placeholders, tokenName, nowMillis),
                 List.copyOf(streams.values()),
                 ReceiptTotals.toAmounts(totals.confirmedMicros),
-                undecidedReceipts);
+                undecidedReceipts,
+                evidence.listRemovedGateways(),
+                evidence.createHistory(ledger.getCampaigns().size(), lastId));
     }
 
     private void readLogs() throws IOException {
@@ -185,7 +218,7 @@ public final class RestorePlanner {
                     receipt.sequence() + 1,
                     leaseId,
                     lastPart.extent().lastPosition());
-            campaignCount = Math.max(campaignCount, receipt.campaignIndex() + 1);
+            campaignCountsByLease.merge(leaseId, receipt.campaignIndex() + 1, Math::max);
             switch (logged.delivery()) {
                 case SENT -> totals.addReceipt(Kind.CONFIRMED, receipt);
                 case UNKNOWN -> undecidedReceipts.add(receipt);
@@ -212,19 +245,14 @@ public final class RestorePlanner {
     }
 
     /** Receipts name a campaign by its index, so the id of one that was created after the backup is unknown. */
-    private static CampaignChange createPlaceholder(int campaignIndex) {
+    private CampaignChange createPlaceholder(int campaignIndex) {
+        String id = "lost-campaign-" + campaignIndex;
+        for (int suffix = 2; ledger.getCampaigns().findIndex(id) >= 0; suffix++) {
+            id = "lost-campaign-%d-%d".formatted(campaignIndex, suffix);
+        }
         var creative = new Creative("unknown", Creative.Format.BANNER, 1, 1, 0, "", "unknown", "", List.of());
         var campaign = new Campaign(
-                "lost-campaign-" + campaignIndex,
-                "unknown",
-                Campaign.Status.PAUSED,
-                1,
-                1,
-                1,
-                null,
-                null,
-                Targeting.ANY,
-                List.of(creative));
+                id, "unknown", Campaign.Status.PAUSED, 1, 1, 1, null, null, Targeting.ANY, List.of(creative));
         return CampaignChange.of(campaign, 0);
     }
 }

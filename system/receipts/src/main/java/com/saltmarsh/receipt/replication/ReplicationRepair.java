@@ -5,7 +5,6 @@ import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.receipt.replication.Inventory.Part;
 import com.saltmarsh.receipt.replication.RepairPlanner.Transfer;
-import com.saltmarsh.receipt.storage.Membership;
 import com.saltmarsh.transport.Transport;
 import java.time.Duration;
 import java.util.Collection;
@@ -58,16 +57,6 @@ public final class ReplicationRepair implements AutoCloseable {
         }
     }
 
-    private void storeMembership(Ledger ledger, Collection<NodeInfo> stores) {
-        List<String> gatewayNames = ledger.getNodes().stream()
-                .filter(node -> node.role() == NodeInfo.Role.GATEWAY)
-                .map(NodeInfo::name)
-                .toList();
-        var request = new StoreMessage.StoreMembership(
-                new Membership(ledger.getLeaseTable().getLastId(), gatewayNames));
-        clients.sendRequests(stores, _ -> request, StoreMessage.Done.class, REQUEST_TIMEOUT);
-    }
-
     public long getUnderReplicatedCount() {
         return underReplicatedCount;
     }
@@ -104,7 +93,6 @@ public final class ReplicationRepair implements AutoCloseable {
         Set<NodeInfo> stores = inventory.extentsByStore().keySet();
         if (!ledger.getPendingRestore().isPending()) {
             deletePrunedRecords(ledger, stores);
-            storeMembership(ledger, stores);
         }
 
         List<Part> allParts = inventory.listParts(ledger);

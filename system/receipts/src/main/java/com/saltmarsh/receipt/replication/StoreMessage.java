@@ -34,7 +34,8 @@ public sealed interface StoreMessage {
             ArchiveListing.class,
             CheckArchive.class,
             CreateArchiveProbe.class,
-            DeleteArchiveProbe.class));
+            DeleteArchiveProbe.class,
+            MembershipStored.class));
 
     /** The request succeeded, and its effect is durable. */
     record Done() implements StoreMessage {}
@@ -73,11 +74,17 @@ public sealed interface StoreMessage {
     /**
      * What a restored ledger must know about a node.
      *
+     * @param nodeName its own name, because it can have the address of a removed node
      * @param leaseIds the logs of which it has ever held records
      * @param wholeLogs the whole extent of each log whose end it can prove
      * @param hasOpenedLog its present process has had a lease
      */
-    record Logs(List<Long> leaseIds, List<Extent> wholeLogs, boolean hasOpenedLog, Membership membership)
+    record Logs(
+            String nodeName,
+            List<Long> leaseIds,
+            List<Extent> wholeLogs,
+            boolean hasOpenedLog,
+            List<Membership> memberships)
             implements StoreMessage {}
 
     /** Asks for a {@link ScannedPage}. */
@@ -88,6 +95,9 @@ public sealed interface StoreMessage {
 
     /** Asks the store to keep {@code membership} for a restore. */
     record StoreMembership(Membership membership) implements StoreMessage {}
+
+    /** The node {@code nodeName} has that membership or a later one on its disk. */
+    record MembershipStored(String nodeName) implements StoreMessage {}
 
     /** Asks a store that has an archive for an {@link ArchiveResult}. */
     record RunArchiveTask(SegmentArchiver.Task task) implements StoreMessage {}

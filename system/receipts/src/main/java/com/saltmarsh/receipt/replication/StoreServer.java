@@ -36,6 +36,7 @@ public final class StoreServer implements ConnectionListener {
     /** Re-replication shares its disks and network with the bid path. */
     private static final long COPY_BYTES_PER_SECOND = 32 << 20;
 
+    private final String nodeName;
     private final ReceiptStore store;
     private final @Nullable SegmentArchiver archiver;
     private final ScanSource scanSource;
@@ -49,6 +50,7 @@ public final class StoreServer implements ConnectionListener {
     private boolean isLowPriority;
 
     public StoreServer(
+            String nodeName,
             ReceiptStore store,
             @Nullable SegmentArchiver archiver,
             Transport transport,
@@ -57,6 +59,7 @@ public final class StoreServer implements ConnectionListener {
         this.runningRequests = runningRequests;
         this.archiver = archiver;
         scanSource = new ScanSource(store, archiver);
+        this.nodeName = nodeName;
         this.store = store;
         this.transport = transport;
         this.loop = loop;
@@ -140,14 +143,15 @@ public final class StoreServer implements ConnectionListener {
                         .flatMap(leaseId -> LogRecovery.findLogExtent(store, leaseId).stream())
                         .toList();
                 yield new StoreMessage.Logs(
+                        nodeName,
                         leaseIds,
                         wholeLogs,
                         store.hasOpenedLog(),
-                        store.getDirectory().readMembership());
+                        store.getDirectory().getMembershipFiles().readMemberships());
             }
             case StoreMessage.StoreMembership(var membership) -> {
-                store.getDirectory().writeMembership(membership);
-                yield new StoreMessage.Done();
+                store.getDirectory().getMembershipFiles().storeMembership(membership);
+                yield new StoreMessage.MembershipStored(nodeName);
             }
             default ->
                 throw new IOException("message=%s is not a request"

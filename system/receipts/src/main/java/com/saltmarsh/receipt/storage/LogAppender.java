@@ -43,7 +43,13 @@ public final class LogAppender implements AutoCloseable {
         this.store = store;
         this.leaseId = leaseId;
         this.background = background;
-        file = prepareFile(FIRST_SEGMENT_BYTES);
+        try {
+            file = prepareFile(FIRST_SEGMENT_BYTES);
+        } catch (IOException exception) {
+            // A restore takes an empty directory for a log whose records were deleted.
+            var _ = store.getDirectory().getLeaseDirectory(leaseId).toFile().delete();
+            throw exception;
+        }
         segment = new Segment(file.path(), leaseId, 1);
     }
 

@@ -1,40 +1,91 @@
 package com.saltmarsh.receipt.storage;
 
-import com.saltmarsh.wire.WireReader;
-import com.saltmarsh.wire.WireWriter;
-import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import com.saltmarsh.protocol.ledger.CellLease;
+import com.saltmarsh.protocol.ledger.ClusterHistory;
+import com.saltmarsh.protocol.ledger.LeaseTable;
+import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.model.Extent;
+import com.saltmarsh.protocol.model.NodeInfo;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
- * The ledger's gateways at one time. Each store keeps the latest, from which a restore learns of the gateways that were
- * added or removed after its backup. The file is not synced: without it, a restore expects the backup's gateways.
+ * The ledger's gateways and logs at one time. Each store keeps the latest, from which a restore learns what it must find.
  *
- * @param lastId the ledger's last lease or stream id. Adding a gateway raises it.
+ * @param lastId the ledger's last lease or stream id. Each start of a gateway raises it.
+ * @param logs those of the leases that are not closed, and of the closed leases that had a stream
  */
-public record Membership(long lastId, List<String> gatewayNames) {
-    private static final String FILE_NAME = "membership-1";
-    private static final Membership UNKNOWN = new Membership(-1, List.of());
+public record Membership(
+        long restoreId,
+        long lastId,
+        long appliedIndex,
+        ClusterHistory history,
+        List<NodeInfo> gateways,
+        List<Log> logs,
+        List<Extent> archivedExtents) {
+    /** Earlier ones first. A restore raises the last id, and starts a new Raft log. */
+    public static final Comparator<Membership> TIME_ORDER =
+            Comparator.comparingLong(Membership::lastId).thenComparingLong(Membership::appliedIndex);
 
-    static Membership read(Path directory) {
-        try {
-            Block block = Block.tryDecode(0, ByteBuffer.wrap(Files.readAllBytes(directory.resolve(FILE_NAME))), 0);
-            if (block == null) {
-                return UNKNOWN;
-            }
-            WireReader input = block.openPayload();
-            return new Membership(input.readLong(), input.readList(WireReader::readString));
-        } catch (IOException _) {
-            return UNKNOWN;
+    /**
+     * The log of one lease.
+     *
+     * @param gatewayName empty once the lease is closed
+     * @param position the log has at least this many records
+     */
+    public record Log(long leaseId, String gatewayName, long position) {
+        public boolean isClosed() {
+            return gatewayName.isEmpty();
         }
     }
 
-    void write(Path directory) throws IOException {
-        var payload = new WireWriter();
-        payload.writeLong(lastId);
-        payload.writeList(gatewayNames, (name, output) -> output.writeString(name));
-        Files.write(directory.resolve(FILE_NAME), Block.concatenateBlocks(List.of(Block.encode(0, 1, 1, payload))));
+    public static Membership of(Ledger ledger) {
+        LeaseTable leases = ledger.getLeaseTable();
+        Map<Long, Long> positions = new TreeMap<>();
+        leases.getClosedStreams().forEach(stream -> positions.merge(stream.leaseId(), stream.logPosition(), Math::max));
+        leases.getClosedStreamTable()
+                .getArchive()
+                .backupPositions()
+                .forEach(log -> positions.merge(log.leaseId(), log.position(), Math::max));
+        Map<Long, Log> logs = new TreeMap<>();
+        positions.forEach((leaseId, position) -> logs.put(leaseId, new Log(leaseId, "", position)));
+        for (CellLease lease : leases.getLeases()) {
+            logs.put(
+                    lease.getId(),
+                    new Log(
+                            lease.getId(),
+                            lease.getTerms().gateway().name(),
+                            lease.getProgress().logPosition()));
+        }
+        return new Membership(
+                leases.getRestoreId(),
+                leases.getLastId(),
+                ledger.getAppliedIndex(),
+                ledger.getClusterHistory(),
+                ledger.getNodes().stream()
+                        .filter(node -> node.role() == NodeInfo.Role.GATEWAY)
+                        .toList(),
+                List.copyOf(logs.values()),
+                ledger.getArchivedExtents());
+    }
+
+    public List<String> listGatewayNames() {
+        return gateways.stream().map(NodeInfo::name).toList();
+    }
+
+    public List<NodeInfo> listAdmittedGateways() {
+        return gateways.stream()
+                .filter(gateway -> !history.unadmittedNames().contains(gateway.name()))
+                .toList();
+    }
+
+    /**
+     * Returns whether a new gateway may bid only after an admitted one has stored its name, so that the admitted ones
+     * together know of every later gateway. A cluster's first and only gateway can be replaced while it is down.
+     */
+    public boolean isAdmissionRestricted() {
+        return history.hasRemovedGateway() || listAdmittedGateways().size() > 1;
     }
 }

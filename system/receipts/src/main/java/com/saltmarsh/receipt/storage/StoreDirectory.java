@@ -19,10 +19,12 @@ public final class StoreDirectory {
 
     private final Path directory;
     private final long reservedBytes;
+    private final MembershipFiles membershipFiles;
 
     private StoreDirectory(Path directory, long reservedBytes) {
         this.directory = directory;
         this.reservedBytes = reservedBytes;
+        membershipFiles = new MembershipFiles(directory);
     }
 
     /** Creates {@code directory} if necessary, and deletes the temporary files of an earlier process. */
@@ -96,14 +98,8 @@ public final class StoreDirectory {
         }
     }
 
-    public synchronized Membership readMembership() {
-        return Membership.read(directory);
-    }
-
-    public synchronized void writeMembership(Membership membership) throws IOException {
-        if (!membership.equals(readMembership())) {
-            membership.write(directory);
-        }
+    public MembershipFiles getMembershipFiles() {
+        return membershipFiles;
     }
 
     void requireSpaceForCopies() throws IOException {

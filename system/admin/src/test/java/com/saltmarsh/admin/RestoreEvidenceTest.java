@@ -1,0 +1,157 @@
+package com.saltmarsh.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.saltmarsh.protocol.ledger.AdminCommand;
+import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerSnapshot;
+import com.saltmarsh.protocol.model.NodeInfo;
+import com.saltmarsh.receipt.TestNode;
+import java.nio.file.Files;
+import java.util.List;
+import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.Test;
+
+/** A restore must find every log since its backup, and only logs of that backup's history. */
+class RestoreEvidenceTest extends RestoreFixture {
+    @Test
+    void refusesRestoreWithoutLogOfRemovedGateway() throws Exception {
+        byte[] bytes = createBackup();
+        try (var added = new TestNode(root, "added", NodeInfo.Role.GATEWAY)) {
+            sendBid(added, 0);
+        }
+        removeNode("added");
+        restartFromBackup(bytes);
+        assertThat(sendPost(FINISH_RESTORE, 409).toString()).contains("original log of lease_id=3");
+    }
+
+    @Test
+    void admitsNewGatewayOnlyAfterEarlierOneHasStoredItsName() throws Exception {
+        gateway.close();
+        backup.close();
+        try (var added = new TestNode(root, "added", NodeInfo.Role.GATEWAY)) {
+            openLease(added.info);
+            publishMembership();
+            assertThat(copyLedger().getClusterHistory().unadmittedNames()).containsExactly("added");
+
+            gateway = new TestNode(root, "gateway", NodeInfo.Role.GATEWAY);
+            openLease();
+            publishMembership();
+            assertThat(copyLedger().getClusterHistory().unadmittedNames()).isEmpty();
+            added.node.awaitAdmission(added.info);
+        }
+    }
+
+    @Test
+    void asksForConfirmationIfGatewayHasLostItsDisk() throws Exception {
+        byte[] bytes = createBackup();
+        gateway.close();
+        PathUtils.deleteDirectory(root.resolve("gateway"));
+        restartFromBackup(bytes);
+        assertThat(sendPost(FINISH_RESTORE, 409).toString()).contains("confirm_gateways=backup,gateway");
+        sendPost(FINISH_RESTORE + "?confirm_gateways=gateway,backup,other", 409);
+        sendPost(FINISH_RESTORE + "?confirm_gateways=gateway,backup", 200);
+    }
+
+    @Test
+    void asksForConfirmationIfClusterHasHadOneGateway() throws Exception {
+        wallet.restoreSnapshot(LedgerSnapshot.createEmpty());
+        openLease();
+        publishMembership();
+        restartFromBackup(createBackup());
+        assertThat(sendPost(FINISH_RESTORE, 409).toString()).contains("confirm_gateways=gateway");
+        sendPost(FINISH_RESTORE + "?confirm_gateways=gateway", 200);
+    }
+
+    @Test
+    void refusesBackupInWhichReceiptNamesAnotherCampaign() throws Exception {
+        byte[] older = createBackup();
+        createUnrecordedCampaign("alpha");
+        byte[] newer = createBackup();
+        restartFromBackup(older);
+        sendPost(FINISH_RESTORE, 200);
+        admin.putCampaign("beta", "news.example", 5000, 1000).expectStatus(201);
+        sendBid(gateway, 1);
+
+        restartFromBackup(newer);
+        assertThat(sendPost(FINISH_RESTORE + "?allow_incomplete=true", 409).toString())
+                .contains("lacked campaign alpha");
+        restartFromBackup(older);
+        sendPost(FINISH_RESTORE, 200);
+        assertReconciled(11_000, 0);
+    }
+
+    @Test
+    void acceptsNewerBackupIfOnlySharedCampaignsHaveBid() throws Exception {
+        byte[] older = createBackup();
+        createUnrecordedCampaign("alpha");
+        byte[] newer = createBackup();
+        restartFromBackup(older);
+        sendPost(FINISH_RESTORE, 200);
+        sendBid(gateway, 0);
+        restartFromBackup(newer);
+        sendPost(FINISH_RESTORE, 200);
+        sendBid(gateway, 1);
+
+        restartFromBackup(newer);
+        sendPost(FINISH_RESTORE, 200);
+        assertThat(getSpentMicros("sale")).isEqualTo(11_000);
+        assertThat(getSpentMicros("alpha")).isEqualTo(1000);
+    }
+
+    @Test
+    void refusesBackupOfAnotherCluster() throws Exception {
+        wallet.restoreSnapshot(LedgerSnapshot.createEmpty());
+        publishMembership();
+        restartFromBackup(createBackup());
+        assertThat(sendPost(FINISH_RESTORE, 409).toString()).contains("another cluster");
+    }
+
+    @Test
+    void keepsRemovalThatOutdatedLeaderLacks() throws Exception {
+        byte[] bytes = createBackup();
+        LedgerSnapshot outdated = wallet.readLedger(Ledger::captureSnapshot).join();
+        gateway.close();
+        removeNode("gateway");
+        wallet.restoreSnapshot(outdated);
+        publishMembership();
+
+        restoreBackup(bytes);
+        sendPost(FINISH_RESTORE, 200);
+        assertThat(copyLedger().getNodes()).containsExactly(backup.info);
+    }
+
+    @Test
+    void creditsReplyToGatewayThatHasAddressOfRemovedOne() throws Exception {
+        var removed = new NodeInfo(NodeInfo.Role.GATEWAY, "absent", 1, "host", "", backup.info.peerAddress(), "");
+        wallet.applyCommand(new AdminCommand.RegisterNode(removed));
+        byte[] bytes = createBackup();
+        removeNode("absent");
+        restartFromBackup(bytes);
+        sendPost(FINISH_RESTORE, 200);
+        assertThat(copyLedger().getNodes()).containsExactly(backup.info, gateway.info);
+    }
+
+    @Test
+    void needsNoLogOfLeaseThatHadNoStream() throws Exception {
+        byte[] bytes = createBackup();
+        for (long leaseId : List.of(3L, 4L)) {
+            openLease();
+            Files.createDirectory(root.resolve("gateway/receipts/lease-" + leaseId));
+        }
+        publishMembership();
+        restartFromBackup(bytes);
+        sendPost(FINISH_RESTORE, 200);
+    }
+
+    @Test
+    void choosesUnusedIdForPlaceholder() throws Exception {
+        admin.putCampaign("lost-campaign-2", "news.example", 1, 1).expectStatus(201);
+        byte[] bytes = createBackup();
+        sendBid(gateway, 2);
+        restartFromBackup(bytes);
+        sendPost(FINISH_RESTORE, 200);
+        assertThat(getSpentMicros("lost-campaign-2")).isZero();
+        assertThat(getSpentMicros("lost-campaign-2-2")).isEqualTo(1000);
+    }
+}

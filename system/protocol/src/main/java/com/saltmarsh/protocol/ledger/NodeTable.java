@@ -1,0 +1,72 @@
+package com.saltmarsh.protocol.ledger;
+
+import com.saltmarsh.protocol.model.NodeInfo;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** The registered wallet replicas and gateways, and the {@link ClusterHistory}. */
+final class NodeTable {
+    private final Map<String, NodeInfo> nodes = new TreeMap<>();
+    private final Set<String> unadmittedNames = new TreeSet<>();
+    private long clusterId;
+    private long revision;
+    private boolean hasRemovedGateway;
+    private List<ClusterHistory.Restore> restores = List.of();
+
+    NodeTable(List<NodeInfo> nodes, ClusterHistory history) {
+        nodes.forEach(node -> this.nodes.put(node.name(), node));
+        setHistory(history);
+    }
+
+    Collection<NodeInfo> getNodes() {
+        return Collections.unmodifiableCollection(nodes.values());
+    }
+
+    ClusterHistory getHistory() {
+        return new ClusterHistory(clusterId, revision, List.copyOf(unadmittedNames), hasRemovedGateway, restores);
+    }
+
+    void setHistory(ClusterHistory history) {
+        clusterId = history.clusterId();
+        revision = history.revision();
+        unadmittedNames.clear();
+        unadmittedNames.addAll(history.unadmittedNames());
+        hasRemovedGateway = history.hasRemovedGateway();
+        restores = history.restores();
+    }
+
+    void putNode(NodeInfo node, boolean needsAdmission) {
+        if (nodes.put(node.name(), node) == null && needsAdmission) {
+            unadmittedNames.add(node.name());
+        }
+    }
+
+    /** Returns whether the node was registered. */
+    boolean removeNode(String name, boolean changesHistory) {
+        NodeInfo node = nodes.remove(name);
+        boolean wasAdmitted = !unadmittedNames.remove(name);
+        if (node != null && node.role() == NodeInfo.Role.GATEWAY && changesHistory) {
+            revision++;
+            hasRemovedGateway |= wasAdmitted;
+        }
+        return node != null;
+    }
+
+    CommandResult admitGateways(AdminCommand.AdmitGateways command) {
+        if (command.expectedRevision() != revision) {
+            return new CommandResult.Refused(
+                    CommandResult.Reason.SUPERSEDED,
+                    "the gateways have revision=%d, not expectedRevision=%d"
+                            .formatted(revision, command.expectedRevision()));
+        }
+        clusterId = clusterId == 0 ? command.clusterId() : clusterId;
+        revision++;
+        command.names().forEach(unadmittedNames::remove);
+        return new CommandResult.Applied();
+    }
+}

@@ -1,0 +1,178 @@
+package com.saltmarsh.receipt.finance;
+
+import com.saltmarsh.protocol.ledger.ClusterHistory;
+import com.saltmarsh.protocol.ledger.ClusterHistory.Restore;
+import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.model.Extent;
+import com.saltmarsh.protocol.model.NodeInfo;
+import com.saltmarsh.receipt.storage.Membership;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/** What the memberships on the reachable stores prove about the cluster since a backup. */
+final class RestoreEvidence {
+    private final Ledger ledger;
+    private final Membership backup;
+    private final Membership latest;
+    private final Set<String> reachableNames;
+    /** The reachable nodes that have a membership of this cluster, and so have kept their disk. */
+    private final Set<String> informedNames = new HashSet<>();
+
+    private final Set<String> foreignNames = new TreeSet<>();
+    private final NavigableMap<Long, Restore> restoresByLastId = new TreeMap<>();
+    private final Map<Long, Membership.Log> logsByLeaseId = new TreeMap<>();
+
+    /** {@code ledger} has a pending restore. */
+    RestoreEvidence(Ledger ledger, Map<String, List<Membership>> membershipsByNodeName) {
+        this.ledger = ledger;
+        backup = Membership.of(ledger);
+        reachableNames = membershipsByNodeName.keySet();
+        List<Membership> memberships = new ArrayList<>();
+        membershipsByNodeName.forEach((name, stored) -> {
+            if (memberships.addAll(stored.stream().filter(this::isOfSameCluster).toList())) {
+                informedNames.add(name);
+            } else if (!stored.isEmpty()) {
+                foreignNames.add(name);
+            }
+        });
+        latest = memberships.stream()
+                .filter(membership -> membership.lastId() > backup.lastId()
+                        || (membership.lastId() == backup.lastId()
+                                && membership.history().revision()
+                                        >= backup.history().revision()))
+                .max(Membership.TIME_ORDER)
+                .orElse(backup);
+        Stream.concat(Stream.of(backup), memberships.stream())
+                .flatMap(membership -> membership.history().restores().stream())
+                .forEach(restore -> restoresByLastId.put(restore.lastId(), restore));
+        latest.logs().forEach(log -> logsByLeaseId.put(log.leaseId(), log));
+    }
+
+    private boolean isOfSameCluster(Membership membership) {
+        return !hasHistory(backup)
+                || !hasHistory(membership)
+                || membership.history().clusterId() == backup.history().clusterId();
+    }
+
+    /** Releases before 0.3.0 recorded no history and no logs. */
+    private static boolean hasHistory(Membership membership) {
+        return membership.history().clusterId() != 0;
+    }
+
+    Membership getLatestMembership() {
+        return latest;
+    }
+
+    List<String> listProblems() {
+        List<String> problems = new ArrayList<>();
+        Set<String> requiredNames = new TreeSet<>(latest.listGatewayNames());
+        ledger.getNodes().stream()
+                .filter(node -> node.role() != NodeInfo.Role.GATEWAY)
+                .forEach(node -> requiredNames.add(node.name()));
+        requiredNames.removeAll(reachableNames);
+        requiredNames.forEach(name -> problems.add("node=%s is unreachable".formatted(name)));
+        foreignNames.forEach(
+                name -> problems.add("node=%s has the receipts of another cluster than the backup's".formatted(name)));
+        if (hasHistory(latest)
+                && !latest.equals(backup)
+                && Collections.disjoint(listAncestorIds(latest.restoreId()), listBackupAncestorIds())) {
+            problems.add(
+                    "an earlier release restored another backup since, so the receipts can name other campaigns than this backup");
+        }
+        Extent.subtractExtents(
+                        latest.archivedExtents(),
+                        Extent.mergeExtents(
+                                ledger.getArchivedExtents(),
+                                ledger.getPrunedReceipts().listExtents()))
+                .stream()
+                .limit(1)
+                .forEach(extent -> problems.add(
+                        "no node finds the archived %s, so check --archive and its mount".formatted(extent)));
+        return problems;
+    }
+
+    /** Returns whether the stores prove that no gateway has bid under a lease that they do not know. */
+    boolean isGatewayListProven() {
+        if (latest.gateways().isEmpty()) {
+            return ledger.getCampaigns().size() == 0;
+        }
+        return latest.isAdmissionRestricted()
+                && (!hasHistory(latest)
+                        || latest.listAdmittedGateways().stream()
+                                .allMatch(gateway -> informedNames.contains(gateway.name())));
+    }
+
+    /** Returns whether a lease of which no store has a record provably sent no bid. */
+    boolean isLeaseUnused(long leaseId) {
+        Membership.Log log = logsByLeaseId.get(leaseId);
+        if (log == null) {
+            return hasHistory(latest) && !latest.equals(backup) && leaseId <= latest.lastId();
+        }
+        // A lease gets no stream before its opening record is on its gateway's disk.
+        return log.position() == 0 && informedNames.contains(log.gatewayName());
+    }
+
+    /** Returns how many campaign indexes name the same campaigns in the backup and in the log of {@code leaseId}. */
+    int countSharedCampaigns(long leaseId) {
+        Map.Entry<Long, Restore> owner = restoresByLastId.lowerEntry(leaseId);
+        if (owner == null) {
+            return Integer.MAX_VALUE;
+        }
+        Set<Long> logAncestorIds = listAncestorIds(owner.getValue().restoreId());
+        Set<Long> backupAncestorIds = listBackupAncestorIds();
+        return restoresByLastId.values().stream()
+                .filter(restore ->
+                        logAncestorIds.contains(restore.restoreId()) != backupAncestorIds.contains(restore.restoreId()))
+                .mapToInt(Restore::campaignCount)
+                .reduce(Integer.MAX_VALUE, Math::min);
+    }
+
+    private Set<Long> listBackupAncestorIds() {
+        return listAncestorIds(ledger.getPendingRestore().backupRestoreId());
+    }
+
+    /** Returns {@code restoreId}, and those of the ledgers from which its ledger descends. */
+    private Set<Long> listAncestorIds(long restoreId) {
+        Set<Long> restoreIds = new HashSet<>(Set.of(restoreId));
+        for (Restore restore : restoresByLastId.descendingMap().values()) {
+            if (restoreIds.contains(restore.restoreId())) {
+                restoreIds.add(restore.backupRestoreId());
+            }
+        }
+        return restoreIds;
+    }
+
+    /** Returns the backup's gateways that were removed after it. */
+    List<String> listRemovedGateways() {
+        List<String> names = new ArrayList<>(backup.listGatewayNames());
+        names.removeAll(latest.listGatewayNames());
+        names.removeAll(reachableNames);
+        return names;
+    }
+
+    /** Returns the history after this restore, which knows {@code campaignCount} campaigns and continues after {@code lastId}. */
+    ClusterHistory createHistory(int campaignCount, long lastId) {
+        List<Restore> restores = new ArrayList<>(restoresByLastId.values());
+        restores.add(
+                new Restore(backup.restoreId(), ledger.getPendingRestore().backupRestoreId(), campaignCount, lastId));
+        List<String> admittedNames =
+                latest.listAdmittedGateways().stream().map(NodeInfo::name).toList();
+        // If the operator has accepted the loss of every admitted gateway, the new ones must not wait for those.
+        List<String> unadmittedNames = backup.listGatewayNames().stream()
+                .filter(name -> reachableNames.contains(name)
+                        && !admittedNames.contains(name)
+                        && !Collections.disjoint(admittedNames, reachableNames))
+                .toList();
+        ClusterHistory history = latest.history();
+        return new ClusterHistory(
+                history.clusterId(), history.revision() + 1, unadmittedNames, history.hasRemovedGateway(), restores);
+    }
+}

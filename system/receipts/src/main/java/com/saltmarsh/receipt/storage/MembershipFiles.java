@@ -1,0 +1,96 @@
+package com.saltmarsh.receipt.storage;
+
+import com.saltmarsh.protocol.ledger.ClusterHistory;
+import com.saltmarsh.protocol.ledger.LedgerSnapshot;
+import com.saltmarsh.protocol.model.NodeInfo;
+import com.saltmarsh.wire.Codec;
+import com.saltmarsh.wire.Codecs;
+import com.saltmarsh.wire.WireFormatException;
+import com.saltmarsh.wire.WireReader;
+import com.saltmarsh.wire.WireWriter;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A store's latest {@link Membership} of each ledger, so that no ledger erases the evidence of another. Thread-safe. */
+public final class MembershipFiles {
+    private static final Logger LOG = LoggerFactory.getLogger(MembershipFiles.class);
+    private static final String FILE_PREFIX = "membership-";
+    /** The file of release 0.2.0, which holds only the last id and the gateways' names. */
+    private static final String VERSION_1_FILE_NAME = FILE_PREFIX + "1";
+
+    private static final Codec<Membership> CODEC = Codecs.deriveCodec(Membership.class);
+
+    private final Path directory;
+    private volatile List<NodeInfo> admittedGateways = List.of();
+
+    MembershipFiles(Path directory) {
+        this.directory = directory;
+    }
+
+    /** Omits damaged files. */
+    public synchronized List<Membership> readMemberships() throws IOException {
+        return FileAccess.listFiles(directory).stream()
+                .filter(file -> file.getFileName().toString().startsWith(FILE_PREFIX))
+                .flatMap(file -> readFile(file).stream())
+                .toList();
+    }
+
+    /** Stores {@code membership} durably, unless a later one is stored: the sender can be an outdated leader. */
+    public synchronized void storeMembership(Membership membership) throws IOException {
+        Path file = directory.resolve(
+                FILE_PREFIX + "%x-%x".formatted(membership.history().clusterId(), membership.restoreId()));
+        if (readFile(file)
+                .filter(stored -> Membership.TIME_ORDER.compare(stored, membership) >= 0)
+                .isEmpty()) {
+            var payload = new WireWriter();
+            payload.writeInt(LedgerSnapshot.FORMAT_VERSION);
+            CODEC.write(membership, payload);
+            Path temporaryFile = Files.write(
+                    directory.resolve("membership.tmp"),
+                    Block.concatenateBlocks(List.of(Block.encode(0, 1, 1, payload))),
+                    StandardOpenOption.CREATE,
+                    StandardOpenOption.TRUNCATE_EXISTING,
+                    StandardOpenOption.SYNC);
+            Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+            FileAccess.syncDirectory(directory);
+        }
+        admittedGateways = membership.listAdmittedGateways();
+    }
+
+    /** Returns whether the last membership that this process received admits {@code gateway}. */
+    public boolean isAdmitted(NodeInfo gateway) {
+        return admittedGateways.contains(gateway);
+    }
+
+    private static Optional<Membership> readFile(Path file) {
+        try {
+            Block block = Block.tryDecode(0, ByteBuffer.wrap(Files.readAllBytes(file)), 0);
+            if (block == null) {
+                throw new IOException("its checksum is wrong");
+            }
+            WireReader input = block.openPayload();
+            if (file.endsWith(VERSION_1_FILE_NAME)) {
+                long lastId = input.readLong();
+                List<NodeInfo> gateways =
+                        input.readList(_ -> new NodeInfo(NodeInfo.Role.GATEWAY, input.readString(), 0, "", "", "", ""));
+                return Optional.of(new Membership(0, lastId, 0, ClusterHistory.EMPTY, gateways, List.of(), List.of()));
+            }
+            input.readFormatVersion(LedgerSnapshot.FORMAT_VERSION);
+            return Optional.of(CODEC.read(input));
+        } catch (NoSuchFileException _) {
+            return Optional.empty();
+        } catch (IOException | WireFormatException exception) {
+            LOG.warn("Cannot read the membership file={}: {}", file, exception.toString());
+            return Optional.empty();
+        }
+    }
+}

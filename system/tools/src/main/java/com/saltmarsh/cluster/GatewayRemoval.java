@@ -1,0 +1,103 @@
+package com.saltmarsh.cluster;
+
+import com.saltmarsh.admin.client.AdminApiException;
+import com.saltmarsh.admin.client.AdminClient;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Stops and unregisters one gateway, once neither a lease nor a receipt depends on its disk. */
+final class GatewayRemoval {
+    private static final Duration SETTLEMENT_TIMEOUT = Duration.ofSeconds(60);
+    private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+
+    private final ClusterLayout layout;
+    private final ClusterNode gateway;
+    private final AdminClient client;
+    private final Consumer<String> progress;
+
+    GatewayRemoval(ClusterLayout layout, ClusterNode gateway, AdminClient client, Consumer<String> progress) {
+        this.layout = layout;
+        this.gateway = gateway;
+        this.client = client;
+        this.progress = progress;
+    }
+
+    /** After an exception the gateway is still registered, and must stay in {@code cluster.json}. */
+    void removeGateway() throws IOException, InterruptedException {
+        try {
+            if (!NodeProcesses.isHealthy(gateway)
+                    && (countUnreachableRecords() > 0 || hasLease(/* includesOpen= */ true))) {
+                progress.accept(
+                        "Starting %s, because a lease or a receipt may depend on its disk".formatted(gateway.name()));
+                NodeProcesses.stopProcesses(List.of(gateway), progress);
+                new NodeLauncher(layout, progress).startUntilHealthy(gateway);
+            }
+            awaitSettlement(/* includesOpen= */ false);
+            awaitReplication();
+            // The records that are missing while this gateway answers are not on its disk.
+            long missingCount = countUnreachableRecords();
+            long acceptedCount = NodeProcesses.isHealthy(gateway) ? missingCount : 0;
+            NodeProcesses.stopProcesses(List.of(gateway), progress);
+            awaitSettlement(/* includesOpen= */ true);
+            awaitReplication();
+            long lostCount = countUnreachableRecords() - acceptedCount;
+            if (lostCount > 0) {
+                throw new IOException("no other reachable node has %,d receipt records".formatted(lostCount));
+            }
+            unregisterGateway();
+        } catch (IOException exception) {
+            throw new IOException(
+                    "%s stays in the cluster: %s. Run 'saltmarsh cluster up', and scale again"
+                            .formatted(gateway.name(), exception.getMessage()),
+                    exception);
+        }
+    }
+
+    private void unregisterGateway() throws IOException {
+        try {
+            var _ = client.sendJson("DELETE", "/v1/nodes/" + gateway.name(), Map.of());
+        } catch (AdminApiException exception) {
+            if (exception.getStatus() != 404) {
+                throw exception;
+            }
+        }
+    }
+
+    private void awaitSettlement(boolean includesOpen) throws IOException, InterruptedException {
+        long deadlineNanos = System.nanoTime() + SETTLEMENT_TIMEOUT.toNanos();
+        while (hasLease(includesOpen)) {
+            if (System.nanoTime() - deadlineNanos >= 0) {
+                throw new IOException("its lease is not settled after %d s".formatted(SETTLEMENT_TIMEOUT.toSeconds()));
+            }
+            progress.accept("Waiting for the wallet to settle the lease of " + gateway.name());
+            Thread.sleep(POLL_INTERVAL);
+        }
+    }
+
+    private boolean hasLease(boolean includesOpen) throws IOException {
+        return client.getJson("/v1/cluster")
+                .path("leases")
+                .valueStream()
+                .anyMatch(lease -> lease.path("gateway").asText().equals(gateway.name())
+                        && (includesOpen || !lease.path("state").asText().equals("open")));
+    }
+
+    private void awaitReplication() throws IOException, InterruptedException {
+        long recordCount;
+        while ((recordCount = countRecords("under_replicated_records")) > 0) {
+            progress.accept("Waiting for further copies of %,d receipt records".formatted(recordCount));
+            Thread.sleep(POLL_INTERVAL);
+        }
+    }
+
+    private long countUnreachableRecords() throws IOException {
+        return countRecords("unreachable_records");
+    }
+
+    private long countRecords(String fieldName) throws IOException {
+        return client.getJson("/v1/receipts:status").required(fieldName).asLong();
+    }
+}
