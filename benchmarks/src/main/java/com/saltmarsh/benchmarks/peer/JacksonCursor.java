@@ -18,9 +18,12 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads requests with Jackson's streaming API: in the stock peer, and as the oracle for the product's cursor. */
@@ -39,10 +42,17 @@ public final class JacksonCursor implements JsonCursor {
     private boolean isAtEmptyObject;
     private byte[] text = new byte[1024];
     private int textLength;
+    private boolean hasRepeatedName;
+
+    /** By depth, the names of the open object. */
+    private final List<EnumSet<Field>> seenFields = Stream.generate(() -> EnumSet.noneOf(Field.class))
+            .limit(MAX_NESTING_DEPTH)
+            .toList();
 
     @Override
     public void openDocument(byte[] body, int offset, int length) throws InvalidRequestException {
         textLength = 0;
+        hasRepeatedName = false;
         isAtEmptyObject = false;
         try {
             openParser = FACTORY.createParser(body, offset, length);
@@ -80,6 +90,7 @@ public final class JacksonCursor implements JsonCursor {
     @Override
     public void enterObject() throws InvalidRequestException {
         if (peekType() == ValueType.OBJECT) {
+            getSeenFields().clear();
             return;
         }
         if (peekType() != ValueType.ARRAY) {
@@ -108,6 +119,7 @@ public final class JacksonCursor implements JsonCursor {
         try {
             for (String name; (name = getParser().nextFieldName()) != null; ) {
                 Field field = FIELDS_BY_NAME.get(name);
+                hasRepeatedName |= field != null && !getSeenFields().add(field);
                 if (nextToken() != JsonToken.VALUE_NULL && field != null) {
                     return field;
                 }
@@ -117,6 +129,15 @@ public final class JacksonCursor implements JsonCursor {
         } catch (IOException exception) {
             throw createSyntaxError(exception);
         }
+    }
+
+    @Override
+    public boolean hasRepeatedName() {
+        return hasRepeatedName;
+    }
+
+    private EnumSet<Field> getSeenFields() {
+        return seenFields.get(getParser().getParsingContext().getNestingDepth());
     }
 
     @Override

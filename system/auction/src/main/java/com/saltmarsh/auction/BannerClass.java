@@ -24,7 +24,10 @@ record BannerClass(Common common, LongList typeTerms, boolean hasScript, LongLis
 
     static BannerClass of(Creative creative, Terms terms) {
         MarkupFacts facts = creative.facts();
-        List<String> mimeTypes = creative.metadata().mimeTypes();
+        List<String> mimeTypes = new ArrayList<>(creative.metadata().mimeTypes());
+        if (!creative.mimeType().isEmpty()) {
+            mimeTypes.add(creative.mimeType());
+        }
         return new BannerClass(
                 Common.of(creative, terms),
                 MarkupClass.hashCodes(listTypes(facts), terms),

@@ -166,17 +166,17 @@ final class Pods {
     }
 
     void reserveCreative(int impressionIndex, IndexedCreative creative) {
-        if (!isInPod(impressionIndex) || creative.formatTerm() != Terms.VIDEO) {
+        if (!isInPod(impressionIndex) || !(creative.markup() instanceof VideoClass video)) {
             return;
         }
         lastReservingIndex = Math.max(lastReservingIndex, impressionIndex);
         int podIndex = podIndexes[impressionIndex];
         Pod pod = pods[podIndex];
         int ownSeconds = longestReservedSeconds[impressionIndex];
-        if (isDynamic[impressionIndex] && creative.getDurationSeconds() > ownSeconds) {
+        if (isDynamic[impressionIndex] && video.getPodSeconds() > ownSeconds) {
             pod.reservedAdCount += ownSeconds == 0 ? 1 : 0;
-            pod.reservedSeconds += creative.getDurationSeconds() - ownSeconds;
-            longestReservedSeconds[impressionIndex] = creative.getDurationSeconds();
+            pod.reservedSeconds += video.getPodSeconds() - ownSeconds;
+            longestReservedSeconds[impressionIndex] = video.getPodSeconds();
         }
         for (long key : creative.podKeys()) {
             if (pod.deduplicates(key) && reservedKeys.add(qualifyKey(podIndex, key))) {

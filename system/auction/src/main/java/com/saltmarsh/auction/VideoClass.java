@@ -9,17 +9,25 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The markup of a video. The player must support the declared MIME type, and one of the encodings if any is known. */
+/**
+ * The markup of a video. The player must support the declared MIME type, and one of the encodings if any is known.
+ *
+ * @param markupSeconds the duration that the markup states, or else the declared one. The limits apply to both
+ * @param nonLinearApiTerms for each kind of non-linear ad, the frameworks of which it needs one if there are any
+ */
 record VideoClass(
         Common common,
         int durationSeconds,
         long durationTerm,
+        int markupSeconds,
+        long markupDurationTerm,
         long protocolTerm,
         boolean hasLinear,
         boolean hasNonLinear,
         boolean isSkippable,
         long mimeTerm,
-        List<Encoding> encodings)
+        List<Encoding> encodings,
+        List<LongList> nonLinearApiTerms)
         implements MarkupClass {
 
     /** Outside the range of a request's codes, so that no {@code protocols} list admits an unknown protocol. */
@@ -27,13 +35,10 @@ record VideoClass(
 
     /** A media file. It needs one of {@code apiTerms} if there are any, and one of {@code deliveryTerms}. */
     record Encoding(long mimeTerm, LongList apiTerms, int minBitrateKbps, int maxBitrateKbps, LongList deliveryTerms) {
-        static Encoding of(MediaFile file, String mimeType, Terms terms) {
-            List<Integer> frameworks = switch (file.apiFramework()) {
-                case "VPAID" -> AdCom.VPAID_FRAMEWORKS;
-                case "SIMID" -> AdCom.SIMID_FRAMEWORKS;
-                case "MRAID" -> AdCom.MRAID_FRAMEWORKS;
-                default -> List.of();
-            };
+        static Encoding of(MediaFile file, String declaredType, Terms terms) {
+            String mimeType = file.mimeType().isEmpty() || file.mimeType().equalsIgnoreCase(declaredType)
+                    ? declaredType
+                    : file.mimeType().split(";", 2)[0].strip();
             List<Integer> deliveryMethods = switch (file.delivery()) {
                 case STREAMING -> List.of(AdCom.DELIVERY_STREAMING);
                 case PROGRESSIVE -> List.of(AdCom.DELIVERY_PROGRESSIVE, AdCom.DELIVERY_DOWNLOAD);
@@ -41,7 +46,7 @@ record VideoClass(
             };
             return new Encoding(
                     terms.hashIgnoringCase(mimeType),
-                    MarkupClass.hashCodes(frameworks, terms),
+                    hashFrameworks(file.apiFramework(), terms),
                     file.minBitrateKbps(),
                     file.maxBitrateKbps(),
                     MarkupClass.hashCodes(deliveryMethods, terms));
@@ -54,36 +59,67 @@ record VideoClass(
             if (!query.video.mimeTypes.allows(mimeTerm)) {
                 return Rule.MIMES;
             }
-            if (!apiTerms.isEmpty() && !query.video.apiFrameworks.containsAny(apiTerms)) {
+            if (!supportsApi(query, apiTerms)) {
                 return Rule.API;
             }
             if (exceedsLimit(minBitrateKbps, video.maxBitrateKbps)
                     || exceedsLimit(video.minBitrateKbps, maxBitrateKbps)) {
                 return Rule.BITRATE;
             }
-            return deliveryTerms.isEmpty() || query.deliveryMethods.allowsAny(deliveryTerms) ? null : Rule.DELIVERY;
+            return query.deliveryMethods.allowsAny(deliveryTerms) ? null : Rule.DELIVERY;
         }
     }
 
     static VideoClass of(Creative creative, Terms terms) {
         MarkupFacts facts = creative.facts();
         String declaredType = creative.mimeType();
-        // Where no media file has the declared type, the declaration overrides the markup.
-        boolean hasDeclaredType =
-                facts.mediaFiles().stream().anyMatch(file -> declaredType.equalsIgnoreCase(file.mimeType()));
+        int markupSeconds = findMarkupSeconds(creative);
         int protocol = facts.vastProtocol();
         return new VideoClass(
                 Common.of(creative, terms),
                 creative.durationSeconds(),
                 terms.hashNumber(creative.durationSeconds()),
+                markupSeconds,
+                terms.hashNumber(markupSeconds),
                 terms.hashNumber(protocol == MarkupFacts.UNKNOWN_PROTOCOL ? UNKNOWN_PROTOCOL_CODE : protocol),
                 facts.hasLinear(),
                 facts.hasNonLinear(),
                 facts.isSkippable(),
                 terms.hashIgnoringCase(declaredType),
                 facts.mediaFiles().stream()
-                        .map(file -> Encoding.of(file, hasDeclaredType ? file.mimeType() : declaredType, terms))
+                        .map(file -> Encoding.of(file, declaredType, terms))
+                        .toList(),
+                facts.nonLinearApiFrameworks().stream()
+                        .map(name -> hashFrameworks(name, terms))
+                        .distinct()
                         .toList());
+    }
+
+    /** A difference of under a second from the declared duration is due to rounding. */
+    private static int findMarkupSeconds(Creative creative) {
+        int markupMillis = creative.facts().linearDurationMillis();
+        return markupMillis == 0 || Math.abs(markupMillis - 1000L * creative.durationSeconds()) < 1000
+                ? creative.durationSeconds()
+                : Math.ceilDiv(markupMillis, 1000);
+    }
+
+    private static LongList hashFrameworks(String name, Terms terms) {
+        List<Integer> frameworks = switch (name) {
+            case "VPAID" -> AdCom.VPAID_FRAMEWORKS;
+            case "SIMID" -> AdCom.SIMID_FRAMEWORKS;
+            case "MRAID" -> AdCom.MRAID_FRAMEWORKS;
+            default -> List.of();
+        };
+        return MarkupClass.hashCodes(frameworks, terms);
+    }
+
+    private static boolean supportsApi(Query query, LongList apiTerms) {
+        return apiTerms.isEmpty() || query.video.apiFrameworks.containsAny(apiTerms);
+    }
+
+    /** Returns the time that the video takes of a pod. */
+    int getPodSeconds() {
+        return Math.max(durationSeconds, markupSeconds);
     }
 
     @Override
@@ -93,7 +129,10 @@ record VideoClass(
             return violation;
         }
         Video video = query.getImpression().video;
-        if (!video.isInDurationRange(durationSeconds) || !query.requiredDurations.allows(durationTerm)) {
+        if (!video.isInDurationRange(durationSeconds)
+                || !query.requiredDurations.allows(durationTerm)
+                || !video.isInDurationRange(markupSeconds)
+                || !query.requiredDurations.allows(markupDurationTerm)) {
             return Rule.DURATION;
         }
         if (!query.protocols.allows(protocolTerm)) {
@@ -109,9 +148,21 @@ record VideoClass(
         if (violation != null) {
             return violation;
         }
-        return exceedsLimit(durationSeconds, video.podDurationSeconds)
+        if ((video.linearity == AdCom.NON_LINEAR || !hasLinear) && !supportsNonLinearAd(query)) {
+            return Rule.API;
+        }
+        return exceedsLimit(getPodSeconds(), video.podDurationSeconds)
                 ? Rule.PODDUR
-                : query.findPodCapacityViolation(durationSeconds);
+                : query.findPodCapacityViolation(getPodSeconds());
+    }
+
+    private boolean supportsNonLinearAd(Query query) {
+        for (int index = 0; index < nonLinearApiTerms.size(); index++) {
+            if (supportsApi(query, nonLinearApiTerms.get(index))) {
+                return true;
+            }
+        }
+        return nonLinearApiTerms.isEmpty();
     }
 
     private boolean hasLinearity(int linearity) {

@@ -12,11 +12,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The binary form of a campaign. Equal campaigns have equal bytes. Version 1 lacks the targeting's length, the seat,
- * and each creative's metadata and markup facts.
+ * and each creative's metadata and markup facts. Version 2 lacks the last two facts, and derived some others differently.
  */
 public final class CampaignCodec {
     private static final int FIRST_VERSION = 1;
-    private static final int VERSION = 2;
+    private static final int VERSION = 3;
 
     /** The status, the budget and two prices. */
     private static final int HEAD_NUMBER_COUNT = 4;
@@ -95,11 +95,11 @@ public final class CampaignCodec {
 
     /** Returns whether {@code bytes} are the campaign {@code id} in a version that {@link #encode} no longer writes. */
     public static boolean isOutdated(byte[] bytes, String id) {
-        if (bytes.length == 0 || bytes[0] != FIRST_VERSION) {
+        if (bytes.length == 0 || bytes[0] < FIRST_VERSION || bytes[0] >= VERSION) {
             return false;
         }
         var writer = new WireWriter();
-        writer.writeInt(FIRST_VERSION);
+        writer.writeInt(bytes[0]);
         writer.writeString(id);
         byte[] prefix = writer.toByteArray();
         return Arrays.mismatch(prefix, bytes) == prefix.length;
@@ -177,7 +177,7 @@ public final class CampaignCodec {
                 reader.readString(),
                 readStrings(reader),
                 version == FIRST_VERSION ? CreativeMetadata.NONE : readMetadata(reader),
-                version == FIRST_VERSION ? MarkupFacts.NONE : readFacts(reader));
+                version == FIRST_VERSION ? MarkupFacts.NONE : readFacts(reader, version));
     }
 
     private static void writeMetadata(CreativeMetadata metadata, WireWriter writer) {
@@ -217,9 +217,11 @@ public final class CampaignCodec {
             output.writeEnum(file.delivery());
         });
         writer.writeList(facts.mediaUrlHashes(), (hash, output) -> output.writeFixedLong(hash));
+        writeStrings(facts.nonLinearApiFrameworks(), writer);
+        writer.writeInt(facts.linearDurationMillis());
     }
 
-    private static MarkupFacts readFacts(WireReader reader) {
+    private static MarkupFacts readFacts(WireReader reader, int version) {
         return new MarkupFacts(
                 reader.readBoolean(),
                 reader.readBoolean(),
@@ -236,7 +238,9 @@ public final class CampaignCodec {
                         input.readInt(),
                         input.readString(),
                         input.readEnum(MarkupFacts.Delivery.values()))),
-                reader.readList(WireReader::readFixedLong));
+                reader.readList(WireReader::readFixedLong),
+                version < 3 ? List.of() : readStrings(reader),
+                version < 3 ? 0 : reader.readInt());
     }
 
     private static void writeInts(List<Integer> values, WireWriter writer) {

@@ -19,6 +19,8 @@ final class HtmlScanner {
 
     private static final Set<String> URL_ATTRIBUTES =
             Set.of("src", "href", "xlink:href", "poster", "background", "data", "codebase");
+    private static final Set<String> IMAGE_ATTRIBUTES = Set.of("poster", "background");
+    private static final Pattern IMAGE_TYPE = compilePattern("\\s*+image");
     private static final Set<String> HYPERLINK_ELEMENTS = Set.of(ANCHOR_NAME, "area", "base");
     private static final Pattern FETCHED_RELATION =
             compilePattern("stylesheet|icon|preload|prefetch|prerender|manifest");
@@ -90,6 +92,8 @@ final class HtmlScanner {
             case "base" -> hasInsecureBase |= isInsecureUrl(element.attr("href"));
             case "iframe", "frame" -> hasIframe = true;
             case "img", "svg" -> hasImage = true;
+            case "input", "object", "embed" ->
+                hasImage |= IMAGE_TYPE.matcher(element.attr("type")).lookingAt();
             case "param" ->
                 hasInsecureResource |=
                         FETCHED_PARAMETER.matcher(element.attr("name")).matches()
@@ -110,6 +114,7 @@ final class HtmlScanner {
         } else if (name.equals("srcset") || name.equals("imagesrcset")) {
             hasInsecureResource |= INSECURE_CANDIDATE.matcher(value).find();
         } else if (URL_ATTRIBUTES.contains(name) && !isHyperlink(element)) {
+            hasImage |= IMAGE_ATTRIBUTES.contains(name) && !value.isBlank();
             // Resolving each URL instead would cost the length of the base for each.
             hasInsecureResource |= isInsecureUrl(value)
                     || (hasInsecureBase && !INDEPENDENT_URL.matcher(value).lookingAt());

@@ -3,6 +3,9 @@ package com.saltmarsh.campaign;
 import com.saltmarsh.campaign.MarkupFacts.Delivery;
 import com.saltmarsh.campaign.MarkupFacts.MediaFile;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -36,6 +39,17 @@ final class MarkupAnalyzer {
     private static final Pattern VERSION = Pattern.compile("\\s*+(\\d++)(?:\\.(\\d++))?");
     private static final Pattern BITRATE = Pattern.compile("\\s*+(\\d{1,9})");
 
+    private static final Pattern FRAMEWORK_NAME = Pattern.compile("\\p{Alpha}++");
+    private static final Pattern DURATION = Pattern.compile("(\\d\\d?):(\\d\\d?):(\\d{1,3}(?:\\.\\d{1,3})?)");
+    private static final Set<String> MEDIA_URL_ELEMENTS = Set.of("mediafile", "vastadtaguri", "vastadtagurl");
+
+    /** The elements whose content a vendor defines, so that VAST's names mean nothing in it. */
+    private static final Set<String> EXTENSION_ELEMENTS =
+            Set.of("extensions", "extension", "creativeextensions", "creativeextension", "adparameters");
+
+    /** Longer than every name of VAST. A parent's name is read once for each child. */
+    private static final int MAX_NAME_LENGTH = 64;
+
     /** The elements whose text is a link or a description. A player requests the URL in any other. */
     private static final Pattern UNFETCHED_ELEMENT = Pattern.compile(
             ".*clickthrough|adsystem|adtitle|description|advertiser|adservingid|universaladid|category");
@@ -43,6 +57,9 @@ final class MarkupAnalyzer {
     private final HtmlScanner html = new HtmlScanner();
     private final Set<MediaFile> mediaFiles = new LinkedHashSet<>();
     private final Set<Long> mediaUrlHashes = new LinkedHashSet<>();
+    private final Set<String> nonLinearApiFrameworks = new LinkedHashSet<>();
+    private final Set<Element> extensionElements = Collections.newSetFromMap(new IdentityHashMap<>());
+    private int linearDurationMillis;
     private String vastVersion = "";
     private boolean hasInsecureUrl;
     private boolean isWrapper;
@@ -74,8 +91,23 @@ final class MarkupAnalyzer {
         return analyzer.createFacts();
     }
 
+    /** Parents come before their children. */
     private void scanVastElement(Element element) {
-        switch (getLocalName(element)) {
+        String name = getLocalName(element);
+        Element parent = element.parent();
+        if (EXTENSION_ELEMENTS.contains(name) || extensionElements.contains(parent)) {
+            extensionElements.add(element);
+        } else if (parent != null) {
+            scanStructure(element, name, getLocalName(parent));
+        }
+        if (name.equals("htmlresource")) {
+            html.scanHtml(element.wholeOwnText());
+        }
+        hasInsecureUrl |= HtmlScanner.isInsecureUrl(element.wholeOwnText()) && isFetched(element);
+    }
+
+    private void scanStructure(Element element, String name, String parentName) {
+        switch (name) {
             case "vast" -> vastVersion = parseVersion(element.attr("version"));
             case "videoadservingtemplate" -> vastVersion = "1.0";
             case "wrapper" -> isWrapper = true;
@@ -84,18 +116,24 @@ final class MarkupAnalyzer {
                 hasLinear = true;
                 isSkippable |= !element.attr("skipoffset").isBlank();
             }
-            // A wrapper has NonLinearAds with trackers only.
-            case "nonlinearads" -> hasNonLinear |= element.childrenSize() > 0;
-            case "nonlinear" -> hasNonLinear = true;
-            case "mediafile" -> {
-                mediaFiles.add(parseMediaFile(element));
-                addMediaUrl(element.ownText());
+            case "duration" -> {
+                if (parentName.equals("linear") || parentName.equals("video")) {
+                    linearDurationMillis = Math.max(linearDurationMillis, parseDurationMillis(element.ownText()));
+                }
             }
-            case "vastadtaguri", "vastadtagurl" -> addMediaUrl(element.ownText());
-            case "htmlresource" -> html.scanHtml(element.wholeOwnText());
+            // A wrapper has NonLinearAds with at most trackers.
+            case "nonlinearads" -> hasNonLinear |= isWrapper;
+            case "nonlinear" -> {
+                hasNonLinear = true;
+                nonLinearApiFrameworks.add(parseApiFramework(element));
+            }
+            case "mediafile" -> mediaFiles.add(parseMediaFile(element));
             default -> {}
         }
-        hasInsecureUrl |= HtmlScanner.isInsecureUrl(element.wholeOwnText()) && isFetched(element);
+        // VAST 1.0 puts each URL in an element of its own.
+        if (MEDIA_URL_ELEMENTS.contains(name.equals("url") ? parentName : name)) {
+            addMediaUrl(element.ownText());
+        }
     }
 
     private static boolean isFetched(Element element) {
@@ -106,7 +144,9 @@ final class MarkupAnalyzer {
     }
 
     private static String getLocalName(Element element) {
-        return element.tag().localName().toLowerCase(Locale.ROOT);
+        return element.tagName().length() > MAX_NAME_LENGTH
+                ? ""
+                : element.tag().localName().toLowerCase(Locale.ROOT);
     }
 
     private void addMediaUrl(String url) {
@@ -128,7 +168,9 @@ final class MarkupAnalyzer {
                 hasNonLinear,
                 isSkippable,
                 List.copyOf(mediaFiles),
-                List.copyOf(mediaUrlHashes));
+                List.copyOf(mediaUrlHashes),
+                List.copyOf(nonLinearApiFrameworks),
+                linearDurationMillis);
     }
 
     private int findVastProtocol() {
@@ -153,12 +195,26 @@ final class MarkupAnalyzer {
                 element.attr("type").strip().toLowerCase(Locale.ROOT),
                 minBitrateKbps == 0 ? maxBitrateKbps : minBitrateKbps,
                 maxBitrateKbps,
-                element.attr("apiFramework").strip().toUpperCase(Locale.ROOT),
+                parseApiFramework(element),
                 switch (element.attr("delivery").strip().toLowerCase(Locale.ROOT)) {
                     case "streaming" -> Delivery.STREAMING;
                     case "progressive" -> Delivery.PROGRESSIVE;
                     default -> Delivery.UNKNOWN;
                 });
+    }
+
+    /** Omits a version, as in {@code VPAID 2.0}. */
+    private static String parseApiFramework(Element element) {
+        Matcher name = FRAMEWORK_NAME.matcher(element.attr("apiFramework"));
+        return name.find() ? name.group().toUpperCase(Locale.ROOT) : "";
+    }
+
+    private static int parseDurationMillis(String text) {
+        Matcher time = DURATION.matcher(text);
+        return time.lookingAt()
+                ? (int) Duration.parse("PT%sH%sM%sS".formatted(time.group(1), time.group(2), time.group(3)))
+                        .toMillis()
+                : 0;
     }
 
     private static int parseBitrate(Element element, String attributeName, int defaultKbps) {

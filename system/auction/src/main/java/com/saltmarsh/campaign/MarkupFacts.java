@@ -11,6 +11,8 @@ import java.util.List;
  * @param isSkippable whether a linear ad has a {@code skipoffset}
  * @param mediaFiles the distinct encodings of a linear ad
  * @param mediaUrlHashes the hashes of the distinct URLs of the media files, or of the ad that a wrapper refers to
+ * @param nonLinearApiFrameworks the distinct frameworks of the non-linear ads, in the form of {@link MediaFile}'s
+ * @param linearDurationMillis the longest {@code Duration} of a linear ad, or 0 if none is stated
  */
 public record MarkupFacts(
         boolean hasInsecureResource,
@@ -23,16 +25,30 @@ public record MarkupFacts(
         boolean hasNonLinear,
         boolean isSkippable,
         List<MediaFile> mediaFiles,
-        List<Long> mediaUrlHashes) {
+        List<Long> mediaUrlHashes,
+        List<String> nonLinearApiFrameworks,
+        int linearDurationMillis) {
 
     public static final int UNKNOWN_PROTOCOL = 0;
 
     static final MarkupFacts NONE = new MarkupFacts(
-            false, false, false, false, false, UNKNOWN_PROTOCOL, false, false, false, List.of(), List.of());
+            false,
+            false,
+            false,
+            false,
+            false,
+            UNKNOWN_PROTOCOL,
+            false,
+            false,
+            false,
+            List.of(),
+            List.of(),
+            List.of(),
+            0);
 
     /** Markup that cannot be parsed may load anything. */
-    static final MarkupFacts UNPARSABLE =
-            new MarkupFacts(true, true, true, true, true, UNKNOWN_PROTOCOL, false, false, false, List.of(), List.of());
+    static final MarkupFacts UNPARSABLE = new MarkupFacts(
+            true, true, true, true, true, UNKNOWN_PROTOCOL, false, false, false, List.of(), List.of(), List.of(), 0);
 
     /**
      * One {@code MediaFile} element. The bitrates are equal unless the stream is adaptive, and 0 if it states none.

@@ -23,6 +23,7 @@ public final class BidRequestParser {
     public static final int MAX_DURATION_FLOORS = 64;
 
     private final JsonCursor json;
+    private final InPlaceCursor repetitionScanner = new InPlaceCursor();
     private final BidRequest request = new BidRequest();
     private final ValueReader values;
     private final ImpressionReader impressionReader;
@@ -43,13 +44,33 @@ public final class BidRequestParser {
         if (length >= 2 && body[offset] == 0x1F && body[offset + 1] == (byte) 0x8B) {
             throw new InvalidRequestException("", "", "body is gzip data, which needs Content-Encoding: gzip");
         }
+        InvalidRequestException refusal = null;
+        try {
+            readDocument(body, offset, length);
+            if (!json.hasRepeatedName()) {
+                return request;
+            }
+        } catch (InvalidRequestException exception) {
+            refusal = exception;
+        }
+        // Only the last value of a repeated name counts, even if an earlier one is invalid.
+        byte[] lastValues = repetitionScanner.hideSupersededMembers(body, offset, length);
+        if (lastValues == null) {
+            throw refusal == null
+                    ? new InvalidRequestException("", "", "malformed JSON: invalid UTF-8 in a name")
+                    : refusal;
+        }
+        readDocument(lastValues, 0, length);
+        return request;
+    }
+
+    private void readDocument(byte[] body, int offset, int length) throws InvalidRequestException {
         request.clear();
         values.resetLimits();
         json.openDocument(body, offset, length);
         readRequest();
         json.closeDocument();
         request.text = json.getText();
-        return request;
     }
 
     private void readRequest() throws InvalidRequestException {
@@ -67,14 +88,14 @@ public final class BidRequestParser {
                 case USER -> readUser();
                 case REGS -> readRegulations(/* isExtension= */ false);
                 case WSEAT -> request.allowedSeats = values.readStrings();
-                case BSEAT -> request.blockedSeats = values.readStrings();
+                case BSEAT -> request.blockedSeats = values.readBlockList();
                 case WLANG -> request.allowedLanguages = values.readStrings();
                 case WLANGB -> request.allowedLanguageTags = values.readStrings();
                 case CATTAX -> request.categoryTaxonomy = values.readInt();
                 case ACAT -> request.allowedCategories = values.readStrings();
-                case BCAT -> request.blockedCategories = values.readStrings();
-                case BADV -> request.blockedAdvertisers = values.readStrings();
-                case BAPP -> request.blockedApps = values.readStrings();
+                case BCAT -> request.blockedCategories = values.readBlockList();
+                case BADV -> request.blockedAdvertisers = values.readBlockList();
+                case BAPP -> request.blockedApps = values.readBlockList();
                 default -> json.skipValue();
             }
         }
@@ -127,7 +148,7 @@ public final class BidRequestParser {
             switch (field) {
                 case GEO -> request.country = values.readStringField(Field.COUNTRY);
                 case DEVICETYPE -> request.deviceType = values.readEnumCode();
-                case JS -> request.supportsScripts = values.readLenientFlag();
+                case JS -> request.supportsScripts = values.readCapabilityFlag();
                 case LMT, DNT -> request.allowsSegments &= !values.readLenientFlag();
                 default -> json.skipValue();
             }
@@ -156,11 +177,11 @@ public final class BidRequestParser {
         for (Field field; (field = json.nextField()) != null; ) {
             switch (field) {
                 case COPPA, GDPR -> request.allowsSegments &= !values.readLenientFlag();
-                case US_PRIVACY -> request.allowsSegments &= !hasOptOut(values.readLenientString());
+                case US_PRIVACY -> request.allowsSegments &= !readOptOut();
                 case GPP_SID -> request.allowsSegments &= !hasApplicableSection(values.readEnumCodes());
                 default -> {
-                    if (field == Field.EXT && !isExtension && json.peekType() == ValueType.OBJECT) {
-                        readRegulations(/* isExtension= */ true);
+                    if (field == Field.EXT && !isExtension) {
+                        readRegulationsExtension();
                     } else {
                         json.skipValue();
                     }
@@ -169,9 +190,28 @@ public final class BidRequestParser {
         }
     }
 
-    /** The third character of a US Privacy string is Y if the user has opted out of the sale of personal data. */
-    private boolean hasOptOut(long usPrivacy) {
-        return Spans.getLength(usPrivacy) > 2 && (json.getText()[Spans.getStart(usPrivacy) + 2] | 0x20) == 'y';
+    /** A string or an array may hold a signal that cannot be read, and so counts as one unless it is empty. */
+    private void readRegulationsExtension() throws InvalidRequestException {
+        switch (json.peekType()) {
+            case OBJECT -> readRegulations(/* isExtension= */ true);
+            case STRING -> request.allowsSegments &= json.readString() == Spans.EMPTY;
+            case ARRAY -> request.allowsSegments &= values.readEnumCodes() == Spans.EMPTY;
+            default -> json.skipValue();
+        }
+    }
+
+    /**
+     * Reads a US Privacy string, whose third character of four is Y if the user has opted out of the sale of personal
+     * data. A value of another form counts as an opt-out, unless it is empty.
+     */
+    private boolean readOptOut() throws InvalidRequestException {
+        boolean isString = json.peekType() == ValueType.STRING;
+        long value = values.readLenientString();
+        if (Spans.getLength(value) != 4) {
+            return !isString || value != Spans.EMPTY;
+        }
+        byte choice = json.getText()[Spans.getStart(value) + 2];
+        return choice != 'N' && choice != 'n' && choice != '-';
     }
 
     private boolean hasApplicableSection(long sectionIds) {

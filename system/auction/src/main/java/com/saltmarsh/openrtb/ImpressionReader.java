@@ -110,19 +110,20 @@ final class ImpressionReader {
         json.enterObject();
         for (Field field; (field = json.nextField()) != null; ) {
             switch (field) {
-                case MINDURATION -> video.minDurationSeconds = values.readInt();
-                case MAXDURATION -> video.maxDurationSeconds = values.readInt();
-                case RQDDURS -> video.requiredDurationsSeconds = values.readList(MAX_LIST_SIZE, ValueReader::readInt);
-                case MINBITRATE -> video.minBitrateKbps = values.readInt();
-                case MAXBITRATE -> video.maxBitrateKbps = values.readInt();
+                case MINDURATION -> video.minDurationSeconds = values.readMinimum();
+                case MAXDURATION -> video.maxDurationSeconds = values.readMaximum();
+                case RQDDURS ->
+                    video.requiredDurationsSeconds = values.readList(MAX_LIST_SIZE, ValueReader::readExactInt);
+                case MINBITRATE -> video.minBitrateKbps = values.readMinimum();
+                case MAXBITRATE -> video.maxBitrateKbps = values.readMaximum();
                 case LINEARITY -> video.linearity = values.readInt();
                 case SKIP -> video.allowsSkipping = values.readFlag();
                 case PROTOCOLS -> video.protocols = values.readEnumCodes();
                 case PROTOCOL -> video.deprecatedProtocols = values.readEnumCodes();
                 case DELIVERY -> video.deliveryMethods = values.readEnumCodes();
                 case PODID -> video.podId = json.readString();
-                case PODDUR -> video.podDurationSeconds = values.readInt();
-                case MAXSEQ -> video.maxPodAdCount = values.readInt();
+                case PODDUR -> video.podDurationSeconds = values.readMaximum();
+                case MAXSEQ -> video.maxPodAdCount = values.readMaximum();
                 case PODDEDUPE -> video.podDeduplicationSettings = values.readInts();
                 case MINCPMPERSEC -> floors.nanosPerSecond = values.readFloorNanos();
                 case DURFLOORS -> floors.durationRanges = readDurationRanges();
@@ -157,8 +158,8 @@ final class ImpressionReader {
         json.enterObject();
         for (Field field; (field = json.nextField()) != null; ) {
             switch (field) {
-                case MINDUR -> minSeconds = values.readInt();
-                case MAXDUR -> maxSeconds = values.readInt();
+                case MINDUR -> minSeconds = values.readMinimum();
+                case MAXDUR -> maxSeconds = values.readMaximum();
                 case BIDFLOOR -> floorMicros = values.readFloorMicros();
                 default -> json.skipValue();
             }

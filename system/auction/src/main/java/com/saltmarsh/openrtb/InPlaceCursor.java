@@ -3,11 +3,17 @@ package com.saltmarsh.openrtb;
 import static com.saltmarsh.openrtb.JsonLexer.skipWhitespace;
 
 import com.saltmarsh.openrtb.JsonLexer.SyntaxException;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Reads UTF-8 JSON without allocation. It copies the body into a reused buffer, and decodes strings where they are. */
 public final class InPlaceCursor implements JsonCursor {
     private static final long BYTE_ORDER_MARK = 0xBFBBEF;
+    private static final int FIELD_COUNT = Field.values().length;
+
+    /** The depth of {@code imp[].pmp.deals[].durfloors[]}, the deepest object that is read. */
+    private static final int MAX_SCHEMA_DEPTH = 8;
 
     /** The caller's bytes, from which errors take their location, because decoding changes {@link #text}. */
     private byte[] body = {};
@@ -20,6 +26,65 @@ public final class InPlaceCursor implements JsonCursor {
     private boolean isAtContainerStart;
     private long lastToken;
 
+    /** By depth, the serial number of the open container. */
+    private final long[] containerNumbers = new long[MAX_SCHEMA_DEPTH + 1];
+
+    // By depth and field, the container that last had the name, and the index of the name's first byte.
+    private final long[] nameContainerNumbers = new long[containerNumbers.length * FIELD_COUNT];
+    private final int[] nameIndexes = new int[nameContainerNumbers.length];
+
+    private final IntArrayList supersededNameIndexes = new IntArrayList();
+    private long containerCount;
+
+    /**
+     * Returns a copy of a document in which each member that a later one supersedes has an unknown name, or null if
+     * there is no such member or the document is malformed. Every byte keeps its position.
+     */
+    byte @Nullable [] hideSupersededMembers(byte[] document, int offset, int length) {
+        try {
+            openDocument(document, offset, length);
+            visitKnownMembers();
+        } catch (InvalidRequestException _) {
+            return null;
+        }
+        if (!hasRepeatedName()) {
+            return null;
+        }
+        byte[] copy = Arrays.copyOfRange(document, offset, offset + length);
+        supersededNameIndexes.forEach(index -> copy[index] = '#');
+        return copy;
+    }
+
+    private void visitKnownMembers() throws InvalidRequestException {
+        if (depth < MAX_SCHEMA_DEPTH && peekType() == ValueType.OBJECT) {
+            enterObject();
+            while (nextField() != null) {
+                visitKnownMembers();
+            }
+        } else if (depth < MAX_SCHEMA_DEPTH && peekType() == ValueType.ARRAY) {
+            enterArray();
+            while (nextElement()) {
+                visitKnownMembers();
+            }
+        } else {
+            skipValue();
+        }
+    }
+
+    @Override
+    public boolean hasRepeatedName() {
+        return !supersededNameIndexes.isEmpty();
+    }
+
+    private void recordName(Field field, int nameIndex) {
+        int slot = depth * FIELD_COUNT + field.ordinal();
+        if (nameContainerNumbers[slot] == containerNumbers[depth]) {
+            supersededNameIndexes.add(nameIndexes[slot]);
+        }
+        nameContainerNumbers[slot] = containerNumbers[depth];
+        nameIndexes[slot] = nameIndex;
+    }
+
     @Override
     public void openDocument(byte[] newBody, int offset, int length) throws InvalidRequestException {
         body = newBody;
@@ -31,6 +96,7 @@ public final class InPlaceCursor implements JsonCursor {
         System.arraycopy(body, offset, text, 0, length);
         text[length] = 0;
         depth = 0;
+        supersededNameIndexes.clear();
         position = skipWhitespace(text, Words.readPrefix(text, 0, 3) == BYTE_ORDER_MARK ? 3 : 0);
         if (position == length) {
             throw createError("", "body is empty");
@@ -83,7 +149,11 @@ public final class InPlaceCursor implements JsonCursor {
         try {
             while (moveToNextMember(/* isInObject= */ true)) {
                 JsonLexer.checkFieldName(text, position);
+                int nameIndex = position + 1;
                 Field field = FieldTable.findField(text, readQuotedString());
+                if (field != null) {
+                    recordName(field, nameIndex);
+                }
                 position = JsonLexer.skipColon(text, position);
                 if (field != null && text[position] != 'n') {
                     return field;
@@ -179,7 +249,7 @@ public final class InPlaceCursor implements JsonCursor {
     /** The schema is far shallower than the limit on depth, so only skipped values need to check it. */
     private void enterContainer() {
         position++;
-        depth++;
+        containerNumbers[++depth] = ++containerCount;
         isAtContainerStart = true;
     }
 

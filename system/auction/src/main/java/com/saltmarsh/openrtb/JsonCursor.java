@@ -50,6 +50,9 @@ public interface JsonCursor {
     @Nullable
     Field nextField() throws InvalidRequestException;
 
+    /** Returns whether {@link #nextField} has passed a known name twice in one object of this document. */
+    boolean hasRepeatedName();
+
     /** Moves to the next element that is not null, or leaves the array and returns false. */
     boolean nextElement() throws InvalidRequestException;
 

@@ -14,6 +14,9 @@ final class ValueReader {
     private static final int MAX_NON_ASCII_STRINGS = 256;
     private static final int MAX_NON_ASCII_BYTES = 4096;
 
+    /** Stands for a value that is no integer. It is positive, and above every code and duration of a creative. */
+    private static final long UNREADABLE_CODE = 1L << Integer.SIZE;
+
     interface ElementReader {
         long readElement(ValueReader reader) throws InvalidRequestException;
     }
@@ -37,6 +40,25 @@ final class ValueReader {
         return truncateDecimal(json.readDecimal());
     }
 
+    /** Reads a lower limit on an integer, rounded up. */
+    int readMinimum() throws InvalidRequestException {
+        return Math.clamp(Math.ceilDiv(json.readDecimal(), DECIMAL_ONE), Integer.MIN_VALUE, Integer.MAX_VALUE);
+    }
+
+    /** Reads an upper limit on an integer, rounded down, but not to 0, which means no limit. */
+    int readMaximum() throws InvalidRequestException {
+        long decimal = json.readDecimal();
+        if (decimal > 0 && decimal < DECIMAL_ONE) {
+            throw json.createValueError("must be 0 or at least 1");
+        }
+        return truncateDecimal(decimal);
+    }
+
+    /** Reads a number that an integer must equal. */
+    long readExactInt() throws InvalidRequestException {
+        return convertToCode(json.readDecimal());
+    }
+
     /** Reads the code of an enumerated value, or returns 0 for a value that is no number. */
     int readEnumCode() throws InvalidRequestException {
         long decimal = json.tryReadDecimal();
@@ -56,6 +78,13 @@ final class ValueReader {
     boolean readLenientFlag() throws InvalidRequestException {
         boolean isFalse = json.peekType() == ValueType.FALSE;
         return json.tryReadDecimal() != 0 && !isFalse;
+    }
+
+    /** Reads a flag that is set only by true and by a number other than 0. */
+    boolean readCapabilityFlag() throws InvalidRequestException {
+        boolean isTrue = json.peekType() == ValueType.TRUE;
+        long decimal = json.tryReadDecimal();
+        return isTrue || (decimal != 0 && decimal != NOT_A_NUMBER);
     }
 
     /** Reads a CPM as the micros of one impression, rounded up. */
@@ -104,12 +133,62 @@ final class ValueReader {
         if (json.peekType() == ValueType.ARRAY) {
             json.enterArray();
             while (json.nextElement()) {
-                appendString();
+                appendString(json.readString());
             }
         } else {
-            appendString();
+            appendString(json.readString());
         }
         return Spans.createSpan(start, elements.size());
+    }
+
+    /**
+     * Reads as {@link #readStrings} does. A string that is itself a list, such as {@code "a, b"}, also blocks each of
+     * its parts. A space separates parts only outside an array.
+     */
+    long readBlockList() throws InvalidRequestException {
+        boolean splitsAtSpaces = json.peekType() != ValueType.ARRAY;
+        int start = elements.size();
+        int end = Spans.getEnd(readStrings());
+        for (int index = start; index < end; index++) {
+            appendParts(elements.getLong(index), splitsAtSpaces);
+        }
+        return Spans.createSpan(start, elements.size());
+    }
+
+    private void appendParts(long value, boolean splitsAtSpaces) throws InvalidRequestException {
+        byte[] text = json.getText();
+        int end = Spans.getEnd(value);
+        int index = Spans.getStart(value);
+        while (index < end) {
+            int partStart = index;
+            while (index < end && !isSeparator(text[index]) && !(splitsAtSpaces && isSpace(text[index]))) {
+                index++;
+            }
+            long part = trimSpaces(text, partStart, index++);
+            if (part != value) {
+                appendString(part);
+            }
+        }
+    }
+
+    private static long trimSpaces(byte[] text, int start, int end) {
+        int first = start;
+        int last = end - 1;
+        while (first <= last && isSpace(text[first])) {
+            first++;
+        }
+        while (first <= last && isSpace(text[last])) {
+            last--;
+        }
+        return Spans.createSpan(first, last + 1);
+    }
+
+    private static boolean isSeparator(byte value) {
+        return value == ',' || value == ';' || value == '|' || value == '[' || value == ']' || value == '"';
+    }
+
+    private static boolean isSpace(byte value) {
+        return value >= 0 && value <= ' ';
     }
 
     /** Reads an array of numbers, or a single number that stands for one. */
@@ -119,7 +198,7 @@ final class ValueReader {
 
     /** Reads the codes of an allow list, in which a value that is no number allows nothing. */
     long readEnumCodes() throws InvalidRequestException {
-        return readOneOrMany(ValueReader::readEnumCode);
+        return readOneOrMany(reader -> convertToCode(reader.json.tryReadDecimal()));
     }
 
     long readList(int maxSize, ElementReader reader) throws InvalidRequestException {
@@ -185,8 +264,7 @@ final class ValueReader {
         return Spans.createSpan(start, elements.size());
     }
 
-    private void appendString() throws InvalidRequestException {
-        long value = json.readString();
+    private void appendString(long value) throws InvalidRequestException {
         if (value != Spans.EMPTY) {
             appendElement(value);
         }
@@ -212,6 +290,10 @@ final class ValueReader {
                     "", "exceeds the limit of " + BidRequestParser.MAX_ELEMENT_COUNT + " values in all lists together");
         }
         elements.add(value);
+    }
+
+    private static long convertToCode(long decimal) {
+        return decimal == NOT_A_NUMBER || decimal % DECIMAL_ONE != 0 ? UNREADABLE_CODE : truncateDecimal(decimal);
     }
 
     private static int truncateDecimal(long decimal) {

@@ -63,6 +63,14 @@ class RequestRestrictionsTest {
             device: {js: 0}                      | markup: '<script>a()</script>'                   | js
             device: {js: 0}                      |                                                  | 2500
             cur: ['EUR']                         |                                                  | cur
+            bcat: 'IAB1,IAB7'                    | categories: ['IAB7']                             | bcat
+            bcat: 'IAB1 IAB7'                    | categories: ['IAB7']                             | bcat
+            bcat: '["IAB1","IAB7"]'              | categories: ['IAB7']                             | bcat
+            bcat: ['IAB1, IAB7']                 | categories: ['IAB7']                             | bcat
+            bcat: ['Real Estate', 'IAB1,IAB70']  | categories: ['Real', 'IAB7']                     | 2500
+            badv: 'a.example,acme.example'       |                                                  | badv
+            device: {js: 'false'}                | markup: '<script>a()</script>'                   | js
+            device: {js: true}                   | markup: '<script>a()</script>'                   | 2500
             """)
     void appliesListsOfTheRequest(String requestMembers, String creativeMembers, String expected) {
         addMembers(request, requestMembers);
@@ -102,6 +110,12 @@ class RequestRestrictionsTest {
             regs: {coppa: 'yes'}                                                  | privacy
             regs: {us_privacy: '1YYN'}                                            | privacy
             regs: {gpp_sid: [2]}                                                  | privacy
+            regs: {gpp_sid: '2_6'}                                                | privacy
+            regs: {ext: {gpp_sid: ['7,8']}}                                       | privacy
+            regs: {ext: '{"gdpr":1}'}                                             | privacy
+            regs: {ext: [{gdpr: 1}]}                                              | privacy
+            regs: {us_privacy: ' 1NYN'}                                           | privacy
+            regs: {us_privacy: '1---', gpp_sid: '', ext: []}                      | 2500
             device: {lmt: 1}                                                      | privacy
             device: {dnt: 1}                                                      | privacy
             regs: {coppa: 0, gdpr: '', us_privacy: '1YNN', gpp_sid: [-1], ext: 7} | 2500
@@ -145,6 +159,10 @@ class RequestRestrictionsTest {
             btype: [2]           | markup: '<img src=//cdn.example/a.png>'     | btype
             btype: [1, 3, 4]     | markup: '<img src=//cdn.example/a.png>'     | 2500
             btype: 3             | markup: '<script>a()</script>'              | btype
+            btype: [2]           | markup: '<table background=a.png>'          | btype
+            btype: [2]           | markup: '<input type=image src=a.png>'      | btype
+            mimes: ['image/gif'] | mime_type: 'application/javascript'         | mimes
+            mimes: ['image/gif'] | mime_type: 'image/gif'                      | 2500
             btype: ['4']         | markup: '<iframe src=//a.example></iframe>' | btype
             mimes: ['image/png'] | mime_types: ['image/png', 'image/gif']      | mimes
             mimes: ['IMAGE/PNG'] | mime_types: ['image/png']                   | 2500
@@ -168,6 +186,14 @@ class RequestRestrictionsTest {
             protocols: [2]                      |          |                           | protocols
             protocols: [2, 3]                   |          |                           | 2500
             protocol: 2                         |          |                           | protocols
+            protocols: '2,5'                    |          |                           | protocols
+            minduration: 20.5                   |          |                           | duration
+            rqddurs: [20.5]                     |          |                           | duration
+            delivery: [1]                       | delivery= | id=                       | delivery
+            mimes: ['video/mp4']                | /mp4     | /webm                     | mimes
+            mimes: ['video/mp4']                | /mp4     | /mp4; codecs=avc1         | 2500
+            mimes: ['video/mp4']                | type=    | id=                       | 2500
+            api: [7]                            | type=    | apiFramework='VPAID 2.0' type= | api
             protocols: [3]                      | InLine   | Wrapper                   | protocols
             protocols: [6]                      | InLine   | Wrapper                   | 2500
             protocols: [0, 'VAST', 3]           | VAST     | div                       | protocols
@@ -200,6 +226,29 @@ class RequestRestrictionsTest {
     void appliesFieldsOfTheVideo(String videoMembers, String oldText, String newText, String expected) {
         String markup = createVast(MEDIA_FILE);
         useVideo(videoMembers, oldText == null ? markup : markup.replace(oldText, newText));
+
+        assertResult(expected);
+    }
+
+    /** The creative declares 20 seconds. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            api: [7]        | <InLine><NonLinear apiFramework='VPAID'/>                        | api
+            api: [2]        | <InLine><NonLinear apiFramework='VPAID'/>                        | 2500
+            api: [7]        | <InLine><NonLinear apiFramework='VPAID'/><NonLinear/>            | 2500
+            linearity: 1    | <InLine><Linear/><NonLinear apiFramework='VPAID'/>               | 2500
+            linearity: 2    | <InLine><Linear/><NonLinear apiFramework='VPAID'/>               | api
+            linearity: 2    | <InLine><Linear/><NonLinearAds><TrackingEvents/></NonLinearAds>  | linearity
+            linearity: 2    | <Wrapper><NonLinearAds/>                                         | 2500
+            protocols: [3]  | <InLine><Extensions><Extension><Wrapper/></Extension>            | 2500
+            rqddurs: [20]   | <InLine><Linear><Duration>unknown</Duration>                     | 2500
+            maxduration: 20 | <InLine><Linear><Duration>00:00:20.020</Duration>                | 2500
+            maxduration: 20 | <InLine><Linear><Duration>00:01:00</Duration>                    | duration
+            minduration: 20 | <InLine><Linear><Duration><![CDATA[ 00:00:06 ]]></Duration>      | duration
+            poddur: 25      | <InLine><Linear><Duration>00:00:30</Duration>                    | poddur
+            """)
+    void appliesStructureOfTheVast(String videoMembers, String adContent, String expected) {
+        useVideo(videoMembers, "<VAST version='3.0'><Ad>" + adContent + "</Ad></VAST>");
 
         assertResult(expected);
     }

@@ -132,6 +132,15 @@ class MarkupAnalyzerTest {
     }
 
     @Test
+    void findsMediaUrlOfVast1() {
+        assertThat(analyzeVideo("<MediaFile><URL>https://a.example/1</URL></MediaFile>")
+                        .mediaUrlHashes())
+                .hasSize(1)
+                .isEqualTo(analyzeVideo("<MediaFile>https://a.example/1</MediaFile>")
+                        .mediaUrlHashes());
+    }
+
+    @Test
     void resolvesNoExternalEntity(@TempDir Path directory) throws IOException {
         Path file = Files.writeString(directory.resolve("entity.xml"), "<Linear/>");
         String markup = "<!DOCTYPE VAST [<!ENTITY ad SYSTEM '%s'>]>".formatted(file.toUri()) + formatVast("&ad;");

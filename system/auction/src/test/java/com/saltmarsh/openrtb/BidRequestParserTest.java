@@ -113,14 +113,25 @@ class BidRequestParserTest {
                 .isEqualTo(isAcceptedWhenSkipped);
     }
 
-    @Test
-    void usesTheLastValueOfRepeatedKeyButNeverDropsPrivacySignal() throws Exception {
-        BidRequest request = parseRequest(createRequest(
-                "'id': 'last', 'id': null, 'imp': [{'id': '2'}], 'regs': {'coppa': 1}, 'regs': {'coppa': 0}"));
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "'site': {'domain': 'a.example'}, 'site': {}",
+                "'user': {'data': [{'segment': [{'id': 's'}], 'segment': []}]}",
+                "'device': {'geo': {'country': 'US'}}, 'device': []",
+                "'regs': {'gdpr': 1, 'gdpr': 0}",
+                "'\\u0074est': 1, 'test': 1, 'test': null",
+                "'tmax': 'soon', 'tmax': 0",
+                "'imp': [{'id': '1', 'banner': {'w': 1}, 'banner': null, 'pmp': {'deals': [{}]}, 'pmp': {}}]",
+                "'imp': [{'id': '1', 'video': {'mincpmpersec': 1}, 'video': null}]"
+            })
+    void ignoresEarlierValuesOfRepeatedKey(String members) throws Exception {
+        assertEquivalent(createRequest("'at': 1"), createRequest(members));
+    }
 
-        assertThat(request.id()).isEqualTo("last");
-        assertThat(request.impressions()).extracting(Impression::id).containsExactly("2");
-        assertThat(request.allowsSegments).isFalse();
+    @Test
+    void refusesUpperLimitThatWouldBeRoundedToNoLimit() {
+        assertRefused(createRequest("'imp': [{'video': {'maxduration': 0.5}}]"), "maxduration: value=0.5 must be 0");
     }
 
     @Test

@@ -74,4 +74,20 @@ class CampaignDefinitionTest {
         assertThat(storedDefinition.hasSameContent(CampaignDefinition.of(campaign)))
                 .isTrue();
     }
+
+    @Test
+    void derivesTheFactsOfVersion2CampaignAgain() {
+        CampaignDefinition expected = CampaignDefinition.of(CampaignJson.parse("""
+                {"id": "old", "advertiser_id": "acme", "seat": "s", "budget_micros": 5, "bid_price_micros": 2500,
+                 "creatives": [{"id": "b", "width": 1, "height": 1, "markup": "<table background=a.png>", "language": "en"}]}"""));
+        // Release 0.2.0 wrote these bytes, and found no image in the markup.
+        byte[] storedBytes = Base64.getDecoder()
+                .decode("AgNvbGQEYWNtZQAAxBPEEwAABQAAAAAAAQFiAAEBAAAAAAAAAmVuAAAAAQAAAAAAAAAAAAAAAXM=");
+
+        var upgraded = new CampaignDefinition("old", 2500, 2500, Long.MAX_VALUE, storedBytes, expected.markupBytes());
+
+        assertThat(upgraded.hasSameContent(expected)).isTrue();
+        assertThat(upgraded.toCampaign(5).creatives().getFirst().facts().hasImage())
+                .isTrue();
+    }
 }
