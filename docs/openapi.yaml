@@ -88,6 +88,7 @@ paths:
       security: [{adminToken: []}]
       parameters:
         - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/WriteCount"
         - {name: If-None-Match, in: header, schema: {type: string}, description: "* refuses an existing campaign"}
         - $ref: "#/components/parameters/ConfirmHighPrice"
       requestBody:
@@ -105,7 +106,10 @@ paths:
       tags: [campaigns]
       summary: Pause a campaign. No request sent after the response gets its bid.
       security: [{adminToken: []}]
-      parameters: [{$ref: "#/components/parameters/CampaignId"}, {$ref: "#/components/parameters/IfMatch"}]
+      parameters:
+        - $ref: "#/components/parameters/CampaignId"
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/WriteCount"
       responses:
         "200": {$ref: "#/components/responses/Campaign"}
         default: {$ref: "#/components/responses/Problem"}
@@ -115,7 +119,10 @@ paths:
       tags: [campaigns]
       summary: Let a paused campaign bid again
       security: [{adminToken: []}]
-      parameters: [{$ref: "#/components/parameters/CampaignId"}, {$ref: "#/components/parameters/IfMatch"}]
+      parameters:
+        - $ref: "#/components/parameters/CampaignId"
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/WriteCount"
       responses:
         "200": {$ref: "#/components/responses/Campaign"}
         default: {$ref: "#/components/responses/Problem"}
@@ -141,6 +148,7 @@ paths:
       parameters:
         - {name: dry_run, in: query, schema: {type: boolean, default: false}}
         - {name: overwrite, in: query, schema: {type: boolean, default: false}, description: Ignores the file's versions}
+        - $ref: "#/components/parameters/WriteCount"
         - $ref: "#/components/parameters/ConfirmHighPrice"
       requestBody:
         required: true
@@ -248,6 +256,18 @@ paths:
       summary: List nodes and cell leases
       responses:
         "200": {$ref: "#/components/responses/Cluster"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/cluster/write-count:
+    get:
+      operationId: getWriteCount
+      tags: [cluster]
+      summary: Get the value for the X-Write-Count header of the next write
+      responses:
+        "200":
+          description: The number of admin writes so far
+          content:
+            application/json:
+              schema: {type: object, required: [write_count], properties: {write_count: {type: integer, format: int64}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/leases/{id}:write-off:
     post:
@@ -575,6 +595,11 @@ components:
       {name: allow_incomplete, in: query, schema: {type: boolean, default: false}, description: Accept missing receipts}
     Progress:
       {name: progress, in: query, schema: {type: boolean, default: false}, description: Respond with ProgressLine NDJSON}
+    WriteCount:
+      name: X-Write-Count
+      in: header
+      schema: {type: integer, format: int64, minimum: 0}
+      description: An earlier write_count. Any write gets 503 if its target was written since.
     IfMatch: {name: If-Match, in: header, schema: {type: string}, description: The ETag that the campaign must have}
   responses:
     Campaign:
@@ -955,6 +980,7 @@ components:
         detail: {type: string}
         missing_extents: {$ref: "#/components/schemas/Extents", description: On no reachable node}
         campaign_ids: {type: array, items: {type: string}, description: The changes that are pending or refused}
+        superseded: {type: boolean, description: "The write is not in effect, because another one reached its target first"}
         errors:
           type: array
           items:

@@ -82,6 +82,7 @@ public final class AdminApi {
                 .addRoute("GET", "/v1/campaigns/{id}/explain", READ_ONLY, explain::explainCampaign)
                 .addRoute("GET", "/v1/spend{?allow_stale}", READ_ONLY, spend::listReports)
                 .addRoute("GET", "/v1/cluster", READ_ONLY, cluster::getCluster)
+                .addRoute("GET", "/v1/cluster/write-count", READ_ONLY, cluster::getWriteCount)
                 .addRoute("POST", "/v1/leases/{id}:write-off{?expected_micros}", ADMIN, cluster::writeOffLease)
                 .addRoute("POST", "/v1/leases/{id}:confirm-log", ADMIN, cluster::confirmLog)
                 .addRoute("DELETE", "/v1/nodes/{name}", ADMIN, cluster::removeNode);

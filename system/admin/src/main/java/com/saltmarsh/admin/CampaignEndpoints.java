@@ -10,25 +10,18 @@ import com.saltmarsh.campaign.CampaignJson;
 import com.saltmarsh.campaign.InvalidCampaignException;
 import com.saltmarsh.http.HttpExchange;
 import com.saltmarsh.http.HttpProblem;
-import com.saltmarsh.protocol.ledger.Accounts.Field;
 import com.saltmarsh.protocol.ledger.AdminCommand.CampaignChange;
-import com.saltmarsh.protocol.ledger.AuditEntry;
+import com.saltmarsh.protocol.ledger.CampaignState;
 import com.saltmarsh.protocol.ledger.CampaignTable;
 import com.saltmarsh.protocol.ledger.CommandResult.CampaignsPut;
-import com.saltmarsh.protocol.model.CampaignDefinition;
+import com.saltmarsh.protocol.ledger.WriteOrder.TargetKind;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** The endpoints of single campaigns and their list. A campaign's entity tag is its version in the audit log. */
 final class CampaignEndpoints {
-
-    private record StoredCampaign(CampaignDefinition definition, long budgetMicros, long version) {
-        Campaign decodeCampaign() {
-            return definition.toCampaign(budgetMicros);
-        }
-    }
-
     private final LedgerClient ledgerClient;
     private final CampaignWriter writer;
     private final DeliveryMonitor delivery;
@@ -70,71 +63,69 @@ final class CampaignEndpoints {
     }
 
     void getCampaign(HttpExchange exchange) {
-        StoredCampaign stored = readCampaign(ledgerClient.requireCampaignIndex(exchange.getPathParameter("id")));
-        sendCampaign(exchange, 200, stored.decodeCampaign(), stored.version());
+        sendCampaign(exchange, 200, readCampaign(exchange.getPathParameter("id")));
     }
 
     void putCampaign(HttpExchange exchange) throws InterruptedException {
         SubmittedCampaign submitted = parseCampaign(exchange);
-        Campaign campaign = submitted.definition().toCampaign(submitted.budgetMicros());
-        long expectedVersion = CampaignChange.ANY_VERSION;
-        if (submitted.exportVersion() != null
-                || exchange.getHeader("If-Match") != null
-                || exchange.getHeader("If-None-Match") != null) {
-            int index = ledgerClient.readLedger(ledger -> ledger.getCampaigns().findIndex(campaign.id()));
-            expectedVersion = index < 0 ? 0 : readCampaign(index).version();
-            checkPreconditions(exchange, expectedVersion);
-            if (ledgerClient.readLocalLedger(ledger -> submitted.checkFreshness(ledger.getCampaigns()))
-                    != SubmittedCampaign.Freshness.CURRENT) {
-                throw new HttpProblem(409, submitted.describeConflict());
-            }
+        writeCampaign(
+                exchange,
+                () -> new CampaignChange(
+                        submitted.definition(),
+                        submitted.budgetMicros(),
+                        submitted.exportVersion() != null || hasPreconditions(exchange)
+                                ? readExpectedVersion(exchange, submitted)
+                                : CampaignChange.ANY_VERSION));
+    }
+
+    /** Returns the campaign's current version if the request's preconditions hold for it. */
+    private long readExpectedVersion(HttpExchange exchange, SubmittedCampaign submitted) {
+        int index = ledgerClient.readLedger(
+                ledger -> ledger.getCampaigns().findIndex(submitted.definition().id()));
+        long version = index < 0 ? 0 : readCampaign(index).version();
+        checkPreconditions(exchange, version);
+        if (ledgerClient.readLocalLedger(ledger -> submitted.checkFreshness(ledger.getCampaigns()))
+                != SubmittedCampaign.Freshness.CURRENT) {
+            throw new HttpProblem(409, submitted.describeConflict());
         }
-        List<CampaignChange> changes = List.of(CampaignChange.of(campaign, expectedVersion));
-        CampaignsPut result = writer.commitChanges(exchange, changes);
-        writer.awaitBinding(changes, result);
-        sendWrittenCampaign(exchange, campaign, result);
+        return version;
     }
 
     void pauseCampaign(HttpExchange exchange) throws InterruptedException {
-        setStatus(exchange, Campaign.Status.PAUSED);
+        writeCampaign(exchange, () -> createStatusChange(exchange, Campaign.Status.PAUSED));
     }
 
     void resumeCampaign(HttpExchange exchange) throws InterruptedException {
-        setStatus(exchange, Campaign.Status.ACTIVE);
+        writeCampaign(exchange, () -> createStatusChange(exchange, Campaign.Status.ACTIVE));
     }
 
-    /** Uses compare-and-set, so that a concurrent change of another field is not overwritten. */
-    private void setStatus(HttpExchange exchange, Campaign.Status status) throws InterruptedException {
-        int index = ledgerClient.requireCampaignIndex(exchange.getPathParameter("id"));
-        CampaignWriter.retryOnVersionMismatch(() -> {
-            StoredCampaign stored = readCampaign(index);
-            checkPreconditions(exchange, stored.version());
-            Campaign campaign = stored.decodeCampaign().withStatus(status);
-            List<CampaignChange> changes = List.of(CampaignChange.of(campaign, stored.version()));
-            CampaignsPut result = writer.commitChanges(exchange, changes);
-            writer.awaitStatusBinding(changes);
-            // An earlier decrease may have been refused meanwhile.
-            long budgetMicros = readCampaign(index).budgetMicros();
-            sendWrittenCampaign(exchange, changes.getFirst().definition().toCampaign(budgetMicros), result);
-        });
-    }
-
-    private void sendWrittenCampaign(HttpExchange exchange, Campaign campaign, CampaignsPut result) {
-        List<AuditEntry> entries = result.changes();
-        if (entries.isEmpty()) {
-            StoredCampaign stored = readCampaign(ledgerClient.requireLocalCampaignIndex(campaign.id()));
-            sendCampaign(exchange, 200, stored.decodeCampaign(), stored.version());
-        } else {
-            AuditEntry entry = entries.getFirst();
-            sendCampaign(exchange, entry.previousVersion() == 0 ? 201 : 200, campaign, entry.version());
+    private CampaignChange createStatusChange(HttpExchange exchange, Campaign.Status status) {
+        String id = exchange.getPathParameter("id");
+        if (!hasPreconditions(exchange)) {
+            return CampaignChange.ofStatus(id, status);
         }
+        CampaignState stored = readCampaign(id);
+        checkPreconditions(exchange, stored.version());
+        return CampaignChange.ofStatus(stored.decodeCampaign().withStatus(status), stored.version());
     }
 
-    private StoredCampaign readCampaign(int index) {
-        return ledgerClient.readLocalLedger(ledger -> new StoredCampaign(
-                ledger.getCampaigns().getDefinition(index),
-                ledger.getCampaigns().getAccounts().get(index, Field.REQUESTED_BUDGET),
-                ledger.getCampaigns().getAccounts().get(index, Field.VERSION)));
+    private void writeCampaign(HttpExchange exchange, Supplier<CampaignChange> planner) throws InterruptedException {
+        CampaignsPut result = writer.writeChange(
+                exchange, () -> ledgerClient.checkWrite(TargetKind.CAMPAIGN, exchange.getPathParameter("id"), planner));
+        boolean isCreated = result.changes().stream().anyMatch(entry -> entry.previousVersion() == 0);
+        sendCampaign(exchange, isCreated ? 201 : 200, result.states().getFirst());
+    }
+
+    private CampaignState readCampaign(String id) {
+        return readCampaign(ledgerClient.requireCampaignIndex(id));
+    }
+
+    private CampaignState readCampaign(int index) {
+        return ledgerClient.readLocalLedger(ledger -> ledger.getCampaigns().getState(index));
+    }
+
+    private static boolean hasPreconditions(HttpExchange exchange) {
+        return exchange.getHeader("If-Match") != null || exchange.getHeader("If-None-Match") != null;
     }
 
     /** Evaluates the conditional headers of RFC 9110. {@code version} is 0 if the campaign does not exist. */
@@ -177,9 +168,9 @@ final class CampaignEndpoints {
         }
     }
 
-    private static void sendCampaign(HttpExchange exchange, int status, Campaign campaign, long version) {
-        exchange.setHeader("ETag", formatEntityTag(version));
-        Exchanges.sendJson(exchange, status, CampaignJson.toTree(campaign));
+    private static void sendCampaign(HttpExchange exchange, int status, CampaignState state) {
+        exchange.setHeader("ETag", formatEntityTag(state.version()));
+        Exchanges.sendJson(exchange, status, CampaignJson.toTree(state.decodeCampaign()));
     }
 
     private static String formatEntityTag(long version) {

@@ -61,6 +61,12 @@ final class ClusterEndpoints {
         Exchanges.sendJson(exchange, 200, body);
     }
 
+    void getWriteCount(HttpExchange exchange) {
+        long writeCount =
+                ledgerClient.readLedger(ledger -> ledger.getWriteOrder().getWriteCount());
+        Exchanges.sendJson(exchange, 200, JsonNodeFactory.instance.objectNode().put("write_count", writeCount));
+    }
+
     void writeOffLease(HttpExchange exchange) {
         long leaseId = parseLeaseId(exchange);
         String expected = exchange.getQueryParameter("expected_micros");

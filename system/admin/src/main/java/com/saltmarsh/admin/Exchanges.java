@@ -1,8 +1,12 @@
 package com.saltmarsh.admin;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.saltmarsh.http.ApiJson;
 import com.saltmarsh.http.HttpExchange;
 import com.saltmarsh.http.HttpProblem;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
@@ -18,6 +22,13 @@ final class Exchanges {
 
     static void sendJson(HttpExchange exchange, int status, JsonNode body) {
         exchange.sendResponse(status, "application/json", (body + "\n").getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** Sends status 200 without holding the text in memory. An iterator in {@code body} is written as an array. */
+    static void streamJson(HttpExchange exchange, JsonNode body) throws IOException {
+        OutputStream output = exchange.openResponseStream(200, "application/json");
+        ApiJson.MAPPER.writer().without(JsonGenerator.Feature.AUTO_CLOSE_TARGET).writeValue(output, body);
+        output.write('\n');
     }
 
     /** Returns a parameter in lower case, or {@code defaultValue} if it is absent. */

@@ -2,7 +2,6 @@ package com.saltmarsh.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.saltmarsh.admin.format.CampaignBatch;
@@ -22,6 +21,7 @@ import com.saltmarsh.protocol.ledger.AdminCommand.CampaignChange;
 import com.saltmarsh.protocol.ledger.CampaignTable;
 import com.saltmarsh.protocol.ledger.CommandResult.CampaignsPut;
 import com.saltmarsh.protocol.ledger.CommandResult.Refused;
+import com.saltmarsh.protocol.ledger.WriteOrder.TargetKind;
 import io.netty.handler.codec.http.HttpUtil;
 import java.io.BufferedWriter;
 import java.io.IOException;
@@ -30,6 +30,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -43,7 +44,8 @@ final class ImportEndpoints {
             List.of(Exchanges.NDJSON, "application/ndjson", "application/jsonl", "application/json");
 
     /** {@code skippedIds} are those of unedited rows whose campaigns have changed since the export. */
-    private record ImportFile(List<CampaignChange> changes, List<String> skippedIds) {}
+    private record ImportFile(
+            List<String> ids, List<CampaignChange> changes, List<String> skippedIds, List<LineError> conflicts) {}
 
     private final LedgerClient ledgerClient;
     private final CampaignWriter writer;
@@ -53,38 +55,66 @@ final class ImportEndpoints {
         this.writer = writer;
     }
 
-    /** Reads the file again if a campaign that it relies on changes before the commit. */
-    void importCampaigns(HttpExchange exchange) throws InterruptedException {
-        CampaignWriter.retryOnVersionMismatch(() -> applyImport(exchange));
+    void importCampaigns(HttpExchange exchange) throws InterruptedException, IOException {
+        if (Exchanges.getBoolean(exchange, "dry_run")) {
+            previewImport(exchange);
+            return;
+        }
+        List<String> skippedIds = new ArrayList<>();
+        CampaignsPut result = writer.writeImport(exchange, () -> {
+            CampaignTable campaigns = ledgerClient.copyLedger().getCampaigns();
+            ImportFile file = readFile(exchange, campaigns);
+            skippedIds.clear();
+            skippedIds.addAll(file.skippedIds());
+            ledgerClient.recordRefusal(
+                    TargetKind.CAMPAIGN, file.conflicts().isEmpty() ? file.skippedIds() : file.ids());
+            refuseErrors(409, file.conflicts());
+            // Unchanged campaigns are written too, which supersedes delayed edits of them.
+            return file.changes().stream().map(campaigns::compactChange).toList();
+        });
+        long createdCount = result.changes().stream()
+                .filter(entry -> entry.previousVersion() == 0)
+                .count();
+        Exchanges.sendJson(
+                exchange,
+                200,
+                summarizeImport(
+                        false,
+                        createdCount,
+                        result.changes().size(),
+                        result.states().size(),
+                        skippedIds));
     }
 
-    private void applyImport(HttpExchange exchange) throws InterruptedException {
-        boolean isDryRun = Exchanges.getBoolean(exchange, "dry_run");
+    /** Streams the differences, which can be several times as large as the file. */
+    private void previewImport(HttpExchange exchange) throws IOException {
         CampaignTable campaigns = ledgerClient.copyLedger().getCampaigns();
         ImportFile file = readFile(exchange, campaigns);
-        List<CampaignChange> requestedChanges = file.changes();
-        List<CampaignChange> modifications = requestedChanges.stream()
+        refuseErrors(409, file.conflicts());
+        List<CampaignChange> modifications = file.changes().stream()
                 .filter(change -> isModification(change, campaigns))
                 .toList();
-        ObjectNode body = JsonNodeFactory.instance.objectNode().put("dry_run", isDryRun);
         long createdCount = modifications.stream()
                 .filter(change -> campaigns.findIndex(change.definition().id()) < 0)
                 .count();
-        body.put("created", createdCount)
-                .put("updated", modifications.size() - createdCount)
-                .put("unchanged", requestedChanges.size() - modifications.size());
-        file.skippedIds().forEach(body.putArray("skipped_campaign_ids")::add);
-        if (isDryRun) {
-            ArrayNode differences = body.putArray("differences");
-            modifications.forEach(change -> describeChange(change, campaigns, differences.addObject()));
-        } else {
-            // Unchanged campaigns are written too, which supersedes delayed edits of them.
-            CampaignsPut result = writer.commitChanges(
-                    exchange,
-                    requestedChanges.stream().map(campaigns::compactChange).toList());
-            writer.awaitBinding(requestedChanges, result);
-        }
-        Exchanges.sendJson(exchange, 200, body);
+        ObjectNode summary = summarizeImport(
+                true, createdCount, modifications.size(), file.changes().size(), file.skippedIds());
+        Iterator<ObjectNode> differences = modifications.stream()
+                .map(change -> describeChange(change, campaigns))
+                .iterator();
+        Exchanges.streamJson(exchange, summary.putPOJO("differences", differences));
+    }
+
+    private static ObjectNode summarizeImport(
+            boolean isDryRun, long createdCount, int modifiedCount, int writtenCount, List<String> skippedIds) {
+        ObjectNode summary = JsonNodeFactory.instance
+                .objectNode()
+                .put("dry_run", isDryRun)
+                .put("created", createdCount)
+                .put("updated", modifiedCount - createdCount)
+                .put("unchanged", writtenCount - modifiedCount);
+        skippedIds.forEach(summary.putArray("skipped_campaign_ids")::add);
+        return summary;
     }
 
     void exportCampaigns(HttpExchange exchange) throws IOException {
@@ -130,15 +160,19 @@ final class ImportEndpoints {
             long expectedVersion = isCsv || entry.exportVersion() != null
                     ? getVersion(campaigns, entry.definition().id())
                     : CampaignChange.ANY_VERSION;
-            var change = new CampaignChange(entry.definition(), entry.budgetMicros(), expectedVersion);
+            int keptFieldMask = expectedVersion > 0 ? batch.getKeptFieldMask() : 0;
+            var change =
+                    new CampaignChange(entry.definition(), entry.budgetMicros(), expectedVersion, 0, keptFieldMask);
             changes.add(change);
             Refused refusal = campaigns.checkChange(change);
             if (refusal != null) {
                 conflicts.add(new LineError(entry.line(), isCsv ? "budget_usd" : "budget_micros", refusal.detail()));
             }
         }
-        refuseErrors(409, conflicts);
-        return new ImportFile(changes, skippedIds);
+        List<String> ids = batch.getEntries().stream()
+                .map(entry -> entry.definition().id())
+                .toList();
+        return new ImportFile(ids, changes, skippedIds, conflicts);
     }
 
     private static String decodeText(byte[] body, String contentType) {
@@ -172,12 +206,13 @@ final class ImportEndpoints {
                 || !change.definition().hasSameContent(campaigns.getDefinition(index));
     }
 
-    private static void describeChange(CampaignChange change, CampaignTable campaigns, ObjectNode description) {
+    private static ObjectNode describeChange(CampaignChange change, CampaignTable campaigns) {
         Campaign oldCampaign = findCampaign(campaigns, change.definition().id());
-        description
+        ObjectNode description = JsonNodeFactory.instance
+                .objectNode()
                 .put("campaign_id", change.definition().id())
                 .put("action", oldCampaign == null ? "create" : "update");
-        description.set(
+        return description.set(
                 "changes",
                 CampaignPatch.listChanges(oldCampaign, change.definition().toCampaign(change.budgetMicros())));
     }

@@ -6,17 +6,31 @@ import com.saltmarsh.http.HttpProblem;
 import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.WriteOrder.TargetKind;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Gatherers;
 
 /** Blocking access to the ledger for HTTP handlers. A refusal or a missing quorum is an {@link HttpProblem}. */
 public final class LedgerClient {
+    /** Has the write count that the caller read before it sent the request, and so also covers a delay in the network. */
+    public static final String WRITE_COUNT_HEADER = "X-Write-Count";
+
+    /**
+     * Writes that this replica learns of within this time of a request's earliest arrival count as preceding it, as if the
+     * network had been that much slower. A follower needs this to learn of the same caller's previous write.
+     */
+    static final Duration ARRIVAL_WINDOW = Duration.ofMillis(300);
+
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
-    private static final long MAX_RETRY_DELAY_NANOS = 10_000_000;
+    private static final Set<Integer> STATE_REFUSAL_STATUSES = Set.of(404, 409, 412);
+    private static final int MAX_NAMES_PER_ENTRY = 4096;
 
     private final WalletAccess wallet;
 
@@ -35,21 +49,50 @@ public final class LedgerClient {
         return new Ledger(readLedger(Ledger::captureQuerySnapshot));
     }
 
-    /**
-     * Commits a write so that it can never overwrite one that was requested after the caller stopped waiting, and returns
-     * its result. While the caller waits, other writes are concurrent with it, so it is repeated if one supersedes it.
-     */
+    /** Commits a write unless its target was written after the request arrived, and returns its result. */
     public CommandResult proposeCommand(HttpExchange exchange, AdminCommand command) {
-        long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+        awaitReadBarrier(TIMEOUT);
         while (true) {
-            long writeCount = readLedger(ledger -> ledger.getWriteOrder().getWriteCount());
+            long writeCount = getArrivalWriteCount(exchange);
             Exchanges.requireCaller(exchange);
             var proposal = startProposal(new AdminCommand.Conditional(writeCount, command));
-            if (!isRefused(proposal, CommandResult.Reason.SUPERSEDED) || System.nanoTime() - deadlineNanos > 0) {
+            if (!isRefused(proposal, CommandResult.Reason.SUPERSEDED) || getArrivalWriteCount(exchange) <= writeCount) {
                 return awaitProposal(proposal);
             }
-            LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(MAX_RETRY_DELAY_NANOS));
         }
+    }
+
+    /** Returns the number of writes that a request may overwrite. Neither a later read nor an open socket raises it. */
+    long getArrivalWriteCount(HttpExchange exchange) {
+        String header = exchange.getHeader(WRITE_COUNT_HEADER);
+        return header == null
+                ? wallet.getWriteCountAt(exchange.getArrivalNanos() + ARRIVAL_WINDOW.toNanos())
+                : Math.min(
+                        Exchanges.parseInteger(WRITE_COUNT_HEADER, header, 0, Long.MAX_VALUE),
+                        wallet.getWriteCountAt(System.nanoTime()));
+    }
+
+    /**
+     * Runs {@code check}, which reads the state of a write's target and may refuse the write. A refusal is an answer too, so
+     * it is recorded, and then decided again on the state that no earlier write can change any more.
+     */
+    <T> T checkWrite(TargetKind kind, String name, Supplier<T> check) {
+        try {
+            return check.get();
+        } catch (HttpProblem problem) {
+            if (!STATE_REFUSAL_STATUSES.contains(problem.getStatus())) {
+                throw problem;
+            }
+            recordRefusal(kind, List.of(name));
+            return check.get();
+        }
+    }
+
+    /** Supersedes every delayed write to the named targets. */
+    void recordRefusal(TargetKind kind, List<String> names) {
+        names.stream()
+                .gather(Gatherers.windowFixed(MAX_NAMES_PER_ENTRY))
+                .forEach(part -> awaitProposal(startProposal(new AdminCommand.RecordWrite(kind, part))));
     }
 
     /** Waits for {@code proposal}, and returns whether the ledger refused it for {@code reason}. */
@@ -85,7 +128,8 @@ public final class LedgerClient {
                 case IMPORT_INCOMPLETE, SUPERSEDED -> 503;
                 default -> 409;
             };
-            throw new HttpProblem(status, detail);
+            throw new HttpProblem(
+                    status, detail, reason == CommandResult.Reason.SUPERSEDED ? Map.of("superseded", true) : Map.of());
         }
         return result;
     }

@@ -11,6 +11,7 @@ import com.saltmarsh.http.HttpProblem;
 import com.saltmarsh.http.Router;
 import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.WriteOrder.TargetKind;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.TokenTable;
 import com.saltmarsh.security.Scope;
@@ -95,6 +96,11 @@ public final class TokenApi {
         }
         List<NodeInfo> nodes = listNodes();
         TokenTable tokens = ledgerClient.readLedger(Ledger::getTokens);
+        if (tokens.listDigests(name).isEmpty()) {
+            // A delayed creation must not follow this call's answer.
+            ledgerClient.recordRefusal(TargetKind.TOKEN, List.of(name));
+            tokens = ledgerClient.readLocalLedger(Ledger::getTokens);
+        }
         // Revoking by digest keeps a delayed command from revoking a later token of the same name.
         var revocation = TokenTable.of(List.of(), tokens.listDigests(name));
         if (revocation.revokedDigests().isEmpty() && !tokens.revokedNames().contains(name)) {

@@ -23,6 +23,9 @@ public interface WalletAccess {
      */
     long getLastQuorumMillis();
 
+    /** Returns the ledger's write count as this replica knew it at {@code nanos}, a value of {@link System#nanoTime}. */
+    long getWriteCountAt(long nanos);
+
     /** Runs {@code reader} on the thread that owns this replica's ledger, without a barrier. */
     <T> CompletableFuture<T> readLedger(Function<Ledger, T> reader);
 

@@ -234,7 +234,8 @@ class AdminApiTest {
         };
         JsonNode paused =
                 admin.sendRequest("POST", "/v1/campaigns/sale:pause", "").expectStatus(200);
-        assertThat(paused.required("budget_micros").asLong()).isEqualTo(30_000);
+        assertThat(paused.required("budget_micros").asLong()).isEqualTo(20_000);
+        assertThat(getSpend("budget_micros")).isEqualTo(30_000);
         assertThat(admin.getJson("/v1/campaigns/sale").required("status").asText())
                 .isEqualTo("paused");
     }
@@ -445,6 +446,7 @@ class AdminApiTest {
 
     private void recallSlice(long spentMicros, long returnedMicros) {
         wallet.applyReport(spentMicros, returnedMicros, 0);
-        wallet.applyCommand(new LeaderCommand.LowerBudgets(InMemoryWallet.createAmounts(1_000_000)));
+        wallet.applyCommand(
+                new LeaderCommand.LowerBudgets(InMemoryWallet.createAmounts(1_000_000), wallet.epochMillis));
     }
 }

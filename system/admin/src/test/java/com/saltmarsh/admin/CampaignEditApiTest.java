@@ -214,8 +214,8 @@ class CampaignEditApiTest {
 
     /** Also issues the command with which a leader makes the decrease bind. */
     private void lowerBudget(long budgetMicros) {
-        wallet.afterNextProposal =
-                () -> wallet.applyCommand(new LeaderCommand.LowerBudgets(InMemoryWallet.createAmounts(Long.MAX_VALUE)));
+        wallet.afterNextProposal = () -> wallet.applyCommand(
+                new LeaderCommand.LowerBudgets(InMemoryWallet.createAmounts(Long.MAX_VALUE), wallet.epochMillis));
         admin.putCampaign("sale", DOMAIN, budgetMicros, 10_000).expectStatus(200);
     }
 

@@ -26,13 +26,20 @@ final class InMemoryWallet implements WalletAccess, Clock {
     volatile long epochMillis = 1_800_000_000_000L;
     volatile boolean hasQuorum = true;
     volatile long lastQuorumMillis;
+    /** How much later than in reality a write counts as applied. */
+    volatile Duration writeDelay = Duration.ZERO;
     /** Runs at each read barrier and after each admin command. */
     volatile Consumer<Ledger> ledgerListener = _ -> {};
     /** Runs once, after the next admin command is applied. */
     volatile Runnable afterNextProposal = () -> {};
 
+    // These two run without the wallet's lock, so they may call the API.
+    volatile Consumer<AdminCommand> beforeProposal = _ -> {};
+    volatile Consumer<AdminCommand> afterProposal = _ -> {};
+
     volatile LedgerHistory history = new LedgerHistory(Path.of("unused"), _ -> {}, _ -> {});
 
+    private final WriteCountHistory writeCounts = new WriteCountHistory();
     private Ledger ledger = new Ledger(LedgerSnapshot.createEmpty());
     private long nanos;
     private long leaseId;
@@ -47,6 +54,8 @@ final class InMemoryWallet implements WalletAccess, Clock {
 
     synchronized CommandResult applyCommand(Command command) {
         CommandResult result = ledger.applyCommand(ledger.getAppliedIndex() + 1, 1, command);
+        writeCounts.recordCount(
+                System.nanoTime() + writeDelay.toNanos(), ledger.getWriteOrder().getWriteCount());
         if (command instanceof AdminCommand.StoreDaySegment || command instanceof LeaderCommand) {
             history.onCommandApplied(ledger, command, result);
         }
@@ -59,6 +68,7 @@ final class InMemoryWallet implements WalletAccess, Clock {
 
     synchronized void restoreSnapshot(LedgerSnapshot snapshot) {
         ledger = new Ledger(snapshot);
+        writeCounts.recordCount(System.nanoTime(), ledger.getWriteOrder().getWriteCount());
     }
 
     synchronized long openCell(long sliceMicros) {
@@ -91,7 +101,15 @@ final class InMemoryWallet implements WalletAccess, Clock {
     }
 
     @Override
-    public synchronized CompletableFuture<CommandResult> proposeCommand(AdminCommand command, Duration timeout) {
+    public CompletableFuture<CommandResult> proposeCommand(AdminCommand command, Duration timeout) {
+        beforeProposal.accept(command);
+        return applyProposal(command, timeout).thenApply(result -> {
+            afterProposal.accept(command);
+            return result;
+        });
+    }
+
+    private synchronized CompletableFuture<CommandResult> applyProposal(AdminCommand command, Duration timeout) {
         return requestReadBarrier(timeout).thenApply(_ -> {
             CommandResult result = applyCommand(command);
             ledgerListener.accept(ledger);
@@ -115,6 +133,11 @@ final class InMemoryWallet implements WalletAccess, Clock {
     @Override
     public LedgerHistory getHistory() {
         return history;
+    }
+
+    @Override
+    public long getWriteCountAt(long timeNanos) {
+        return writeCounts.getCountAt(timeNanos);
     }
 
     @Override

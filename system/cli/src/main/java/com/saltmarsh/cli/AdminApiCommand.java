@@ -60,7 +60,7 @@ abstract class AdminApiCommand implements Callable<Integer> {
         }
         try {
             if (!tryRunWithoutApi()) {
-                try (AdminClient client = clientOptions.createClient()) {
+                try (AdminClient client = clientOptions.createClient().enableWriteOrder()) {
                     runCommand(client);
                 }
             }

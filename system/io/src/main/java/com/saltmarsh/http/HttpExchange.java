@@ -32,6 +32,7 @@ public final class HttpExchange {
 
     private final Channel channel;
     private final HttpRequest request;
+    private final long arrivalNanos;
     private final QueryStringDecoder uri;
     private final HttpHeaders responseHeaders = new DefaultHttpHeaders();
     private Map<String, String> pathParameters = Map.of();
@@ -41,9 +42,10 @@ public final class HttpExchange {
     private boolean isResponseStarted;
     private boolean isCloseDelimited;
 
-    HttpExchange(Channel channel, HttpRequest request) {
+    HttpExchange(Channel channel, HttpRequest request, long arrivalNanos) {
         this.channel = channel;
         this.request = request;
+        this.arrivalNanos = arrivalNanos;
         this.uri = RequestTarget.parse(request.uri());
     }
 
@@ -76,6 +78,11 @@ public final class HttpExchange {
     /** Returns the name of the caller's token, which is empty on a public route. */
     public String getTokenName() {
         return tokenName;
+    }
+
+    /** Returns the earliest {@link System#nanoTime} at which the request's headers can have arrived. */
+    public long getArrivalNanos() {
+        return arrivalNanos;
     }
 
     /** Returns false once the caller has closed the connection, as it does after a timeout. */

@@ -2,12 +2,15 @@ package com.saltmarsh.http;
 
 import com.saltmarsh.security.TokenStore;
 import com.saltmarsh.transport.ServerSocket;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
 import io.netty.handler.flow.FlowControlHandler;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /** The HTTP/1.1 server of the admin API and the health endpoints. */
 public final class HttpServer {
@@ -18,6 +21,24 @@ public final class HttpServer {
     /** Blocks until the server listens. */
     public static ServerSocket start(EventLoopGroup group, HttpBinding binding, Router router, TokenStore tokens)
             throws IOException {
+        return start(group, binding, router, tokens, System::nanoTime);
+    }
+
+    /** Starts a server whose {@link HttpExchange#getArrivalNanos} also holds after a pause. It wakes {@code loop} often. */
+    public static ServerSocket startWithArrivalClock(
+            EventLoop loop, HttpBinding binding, Router router, TokenStore tokens) throws IOException {
+        var clock = new ArrivalClock(System.nanoTime());
+        var _ = loop.scheduleWithFixedDelay(
+                () -> clock.recordTick(System.nanoTime()),
+                0,
+                ArrivalClock.TICK_INTERVAL.toNanos(),
+                TimeUnit.NANOSECONDS);
+        return start(loop, binding, router, tokens, clock::getEarliestArrivalNanos);
+    }
+
+    private static ServerSocket start(
+            EventLoopGroup group, HttpBinding binding, Router router, TokenStore tokens, LongSupplier arrivalClock)
+            throws IOException {
         return binding.listen(
                 group,
                 pipeline -> pipeline.addLast(
@@ -25,6 +46,6 @@ public final class HttpServer {
                         new HttpServerCodec(),
                         new FlowControlHandler(),
                         new HttpServerKeepAliveHandler(),
-                        new RequestDispatcher(router, tokens)));
+                        new RequestDispatcher(router, tokens, arrivalClock)));
     }
 }

@@ -16,6 +16,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.timeout.IdleStateEvent;
 import java.io.ByteArrayOutputStream;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,15 +32,17 @@ final class RequestDispatcher extends SimpleChannelInboundHandler<HttpObject> {
 
     private final Router router;
     private final TokenStore tokens;
+    private final LongSupplier arrivalClock;
     private @Nullable AcceptedRequest acceptedRequest;
 
     /** Sends the refusal of the current request once its body has ended. */
     private @Nullable Runnable pendingRefusal;
 
-    RequestDispatcher(Router router, TokenStore tokens) {
+    RequestDispatcher(Router router, TokenStore tokens, LongSupplier arrivalClock) {
         super(HttpObject.class);
         this.router = router;
         this.tokens = tokens;
+        this.arrivalClock = arrivalClock;
     }
 
     @Override
@@ -67,7 +70,7 @@ final class RequestDispatcher extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     private void readHeaders(ChannelHandlerContext context, HttpRequest request) {
-        var exchange = new HttpExchange(context.channel(), request);
+        var exchange = new HttpExchange(context.channel(), request, arrivalClock.getAsLong());
         boolean isContinueExpected = HttpUtil.is100ContinueExpected(request);
         try {
             acceptedRequest =

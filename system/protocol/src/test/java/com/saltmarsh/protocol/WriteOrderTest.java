@@ -65,6 +65,25 @@ class WriteOrderTest {
         assertSuperseded(write);
     }
 
+    @Test
+    void appliesConcurrentWritesToDifferentNamesSinceFormatVersion3() {
+        Conditional registration = prepareWrite(new AdminCommand.RegisterNode(NODE));
+        Conditional creation = preparePut("a", 3);
+        applyCommand(prepareWrite(new AdminCommand.RemoveNode("other")));
+
+        assertThat(applyCommand(registration)).isInstanceOf(CommandResult.Applied.class);
+        assertThat(applyCommand(creation)).isInstanceOf(CommandResult.CampaignsPut.class);
+    }
+
+    @Test
+    void replaysSharedTargetOfFormatVersion2() {
+        Conditional creation = preparePut("a", 3);
+        ledger.applyCommand(1, 1, 2, prepareWrite(new AdminCommand.PutCampaigns(0, 0, List.of(), "test", 0)));
+
+        assertThat(ledger.applyCommand(2, 1, 2, creation))
+                .hasFieldOrPropertyWithValue("reason", CommandResult.Reason.SUPERSEDED);
+    }
+
     private void assertSuperseded(Conditional write) {
         assertThat(applyCommand(write)).hasFieldOrPropertyWithValue("reason", CommandResult.Reason.SUPERSEDED);
     }

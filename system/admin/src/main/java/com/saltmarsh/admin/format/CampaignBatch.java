@@ -1,8 +1,10 @@
 package com.saltmarsh.admin.format;
 
+import com.saltmarsh.protocol.ledger.CampaignField;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -28,8 +30,20 @@ public final class CampaignBatch {
 
     private final List<SubmittedCampaign> entries = new ArrayList<>();
     private final List<LineError> errors = new ArrayList<>();
+    private int keptFieldMask;
 
     CampaignBatch() {}
+
+    /** Returns the {@link CampaignField}s that the file has no column for. */
+    public int getKeptFieldMask() {
+        return keptFieldMask;
+    }
+
+    void setColumns(Set<CsvColumn> columns) {
+        keptFieldMask = CampaignField.computeMaskWithout(columns.stream()
+                .flatMap(column -> column.findCampaignField().stream())
+                .toList());
+    }
 
     public List<SubmittedCampaign> getEntries() {
         return entries;

@@ -67,6 +67,7 @@ public final class CampaignCsvReader {
     public static CampaignBatch readCampaigns(String text, SubmissionParser submissions) {
         var reader = new CampaignCsvReader(text.startsWith("\uFEFF") ? text.substring(1) : text, submissions);
         reader.checkRowsAboveHeader();
+        reader.batch.setColumns(reader.table.getColumns());
         boolean inheritsFields = !reader.table.hasAllColumns();
         reader.batch.parseCampaigns(reader.groupRowsById().entrySet().stream(), (group, part) -> {
             Campaign existingCampaign = inheritsFields ? submissions.findCampaign(group.getKey()) : null;

@@ -1,6 +1,8 @@
 package com.saltmarsh.admin.format;
 
+import com.saltmarsh.protocol.ledger.CampaignField;
 import java.util.Locale;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A column of the campaign CSV format, and the JSON field that it holds. */
@@ -73,6 +75,17 @@ enum CsvColumn {
 
     String getHeader() {
         return name().toLowerCase(Locale.ROOT);
+    }
+
+    Optional<CampaignField> findCampaignField() {
+        return Optional.ofNullable(
+                switch (this) {
+                    case ID, VERSION -> null;
+                    case BUDGET_USD -> CampaignField.BUDGET;
+                    case BID_CPM_USD, MAX_BID_CPM_USD -> CampaignField.PRICES;
+                    case START_TIME, END_TIME -> CampaignField.SCHEDULE;
+                    default -> parent == Parent.CREATIVE ? CampaignField.CREATIVES : CampaignField.valueOf(name());
+                });
     }
 
     /** Ignores letter case, spaces and punctuation, so that "Budget (USD)" is {@code budget_usd}. */

@@ -2,6 +2,7 @@ package com.saltmarsh.node.wallet;
 
 import com.saltmarsh.admin.LedgerHistory;
 import com.saltmarsh.admin.WalletAccess;
+import com.saltmarsh.admin.WriteCountHistory;
 import com.saltmarsh.node.EventRecorder;
 import com.saltmarsh.node.Halt;
 import com.saltmarsh.node.ProtocolDriver;
@@ -57,6 +58,7 @@ final class ReplicatedWallet implements WalletAccess {
     private final Message.ReplicaIdentity identity = new Message.ReplicaIdentity(random.nextLong());
     private final Map<Long, CompletableFuture<CommandResult>> pendingProposals = new ConcurrentHashMap<>();
     private final AtomicLong lastQuorumMillis = new AtomicLong();
+    private final WriteCountHistory writeCounts = new WriteCountHistory();
     private final Clock clock;
     private final Consumer<TokenTable> tokenListener;
     private final LedgerHistory history;
@@ -131,6 +133,15 @@ final class ReplicatedWallet implements WalletAccess {
     @Override
     public LedgerHistory getHistory() {
         return history;
+    }
+
+    @Override
+    public long getWriteCountAt(long nanos) {
+        return writeCounts.getCountAt(nanos);
+    }
+
+    private void recordWriteCount(long nanos) {
+        writeCounts.recordCount(nanos, replica.getLedger().getWriteOrder().getWriteCount());
     }
 
     @Override
@@ -222,7 +233,9 @@ final class ReplicatedWallet implements WalletAccess {
 
         @Override
         public void applyEntry(long index, long term, LogEntry entry) {
+            long startNanos = System.nanoTime();
             CommandResult result = replica.applyCommand(index, term, entry.formatVersion(), entry.command());
+            recordWriteCount(startNanos);
             tokenListener.accept(replica.getLedger().getTokens());
             history.onCommandApplied(replica.getLedger(), entry.command(), result);
             CompletableFuture<CommandResult> proposal = pendingProposals.get(entry.proposalId());
@@ -278,6 +291,7 @@ final class ReplicatedWallet implements WalletAccess {
         @Override
         public void restoreSnapshot(LedgerSnapshot snapshot) {
             replica.restoreSnapshot(snapshot);
+            recordWriteCount(System.nanoTime());
             tokenListener.accept(replica.getLedger().getTokens());
             history.getAuditArchive()
                     .archiveSegments(replica.getLedger().getCampaigns().getAuditLog());

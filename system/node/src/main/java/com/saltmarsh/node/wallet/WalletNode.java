@@ -121,7 +121,8 @@ public final class WalletNode {
                 () -> wallet.findLeaderName().equals(Optional.of(options.getName())), process.getRegistry());
         new TokenApi(wallet, transport, tokens).addRoutes(router);
         new ReplicaApi(new ReplicaAdministrator(raftTransport, raftConfig.replicas())).addRoutes(router);
-        HttpServer.start(EventLoops.createGroup("http", 1), process.getHttpBinding(), router, process.getTokens());
+        HttpServer.startWithArrivalClock(
+                EventLoops.createGroup("http", 1).next(), process.getHttpBinding(), router, process.getTokens());
 
         receipts.startRepair(() -> wallet.findLeaderName()
                 .filter(options.getName()::equals)

@@ -1,6 +1,7 @@
 package com.saltmarsh.protocol.ledger;
 
 import com.saltmarsh.campaign.Campaign;
+import com.saltmarsh.campaign.Targeting;
 import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.CampaignDefinition;
 import com.saltmarsh.protocol.model.DailyRow;
@@ -22,27 +23,49 @@ public sealed interface AdminCommand extends Command {
      *
      * @param expectedVersion the version that the campaign must have (0 if it must not exist), or {@link #ANY_VERSION}
      * @param keptRevision if not 0, the catalog revision that the campaign must have and keeps; {@code definition} then has only an id
+     * @param keptFieldMask the {@link CampaignField}s that the change does not set. With an {@code expectedVersion}, {@code definition} must have their values at that version
      */
     record CampaignChange(
             CampaignDefinition definition,
             long budgetMicros,
             long expectedVersion,
-            @Since(2) int keptRevision) {
+            @Since(2) int keptRevision,
+            @Since(3) int keptFieldMask) {
         public static final long ANY_VERSION = -1;
 
         public CampaignChange(CampaignDefinition definition, long budgetMicros, long expectedVersion) {
-            this(definition, budgetMicros, expectedVersion, 0);
+            this(definition, budgetMicros, expectedVersion, 0, 0);
         }
 
         public static CampaignChange of(Campaign campaign, long expectedVersion) {
             return new CampaignChange(CampaignDefinition.of(campaign), campaign.budgetMicros(), expectedVersion);
+        }
+
+        /** Returns a change of only the status, of whichever version the campaign has. */
+        public static CampaignChange ofStatus(String campaignId, Campaign.Status status) {
+            var campaign = new Campaign(campaignId, "", status, 0, 0, 0, null, null, Targeting.ANY, List.of());
+            return ofStatus(campaign, ANY_VERSION);
+        }
+
+        /** Returns a change that sets only the status of {@code campaign}. */
+        public static CampaignChange ofStatus(Campaign campaign, long expectedVersion) {
+            return new CampaignChange(
+                    CampaignDefinition.of(campaign),
+                    0,
+                    expectedVersion,
+                    0,
+                    CampaignField.computeMaskWithout(List.of(CampaignField.STATUS)));
+        }
+
+        public boolean setsBudget() {
+            return (keptFieldMask & CampaignField.BUDGET.getMask()) == 0;
         }
     }
 
     /**
      * The form in which every write is proposed. See {@link WriteOrder}.
      *
-     * @param readWriteCount the ledger's write count, read linearizably while the caller was waiting for its reply
+     * @param readWriteCount the ledger's write count when the request arrived
      */
     record Conditional(long readWriteCount, AdminCommand command) implements AdminCommand, Writable {
         @Override
@@ -55,6 +78,21 @@ public sealed interface AdminCommand extends Command {
             return new Conditional(input.readLong(), (AdminCommand) CommandCodec.INSTANCE.read(input));
         }
     }
+
+    /** Counts as a write of each named target, for a request that is answered without another command. */
+    record RecordWrite(WriteOrder.TargetKind kind, List<String> names) implements AdminCommand {}
+
+    /** Gives a large import its number in the {@link WriteOrder} before its campaigns are known. */
+    record OpenImport(long importId, long timeMillis) implements AdminCommand {}
+
+    /** Forgets an import that failed, and its staged changes. */
+    record DropImport(long importId) implements AdminCommand {}
+
+    /** A campaign's version in the audit log. */
+    record CampaignVersion(int campaignIndex, long version) {}
+
+    /** Stops the pending decreases up to {@code versions} from being undone, before their caller is told that they stay. */
+    record KeepDecreases(List<CampaignVersion> versions, long timeMillis) implements AdminCommand {}
 
     /** Stores one part of a large import, with no effect until its {@link PutCampaigns}. */
     record StageCampaigns(long importId, List<CampaignChange> changes) implements AdminCommand {}

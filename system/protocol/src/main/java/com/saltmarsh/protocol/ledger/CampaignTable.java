@@ -6,7 +6,6 @@ import com.saltmarsh.protocol.ledger.Accounts.Field;
 import com.saltmarsh.protocol.ledger.AdminCommand.CampaignChange;
 import com.saltmarsh.protocol.ledger.CommandResult.Reason;
 import com.saltmarsh.protocol.ledger.CommandResult.Refused;
-import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.CampaignDefinition;
 import com.saltmarsh.protocol.model.Catalog;
 import com.saltmarsh.protocol.model.PagedList;
@@ -37,7 +36,7 @@ public final class CampaignTable {
     CampaignTable(LedgerSnapshot.Campaigns snapshot, IntConsumer changeListener) {
         this.catalog = snapshot.catalog().copy();
         this.accounts = snapshot.accounts().copy();
-        this.budgetChanges = new BudgetChanges(accounts, snapshot.budgetDecreases());
+        this.budgetChanges = new BudgetChanges(this, snapshot.budgetDecreases(), snapshot.decreaseLogs());
         this.auditLog = snapshot.auditLog().copy();
         this.changeListener = changeListener;
         snapshot.stagedImports()
@@ -69,6 +68,19 @@ public final class CampaignTable {
         return getDefinition(campaignIndex).toCampaign(accounts.get(campaignIndex, Field.REQUESTED_BUDGET));
     }
 
+    public CampaignState getState(int campaignIndex) {
+        return new CampaignState(
+                campaignIndex,
+                accounts.get(campaignIndex, Field.VERSION),
+                getDefinition(campaignIndex),
+                accounts.get(campaignIndex, Field.REQUESTED_BUDGET));
+    }
+
+    /** Returns what became of the budget that the campaign had at {@code version}. */
+    public DecreaseLog.Outcome getBudgetOutcome(int campaignIndex, long version) {
+        return budgetChanges.getOutcome(campaignIndex, version);
+    }
+
     /** Returns the campaign's index, or -1 if it does not exist. */
     public int findIndex(String campaignId) {
         // The map is filled on demand, so that a copy of the ledger does not pay for it.
@@ -82,6 +94,9 @@ public final class CampaignTable {
     public @Nullable Refused checkChange(CampaignChange change) {
         String campaignId = change.definition().id();
         int index = findIndex(campaignId);
+        if (index < 0 && change.keptFieldMask() != 0) {
+            return new Refused(Reason.NOT_FOUND, "no campaign has id=" + campaignId);
+        }
         long version = index < 0 ? 0 : accounts.get(index, Field.VERSION);
         if (change.expectedVersion() != CampaignChange.ANY_VERSION && change.expectedVersion() != version) {
             return new Refused(
@@ -94,7 +109,7 @@ public final class CampaignTable {
                     Reason.DEFINITION_CHANGED,
                     "campaign %s no longer has revision=%d".formatted(campaignId, change.keptRevision()));
         }
-        long minimumMicros = index < 0 ? 0 : getMinimumBudgetMicros(index);
+        long minimumMicros = index < 0 || !change.setsBudget() ? 0 : getMinimumBudgetMicros(index);
         if (change.budgetMicros() < minimumMicros
                 && change.budgetMicros() != accounts.get(index, Field.REQUESTED_BUDGET)) {
             return new Refused(
@@ -120,21 +135,8 @@ public final class CampaignTable {
                 emptyDefinition,
                 change.budgetMicros(),
                 change.expectedVersion(),
-                catalog.getEntry(index).revision());
-    }
-
-    /**
-     * Returns the change that undoes {@code entry}, if that is still the campaign's latest. It keeps the current budget
-     * if the previous one was a pending decrease that spend has passed.
-     */
-    public CampaignChange createReversal(AuditEntry entry) {
-        CampaignDefinition definition = entry.definitions().isEmpty()
-                ? getDefinition(entry.campaignIndex())
-                : entry.definitions().getFirst();
-        long budgetMicros = entry.previousBudgetMicros() < getMinimumBudgetMicros(entry.campaignIndex())
-                ? accounts.get(entry.campaignIndex(), Field.REQUESTED_BUDGET)
-                : entry.previousBudgetMicros();
-        return new CampaignChange(definition, budgetMicros, entry.version());
+                catalog.getEntry(index).revision(),
+                change.keptFieldMask());
     }
 
     private long getMinimumBudgetMicros(int campaignIndex) {
@@ -160,7 +162,11 @@ public final class CampaignTable {
         return new CommandResult.Applied();
     }
 
-    CommandResult putCampaigns(AdminCommand.PutCampaigns command, boolean mayCreate) {
+    void dropStagedImport(long importId) {
+        stagedImports.remove(importId);
+    }
+
+    CommandResult putCampaigns(AdminCommand.PutCampaigns command, boolean mayCreate, int formatVersion) {
         List<CampaignChange> changes =
                 Objects.requireNonNullElseGet(stagedImports.remove(command.importId()), PagedList::new);
         if (changes.size() != command.stagedCount()) {
@@ -170,32 +176,67 @@ public final class CampaignTable {
         }
         changes.addAll(command.changes());
         for (CampaignChange change : changes) {
-            boolean isAllowed = mayCreate || findIndex(change.definition().id()) >= 0;
+            boolean isAllowed = mayCreate
+                    || change.keptFieldMask() != 0
+                    || findIndex(change.definition().id()) >= 0;
             Refused refusal = isAllowed ? checkChange(change) : PendingRestore.REFUSAL;
             if (refusal != null) {
                 return refusal;
             }
         }
         long firstVersion = auditLog.getLastVersion() + 1;
-        changes.forEach(change -> putCampaign(change, command));
+        List<CampaignState> states = new ArrayList<>(changes.size());
+        changes.forEach(change -> states.add(getState(putCampaign(change, command, formatVersion))));
         List<AuditEntry> entries = LongStream.rangeClosed(firstVersion, auditLog.getLastVersion())
                 .mapToObj(auditLog::getEntry)
                 .toList();
-        return new CommandResult.CampaignsPut(entries, changes.size() - entries.size());
+        return new CommandResult.CampaignsPut(entries, states);
     }
 
-    private void putCampaign(CampaignChange change, AdminCommand.PutCampaigns command) {
-        CampaignDefinition definition = change.definition();
-        int existingIndex = findIndex(definition.id());
-        int index = existingIndex < 0 ? catalog.size() : existingIndex;
-        CampaignDefinition previous = existingIndex < 0 ? null : getDefinition(index);
-        if (existingIndex < 0
-                || (change.keptRevision() == 0 && !getDefinition(index).hasSameContent(definition))) {
-            catalog.putDefinition(index, definition);
-        } else if (change.budgetMicros() == accounts.get(index, Field.REQUESTED_BUDGET)) {
-            return;
+    /** Returns the campaign's index. */
+    private int putCampaign(CampaignChange change, AdminCommand.PutCampaigns command, int formatVersion) {
+        int index = findIndex(change.definition().id());
+        if (index < 0) {
+            storeVersion(size(), change.definition(), change.budgetMicros(), command.tokenName(), command.timeMillis());
+            return size() - 1;
         }
-        budgetChanges.requestBudget(index, change.budgetMicros(), command.timeMillis());
+        CampaignState previous = getState(index);
+        CampaignDefinition definition = resolveDefinition(change, previous.definition());
+        long budgetMicros = change.setsBudget() ? change.budgetMicros() : previous.budgetMicros();
+        if (!change.setsBudget()) {
+            budgetChanges.editUndoRecords(
+                    index, stored -> CampaignField.mergeFields(stored, definition, change.keptFieldMask()));
+        }
+        if (budgetMicros != previous.budgetMicros() || !definition.hasSameContent(previous.definition())) {
+            long version = storeVersion(index, definition, budgetMicros, command.tokenName(), command.timeMillis());
+            if (change.setsBudget() && formatVersion >= 3) {
+                budgetChanges.addUndoRecord(
+                        index,
+                        new DecreaseLog.UndoRecord(
+                                version, command.tokenName(), previous.definition(), previous.budgetMicros()));
+            }
+        }
+        return index;
+    }
+
+    private static CampaignDefinition resolveDefinition(CampaignChange change, CampaignDefinition stored) {
+        if (change.keptRevision() != 0) {
+            return stored;
+        }
+        // Merging every row of a large import here would stall the wallet.
+        return change.expectedVersion() == CampaignChange.ANY_VERSION
+                ? CampaignField.mergeFields(stored, change.definition(), change.keptFieldMask())
+                : change.definition();
+    }
+
+    /** Makes and audits every change of a definition or a requested budget. Returns the campaign's new version. */
+    long storeVersion(int index, CampaignDefinition definition, long budgetMicros, String tokenName, long timeMillis) {
+        CampaignDefinition previous = index < size() ? getDefinition(index) : null;
+        if (previous == null || !previous.hasSameContent(definition)) {
+            catalog.putDefinition(index, definition);
+        }
+        long version = auditLog.getLastVersion() + 1;
+        budgetChanges.requestBudget(index, budgetMicros, version);
         accounts.set(
                 index,
                 Field.PEAK_PRICE,
@@ -203,26 +244,34 @@ public final class CampaignTable {
         auditLog.addChange(
                 previous,
                 new AuditLog.Change(
-                        auditLog.getLastVersion() + 1,
+                        version,
                         accounts.get(index, Field.VERSION),
                         index,
-                        command.tokenName(),
-                        command.timeMillis(),
+                        tokenName,
+                        timeMillis,
                         getDefinition(index),
-                        change.budgetMicros()));
-        accounts.set(index, Field.VERSION, auditLog.getLastVersion());
+                        budgetMicros));
+        accounts.set(index, Field.VERSION, version);
         changeListener.accept(index);
+        return version;
     }
 
-    long getBudgetInForceMicros(int campaignIndex, long nowMillis) {
-        return budgetChanges.getBudgetInForceMicros(campaignIndex, nowMillis);
+    long getBudgetInForceMicros(int campaignIndex) {
+        return budgetChanges.getBudgetInForceMicros(campaignIndex);
     }
 
-    CommandResult lowerBudgets(Amounts decreases) {
-        decreases.forEach((index, micros) -> {
-            budgetChanges.lowerBudget(index, micros);
+    CommandResult lowerBudgets(LeaderCommand.LowerBudgets command, int formatVersion) {
+        command.decreases().forEach((index, micros) -> {
+            budgetChanges.lowerBudget(index, micros, command.timeMillis(), formatVersion);
             changeListener.accept(index);
         });
+        return new CommandResult.Applied();
+    }
+
+    CommandResult keepDecreases(AdminCommand.KeepDecreases command) {
+        command.versions()
+                .forEach(
+                        kept -> budgetChanges.keepDecrease(kept.campaignIndex(), kept.version(), command.timeMillis()));
         return new CommandResult.Applied();
     }
 
@@ -231,6 +280,11 @@ public final class CampaignTable {
         stagedImports.forEach((importId, changes) ->
                 staged.add(new AdminCommand.StageCampaigns(importId, PagedList.copyOf(changes))));
         return new LedgerSnapshot.Campaigns(
-                catalog.copy(), accounts.copy(), budgetChanges.captureSnapshot(), auditLog.copy(), staged);
+                catalog.copy(),
+                accounts.copy(),
+                budgetChanges.copyPreviousBudgets(),
+                auditLog.copy(),
+                staged,
+                budgetChanges.copyLogs());
     }
 }

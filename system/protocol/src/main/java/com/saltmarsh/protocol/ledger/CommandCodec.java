@@ -37,7 +37,11 @@ public final class CommandCodec {
             LeaderCommand.RecoverFromWitness.class,
             AdminCommand.UpdateArchive.class,
             LeaderCommand.ReadBarrier.class,
-            AdminCommand.AdmitGateways.class));
+            AdminCommand.AdmitGateways.class,
+            AdminCommand.RecordWrite.class,
+            AdminCommand.OpenImport.class,
+            AdminCommand.DropImport.class,
+            AdminCommand.KeepDecreases.class));
 
     private CommandCodec() {}
 }

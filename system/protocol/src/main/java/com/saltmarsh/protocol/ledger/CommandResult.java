@@ -34,6 +34,6 @@ public sealed interface CommandResult {
     /** The on-demand grants that were accepted. */
     record Granted(List<Grant> grants) implements CommandResult {}
 
-    /** One audit entry for each campaign that changed, and the number that {@link WriteOrder} gave the write, if any. */
-    record CampaignsPut(List<AuditEntry> changes, long writeNumber) implements CommandResult {}
+    /** One audit entry for each campaign that changed, and the state that each change of the command left. */
+    record CampaignsPut(List<AuditEntry> changes, List<CampaignState> states) implements CommandResult {}
 }

@@ -8,6 +8,7 @@ import com.saltmarsh.protocol.model.Grant;
 import com.saltmarsh.protocol.model.LeaseTerms;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.Receipt;
+import com.saltmarsh.wire.Since;
 import java.util.List;
 
 /** A decision of the wallet leader. The ledger holds no policy: it only checks that a decision is still safe. */
@@ -43,7 +44,7 @@ public sealed interface LeaderCommand extends Command {
     record RecoverLog(CellMessage.LogReport report) implements LeaderCommand {}
 
     /** Moves budgets toward their requested values, by at most {@code decreases}. */
-    record LowerBudgets(Amounts decreases) implements LeaderCommand {}
+    record LowerBudgets(Amounts decreases, @Since(3) long timeMillis) implements LeaderCommand {}
 
     /** Sets the most that a leader may grant to one cell ahead of the commit, for each listed campaign. */
     record SetAllowances(Amounts allowances) implements LeaderCommand {}

@@ -52,7 +52,7 @@ public final class Ledger {
     public Ledger(LedgerSnapshot snapshot, EventListener listener, IntConsumer campaignListener) {
         appliedIndex = snapshot.appliedIndex();
         campaigns = new CampaignTable(snapshot.campaigns(), campaignListener);
-        writeOrder = new WriteOrder(snapshot.writes(), campaigns);
+        writeOrder = new WriteOrder(snapshot.writes(), campaigns, this::getTokens);
         recoveredReceipts = PagedList.copyOf(snapshot.recoveredReceipts());
         escrow = new Escrow(campaigns.getAccounts(), recoveredReceipts, campaignListener);
         leases = new LeaseTable(snapshot.leases(), escrow, listener);
@@ -115,12 +115,17 @@ public final class Ledger {
             case LeaderCommand.RecoverLog(var report) ->
                 applyToLease(report.leaseId(), RECOVERING, lease -> recoveryRules.recoverLog(lease, report));
             case LeaderCommand.ReadBarrier _ -> new Applied();
-            case LeaderCommand.LowerBudgets(var decreases) -> campaigns.lowerBudgets(decreases);
+            case LeaderCommand.LowerBudgets lower -> campaigns.lowerBudgets(lower, formatVersion);
             case AdminCommand.Conditional write ->
-                writeOrder.applyWrite(write, () -> applyCommand(index, term, formatVersion, write.command()));
+                writeOrder.applyWrite(
+                        write, formatVersion, () -> applyCommand(index, term, formatVersion, write.command()));
+            case AdminCommand.RecordWrite write -> writeOrder.recordWrite(write);
+            case AdminCommand.OpenImport open -> writeOrder.openImport(open);
+            case AdminCommand.DropImport(long importId) -> writeOrder.dropImport(importId);
+            case AdminCommand.KeepDecreases keep -> campaigns.keepDecreases(keep);
             case AdminCommand.StageCampaigns stage -> campaigns.stageCampaigns(stage);
             case AdminCommand.PutCampaigns put ->
-                campaigns.putCampaigns(put, !getPendingRestore().isPending());
+                campaigns.putCampaigns(put, !getPendingRestore().isPending(), formatVersion);
             case AdminCommand.PruneReceipts prune ->
                 formatVersion >= 2 ? pruneReceipts(prune) : pruneRules.pruneReceipts(prune, _ -> {});
             case AdminCommand.StoreDaySegment _ -> dailySpendRules.allocateSegmentId();
@@ -305,7 +310,7 @@ public final class Ledger {
             }
         }
         Accounts accounts = campaigns.getAccounts();
-        long budgetMicros = campaigns.getBudgetInForceMicros(campaignIndex, readStartMillis);
+        long budgetMicros = campaigns.getBudgetInForceMicros(campaignIndex);
         return new SpendReport(
                 campaigns.getDefinition(campaignIndex).id(),
                 budgetMicros,
@@ -319,6 +324,11 @@ public final class Ledger {
 
     /** Returns whether the requested budget binds, and every cell that could bid has the latest definition. */
     public boolean isChangeBound(int campaignIndex) {
+        return isDefinitionBound(campaignIndex) && campaigns.getAccounts().getPendingDecreaseMicros(campaignIndex) == 0;
+    }
+
+    /** Returns whether every cell that could bid has the latest definition. */
+    public boolean isDefinitionBound(int campaignIndex) {
         int revision = campaigns.getCatalog().getEntry(campaignIndex).revision();
         for (CellLease lease : leases.getLeases()) {
             if (lease.progress.catalogVersion() < revision
@@ -326,7 +336,7 @@ public final class Ledger {
                 return false;
             }
         }
-        return campaigns.getAccounts().getPendingDecreaseMicros(campaignIndex) == 0;
+        return true;
     }
 
     /** Captures the state without copying balances or campaigns, so it does not stall grants. */

@@ -42,10 +42,15 @@ public record LedgerSnapshot(
             Accounts accounts,
             @Since(2) LongColumn budgetDecreases,
             AuditLog auditLog,
-            List<AdminCommand.StageCampaigns> stagedImports) {}
+            List<AdminCommand.StageCampaigns> stagedImports,
+            @Since(3) List<DecreaseLog> decreaseLogs) {}
 
     /** The state of a {@link WriteOrder}. */
-    public record Writes(long writeCount, LongColumn lastWrites) {}
+    public record Writes(
+            long writeCount,
+            LongColumn lastWrites,
+            @Since(3) LongColumn lastWritesByHash,
+            @Since(3) List<WriteOrder.Import> openImports) {}
 
     /**
      * The state of a {@link LeaseTable}.
@@ -93,8 +98,9 @@ public record LedgerSnapshot(
                         new Accounts(),
                         new LongColumn(),
                         new AuditLog(new LongColumn(), 0, List.of()),
+                        List.of(),
                         List.of()),
-                new Writes(0, new LongColumn()),
+                new Writes(0, new LongColumn(), new LongColumn(), List.of()),
                 new Leases(0, List.of(), List.of(), 0, ClosedStreamTable.Archive.EMPTY),
                 List.of(),
                 List.of(),

@@ -39,7 +39,12 @@ public record PendingRestore(
         return new LedgerSnapshot(
                 backup.appliedIndex(),
                 new LedgerSnapshot.Campaigns(
-                        campaigns.catalog(), accounts, campaigns.budgetDecreases(), campaigns.auditLog(), List.of()),
+                        campaigns.catalog(),
+                        accounts,
+                        campaigns.budgetDecreases(),
+                        campaigns.auditLog(),
+                        List.of(),
+                        List.of()),
                 backup.writes(),
                 new LedgerSnapshot.Leases(
                         leases.lastId(), List.of(), leases.closedStreams(), restoreId, leases.streamArchive()),

@@ -29,7 +29,8 @@ final class RestoreRules {
         if (!pendingRestore.isPending()) {
             return new CommandResult.Refused(CommandResult.Reason.WRONG_STATE, "no restore is pending");
         }
-        if (campaigns.putCampaigns(command.placeholders(), true) instanceof CommandResult.Refused refusal) {
+        if (campaigns.putCampaigns(command.placeholders(), true, LedgerSnapshot.FORMAT_VERSION)
+                instanceof CommandResult.Refused refusal) {
             return refusal;
         }
         command.confirmedSpend().forEach(this::chargeSpend);

@@ -3,27 +3,62 @@ package com.saltmarsh.protocol.ledger;
 import com.saltmarsh.protocol.ledger.CommandResult.Reason;
 import com.saltmarsh.protocol.ledger.CommandResult.Refused;
 import com.saltmarsh.protocol.model.LongColumn;
+import com.saltmarsh.protocol.model.TokenTable;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 
 /**
- * Numbers the admin writes, and refuses one whose target was written after the proposer's read. A delayed or duplicated
+ * Numbers the admin writes, and refuses one whose target was written after its request arrived. A delayed or duplicated
  * write therefore never overwrites a later one.
  *
- * <p>Each existing campaign is one target, and everything else shares one. A write counts even if it changes nothing or
- * is refused for another reason, because its caller relies on that reply too.
+ * <p>Each existing campaign is one target. Other names share a target if their hashes collide, which only refuses more.
+ * A write counts even if it changes nothing or is refused, because its caller relies on that reply too.
  */
 public final class WriteOrder {
+    /** Before format version 3, the index in {@link #lastWrites} of all that is not an existing campaign. */
     private static final int SHARED_TARGET = 0;
 
+    // Both limits are part of the stored format.
+    private static final int HASH_COUNT = 4096;
+    private static final int MAX_OPEN_IMPORTS = 8;
+
+    /** The namespace of a target's name. */
+    public enum TargetKind {
+        CAMPAIGN,
+        NODE,
+        TOKEN,
+        LEASE,
+        CLUSTER
+    }
+
+    /** An import that has its write number, and is neither applied nor dropped. */
+    public record Import(long importId, long writeNumber, long timeMillis) {}
+
+    private record Targets(TargetKind kind, List<String> names) {
+        static final Targets DEFAULT = new Targets(TargetKind.CLUSTER, List.of("the cluster's state"));
+    }
+
+    /** Where the number of a target's last write is stored. */
+    private record Slot(LongColumn column, int index) {
+        long getWriteNumber() {
+            return column.get(index);
+        }
+    }
+
     private final CampaignTable campaigns;
+    private final Supplier<TokenTable> tokens;
     private final LongColumn lastWrites;
+    private final LongColumn lastWritesByHash;
+    private final List<Import> openImports;
     private long writeCount;
 
-    WriteOrder(LedgerSnapshot.Writes snapshot, CampaignTable campaigns) {
+    WriteOrder(LedgerSnapshot.Writes snapshot, CampaignTable campaigns, Supplier<TokenTable> tokens) {
         this.campaigns = campaigns;
+        this.tokens = tokens;
         this.lastWrites = snapshot.lastWrites().copy();
+        this.lastWritesByHash = snapshot.lastWritesByHash().copy();
+        this.openImports = new ArrayList<>(snapshot.openImports());
         this.writeCount = snapshot.writeCount();
     }
 
@@ -31,45 +66,108 @@ public final class WriteOrder {
         return writeCount;
     }
 
-    /** Returns the number of the last write to a campaign. Writes are numbered from 1. */
-    public long getLastWrite(String campaignId) {
-        return lastWrites.get(getTarget(campaignId));
+    /** Returns the open imports, oldest first. A write to one of their campaigns makes them fail. */
+    public List<Import> listOpenImports() {
+        return List.copyOf(openImports);
     }
 
-    CommandResult applyWrite(AdminCommand.Conditional write, Supplier<CommandResult> action) {
-        List<String> campaignIds =
-                write.command() instanceof AdminCommand.PutCampaigns put ? campaigns.listIds(put) : List.of();
-        if (listTargets(campaignIds).anyMatch(target -> lastWrites.get(target) > write.readWriteCount())) {
-            return new Refused(
-                    Reason.SUPERSEDED,
-                    "a concurrent write followed writeCount=%d, so the change is not in effect; repeat it"
-                            .formatted(write.readWriteCount()));
+    CommandResult applyWrite(AdminCommand.Conditional write, int formatVersion, Supplier<CommandResult> action) {
+        Targets targets = listTargets(write.command());
+        if (formatVersion < 3 && targets.names().isEmpty()) {
+            targets = Targets.DEFAULT;
+        }
+        for (String name : targets.names()) {
+            if (findSlot(targets.kind(), name, formatVersion).getWriteNumber() > write.readWriteCount()) {
+                return new Refused(
+                        Reason.SUPERSEDED,
+                        "another write to %s followed this request's writeCount=%d, so the change is not in effect; repeat it"
+                                .formatted(name, write.readWriteCount()));
+            }
         }
         CommandResult result = action.get();
-        if (result instanceof Refused refusal && refusal.reason() == Reason.VERSION_MISMATCH) {
-            // Counting these would make the losers of one race supersede each other.
+        if (result instanceof Refused refusal
+                && (refusal.reason() == Reason.VERSION_MISMATCH
+                        || (refusal.reason() == Reason.DEFINITION_CHANGED && formatVersion >= 3))) {
+            // The proposer reads again, and then repeats the write or records its refusal.
             return result;
         }
-        writeCount++;
-        // The targets are listed again, because the action may have created campaigns.
-        listTargets(campaignIds).forEach(target -> lastWrites.set(target, writeCount));
-        return result instanceof CommandResult.CampaignsPut put
-                ? new CommandResult.CampaignsPut(put.changes(), writeCount)
-                : result;
+        recordWrite(targets, assignWriteNumber(write.command()), formatVersion);
+        return result;
+    }
+
+    CommandResult recordWrite(AdminCommand.RecordWrite command) {
+        recordWrite(new Targets(command.kind(), command.names()), ++writeCount, LedgerSnapshot.FORMAT_VERSION);
+        return new CommandResult.Applied();
+    }
+
+    CommandResult openImport(AdminCommand.OpenImport command) {
+        if (openImports.size() == MAX_OPEN_IMPORTS) {
+            openImports.removeFirst();
+        }
+        openImports.add(new Import(command.importId(), ++writeCount, command.timeMillis()));
+        return new CommandResult.Applied();
+    }
+
+    CommandResult dropImport(long importId) {
+        openImports.removeIf(open -> open.importId() == importId);
+        campaigns.dropStagedImport(importId);
+        return new CommandResult.Applied();
     }
 
     LedgerSnapshot.Writes captureSnapshot() {
-        return new LedgerSnapshot.Writes(writeCount, lastWrites.copy());
+        return new LedgerSnapshot.Writes(writeCount, lastWrites.copy(), lastWritesByHash.copy(), listOpenImports());
     }
 
-    private IntStream listTargets(List<String> campaignIds) {
-        return campaignIds.isEmpty()
-                ? IntStream.of(SHARED_TARGET)
-                : campaignIds.stream().mapToInt(this::getTarget);
+    /** An open import has the number of its arrival, so it does not supersede the writes that arrived while it was read. */
+    private long assignWriteNumber(AdminCommand command) {
+        for (int index = 0; index < openImports.size(); index++) {
+            if (command instanceof AdminCommand.PutCampaigns put
+                    && put.importId() == openImports.get(index).importId()) {
+                return openImports.remove(index).writeNumber();
+            }
+        }
+        return ++writeCount;
     }
 
-    private int getTarget(String campaignId) {
-        int index = campaigns.findIndex(campaignId);
-        return index < 0 ? SHARED_TARGET : index + 1;
+    private void recordWrite(Targets targets, long writeNumber, int formatVersion) {
+        for (String name : targets.names()) {
+            Slot slot = findSlot(targets.kind(), name, formatVersion);
+            slot.column().set(slot.index(), Math.max(slot.getWriteNumber(), writeNumber));
+        }
+    }
+
+    private Targets listTargets(AdminCommand command) {
+        return switch (command) {
+            case AdminCommand.PutCampaigns put -> new Targets(TargetKind.CAMPAIGN, campaigns.listIds(put));
+            case AdminCommand.RegisterNode register ->
+                new Targets(TargetKind.NODE, List.of(register.node().name()));
+            case AdminCommand.RemoveNode remove -> new Targets(TargetKind.NODE, List.of(remove.name()));
+            case AdminCommand.AddToken add ->
+                new Targets(TargetKind.TOKEN, List.of(add.token().name()));
+            case AdminCommand.MergeTokens merge ->
+                new Targets(
+                        TargetKind.TOKEN,
+                        tokens.get().entries().stream()
+                                .filter(token ->
+                                        merge.changes().revokedDigests().contains(token.digest()))
+                                .map(TokenTable.Entry::name)
+                                .toList());
+            case AdminCommand.WriteOffLease writeOff ->
+                new Targets(TargetKind.LEASE, List.of("lease " + writeOff.leaseId()));
+            case AdminCommand.ConfirmLog confirm ->
+                new Targets(TargetKind.LEASE, List.of("lease " + confirm.leaseId()));
+            case AdminCommand.RecordWrite write -> new Targets(write.kind(), write.names());
+            default -> Targets.DEFAULT;
+        };
+    }
+
+    private Slot findSlot(TargetKind kind, String name, int formatVersion) {
+        int campaignIndex = kind == TargetKind.CAMPAIGN ? campaigns.findIndex(name) : -1;
+        if (campaignIndex >= 0) {
+            return new Slot(lastWrites, campaignIndex + 1);
+        }
+        return formatVersion >= 3
+                ? new Slot(lastWritesByHash, kind.ordinal() * HASH_COUNT + Math.floorMod(name.hashCode(), HASH_COUNT))
+                : new Slot(lastWrites, SHARED_TARGET);
     }
 }

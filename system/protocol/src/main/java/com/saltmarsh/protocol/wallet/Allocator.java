@@ -131,7 +131,7 @@ final class Allocator {
     /** Appends budget decreases that {@link #reserveMoney} has reserved. */
     void appendDecreases(Amounts decreases, Runnable continuation) {
         decreases.forEach(reservedDecreases::add);
-        appendReserved(new LeaderCommand.LowerBudgets(decreases), decreases, _ -> {
+        appendReserved(new LeaderCommand.LowerBudgets(decreases, getEpochMillis()), decreases, _ -> {
             decreases.forEach((campaignIndex, micros) -> reservedDecreases.add(campaignIndex, -micros));
             continuation.run();
         });

@@ -13,10 +13,12 @@ import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.HttpResponse.BodySubscribers;
 import java.nio.charset.StandardCharsets;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -26,17 +28,22 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Calls the admin API on the first ready wallet replica, and selects again after a failure. It never repeats a
- * request, because a change whose response was lost may have been applied. Thread-safe.
+ * request whose response was lost, because the change may have been applied. Thread-safe.
  */
 public final class AdminClient implements AutoCloseable {
 
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration RESPONSE_TIMEOUT = Duration.ofMinutes(5);
 
+    private static final Duration READ_TIMEOUT = Duration.ofMinutes(1);
+    private static final int MAX_WRITE_ATTEMPTS = 20;
+
     private final List<String> walletUrls;
     private final String token;
+    private final Duration readTimeout;
     private final HttpClient httpClient;
     private volatile @Nullable String selectedUrl;
+    private volatile boolean ordersWrites;
 
     public AdminClient(List<String> walletUrls, String token) {
         this(walletUrls, token, null);
@@ -44,6 +51,11 @@ public final class AdminClient implements AutoCloseable {
 
     /** Creates a client that verifies HTTPS servers with {@code sslContext}, or with the JDK's default if null. */
     public AdminClient(List<String> walletUrls, String token, @Nullable SSLContext sslContext) {
+        this(walletUrls, token, sslContext, READ_TIMEOUT);
+    }
+
+    AdminClient(List<String> walletUrls, String token, @Nullable SSLContext sslContext, Duration readTimeout) {
+        this.readTimeout = readTimeout;
         this.walletUrls = walletUrls.stream().map(AdminClient::normalizeUrl).toList();
         if (!token.matches("\\p{Graph}+")) {
             throw new IllegalArgumentException("the token must be one word of printable ASCII characters");
@@ -58,6 +70,15 @@ public final class AdminClient implements AutoCloseable {
             builder.sslContext(sslContext);
         }
         httpClient = builder.build();
+    }
+
+    /**
+     * Makes every write conditional on the ledger's write count before it is sent, so that it cannot overwrite a later
+     * write however long a proxy or the network delays it. Returns this client.
+     */
+    public AdminClient enableWriteOrder() {
+        ordersWrites = true;
+        return this;
     }
 
     /** Percent-encodes a path segment or a query value. */
@@ -97,15 +118,42 @@ public final class AdminClient implements AutoCloseable {
      */
     public HttpResponse<InputStream> sendRequest(
             String method, String target, Map<String, String> headers, BodyPublisher body) throws IOException {
+        // The calls on replicas must work without a quorum, which reading the count needs.
+        if (!ordersWrites || method.equals("GET") || target.startsWith("/v1/replicas")) {
+            return sendOnce(method, target, headers, body);
+        }
+        Map<String, String> orderedHeaders = new HashMap<>(headers);
+        for (int attempt = 1; ; attempt++) {
+            orderedHeaders.put(
+                    "X-Write-Count",
+                    getJson("/v1/cluster/write-count").path("write_count").asText());
+            try {
+                return sendOnce(method, target, orderedHeaders, body);
+            } catch (AdminApiException exception) {
+                if (!exception.getProblem().path("superseded").asBoolean() || attempt == MAX_WRITE_ATTEMPTS) {
+                    throw exception;
+                }
+            }
+        }
+    }
+
+    private HttpResponse<InputStream> sendOnce(
+            String method, String target, Map<String, String> headers, BodyPublisher body) throws IOException {
         String url = selectUrl();
         HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(url + target))
                 .method(method, body)
                 .timeout(RESPONSE_TIMEOUT)
                 .header("Authorization", "Bearer " + token);
         headers.forEach(request::header);
+        // A scan of receipts can read for minutes between two matches.
+        Duration bodyTimeout =
+                target.startsWith("/v1/receipts") || target.startsWith("/v1/wallet") ? RESPONSE_TIMEOUT : readTimeout;
         HttpResponse<InputStream> response;
         try {
-            response = send(request.build(), BodyHandlers.ofInputStream());
+            response = send(
+                    request.build(),
+                    _ -> BodySubscribers.mapping(
+                            BodySubscribers.ofInputStream(), input -> new ReadTimeoutInputStream(input, bodyTimeout)));
         } catch (IOException exception) {
             selectedUrl = null;
             throw new IOException("no response from the wallet at " + describeFailure(url, exception), exception);

@@ -1,0 +1,161 @@
+package com.saltmarsh.admin;
+
+import com.saltmarsh.http.HttpProblem;
+import com.saltmarsh.protocol.Clock;
+import com.saltmarsh.protocol.ledger.AdminCommand;
+import com.saltmarsh.protocol.ledger.AdminCommand.CampaignChange;
+import com.saltmarsh.protocol.ledger.AdminCommand.CampaignVersion;
+import com.saltmarsh.protocol.ledger.AuditEntry;
+import com.saltmarsh.protocol.ledger.CampaignState;
+import com.saltmarsh.protocol.ledger.CampaignTable;
+import com.saltmarsh.protocol.ledger.CommandResult.CampaignsPut;
+import com.saltmarsh.protocol.ledger.DecreaseLog.Outcome;
+import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.model.CampaignDefinition;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Waits until no cell can break the committed changes of a request, and reports what the ledger decided about them. */
+final class BindingWaiter {
+    private static final Duration BIND_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+    /** The changes examined in one task on the wallet's event loop. */
+    private static final int READ_BATCH_SIZE = 1000;
+
+    /** A committed change, and what was last read about it. */
+    private record Progress(CampaignState state, Outcome budgetOutcome, boolean isStopPending) {
+        boolean isPending() {
+            return budgetOutcome == Outcome.PENDING || isStopPending;
+        }
+    }
+
+    private final LedgerClient ledgerClient;
+    private final Clock clock;
+
+    BindingWaiter(LedgerClient ledgerClient, Clock clock) {
+        this.ledgerClient = ledgerClient;
+        this.clock = clock;
+    }
+
+    /** Also waits for those of {@code changes} that modified nothing, because they may repeat one that is pending. */
+    void awaitBinding(List<CampaignChange> changes, CampaignsPut result) throws InterruptedException {
+        long deadlineNanos = clock.getNanos() + BIND_TIMEOUT.toNanos();
+        List<Progress> updates = readProgress(listUpdates(changes, result));
+        while (updates.stream().anyMatch(Progress::isPending) && clock.getNanos() - deadlineNanos < 0) {
+            Thread.sleep(POLL_INTERVAL);
+            updates = readProgress(updates);
+        }
+        List<CampaignVersion> pendingDecreases = updates.stream()
+                .filter(update -> update.budgetOutcome() == Outcome.PENDING)
+                .map(update -> new CampaignVersion(
+                        update.state().campaignIndex(), update.state().version()))
+                .toList();
+        if (!pendingDecreases.isEmpty()) {
+            LedgerClient.awaitProposal(ledgerClient.startProposal(
+                    new AdminCommand.KeepDecreases(pendingDecreases, clock.getEpochMillis())));
+            updates = readProgress(updates);
+        }
+        requireBinding(updates, changes.size());
+    }
+
+    /** Omits creations, because no cell has older values of a new campaign. */
+    private static List<Progress> listUpdates(List<CampaignChange> changes, CampaignsPut result) {
+        Set<Integer> createdIndexes = result.changes().stream()
+                .filter(entry -> entry.previousVersion() == 0)
+                .map(AuditEntry::campaignIndex)
+                .collect(Collectors.toSet());
+        return IntStream.range(0, changes.size())
+                .mapToObj(index -> new Progress(
+                        result.states().get(index),
+                        changes.get(index).setsBudget() ? Outcome.PENDING : Outcome.BOUND,
+                        true))
+                .filter(update -> !createdIndexes.contains(update.state().campaignIndex()))
+                .toList();
+    }
+
+    private List<Progress> readProgress(List<Progress> updates) {
+        List<Progress> results = new ArrayList<>(updates.size());
+        for (int start = 0; start < updates.size(); start += READ_BATCH_SIZE) {
+            List<Progress> batch = updates.subList(start, Math.min(updates.size(), start + READ_BATCH_SIZE));
+            results.addAll(
+                    batch.stream().noneMatch(Progress::isPending)
+                            ? batch
+                            : ledgerClient.readLocalLedger(ledger -> batch.stream()
+                                    .map(update -> update.isPending() ? readProgress(ledger, update) : update)
+                                    .toList()));
+        }
+        return results;
+    }
+
+    private Progress readProgress(Ledger ledger, Progress update) {
+        CampaignTable campaigns = ledger.getCampaigns();
+        CampaignState state = update.state();
+        int index = state.campaignIndex();
+        Outcome outcome = update.budgetOutcome() == Outcome.PENDING
+                ? campaigns.getBudgetOutcome(index, state.version())
+                : update.budgetOutcome();
+        // Undoing a resumption stops the campaign too.
+        boolean isStopPending = (outcome == Outcome.UNDONE || isStopped(state.definition()))
+                && isStopped(campaigns.getDefinition(index))
+                && !ledger.isDefinitionBound(index);
+        return new Progress(state, outcome, isStopPending);
+    }
+
+    /** An end time in the past stops a campaign as a pause does, so it must bind too. */
+    private boolean isStopped(CampaignDefinition definition) {
+        return definition.activeUntilMillis() <= clock.getEpochMillis();
+    }
+
+    private static void requireBinding(List<Progress> updates, int changeCount) {
+        List<String> pendingIds =
+                listIds(updates, update -> update.isPending() && update.budgetOutcome() != Outcome.UNDONE);
+        List<String> unknownIds = listIds(updates, update -> update.budgetOutcome() == Outcome.UNKNOWN);
+        List<String> undoneIds = listIds(updates, update -> update.budgetOutcome() == Outcome.UNDONE);
+        List<String> spentIds = listIds(updates, update -> update.budgetOutcome() == Outcome.BOUND_AT_SPEND);
+        List<String> failedIds =
+                listIds(updates, update -> update.isPending() || update.budgetOutcome() != Outcome.BOUND);
+        if (failedIds.isEmpty()) {
+            return;
+        }
+        List<String> details = new ArrayList<>();
+        addDetail(
+                details,
+                pendingIds,
+                "a cell did not confirm the change within %d s; it stays pending, and every reachable cell enforces it"
+                        .formatted(BIND_TIMEOUT.toSeconds()));
+        addDetail(details, unknownIds, "the change may or may not be in effect, so repeat it");
+        addDetail(
+                details, undoneIds, "spend passed budget_micros before it could bind, so the change is not in effect");
+        addDetail(
+                details,
+                spentIds,
+                "spend passed a decrease that an earlier call left pending, so the budget is the amount spent");
+        if (changeCount > failedIds.size()) {
+            details.add("all other changes are in effect");
+        }
+        throw new HttpProblem(
+                pendingIds.isEmpty() && unknownIds.isEmpty() ? 409 : 503,
+                String.join("; ", details),
+                Map.of("campaign_ids", failedIds));
+    }
+
+    private static List<String> listIds(List<Progress> updates, Predicate<Progress> filter) {
+        return updates.stream()
+                .filter(filter)
+                .map(update -> update.state().definition().id())
+                .toList();
+    }
+
+    private static void addDetail(List<String> details, List<String> campaignIds, String detail) {
+        if (!campaignIds.isEmpty()) {
+            String others = campaignIds.size() == 1 ? "" : " and %d more".formatted(campaignIds.size() - 1);
+            details.add("campaign %s%s: %s".formatted(campaignIds.getFirst(), others, detail));
+        }
+    }
+}

@@ -1,0 +1,192 @@
+package com.saltmarsh.admin;
+
+import static com.saltmarsh.admin.ApiCaller.formatCampaign;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.saltmarsh.admin.ApiCaller.Reply;
+import com.saltmarsh.campaign.Campaign;
+import com.saltmarsh.protocol.ledger.AdminCommand;
+import com.saltmarsh.protocol.ledger.AdminCommand.CampaignChange;
+import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerSnapshot;
+import java.net.Socket;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** In these tests the connection of a delayed write stays open, as it does after a lost FIN or behind a proxy. */
+class AbandonedWriteTest extends AdminApiFixture {
+    @Test
+    void refusesRaiseThatWaitedAtBarrierDuringLaterWrite() {
+        var laterWrite = new CompletableFuture<Reply>();
+        wallet.ledgerListener = _ -> {
+            wallet.ledgerListener = _ -> {};
+            laterWrite.complete(sendLater(() -> putBudget(BUDGET_MICROS)));
+        };
+
+        assertSuperseded(putBudget(9_000_000));
+
+        laterWrite.join().expectStatus(200);
+        assertThat(getStoredNumber("budget_micros")).isEqualTo(BUDGET_MICROS);
+    }
+
+    @Test
+    void doesNotRepeatRaiseThatLaterWriteSuperseded() {
+        var laterWrite = sendBefore(AdminCommand.Conditional.class, () -> sendAction("pause"));
+
+        assertSuperseded(putBudget(9_000_000));
+
+        laterWrite.join().expectStatus(200);
+        assertThat(getStoredText("status")).isEqualTo("paused");
+    }
+
+    @Test
+    void refusesAndDropsImportThatWasStagedDuringLaterWrite() {
+        var laterWrite = sendBefore(AdminCommand.StageCampaigns.class, () -> sendAction("pause"));
+
+        assertSuperseded(sendLargeImport());
+
+        laterWrite.join().expectStatus(200);
+        assertThat(getStoredText("status")).isEqualTo("paused");
+        LedgerSnapshot snapshot = wallet.readLedger(Ledger::captureSnapshot).join();
+        assertThat(snapshot.campaigns().stagedImports()).isEmpty();
+    }
+
+    @Test
+    void appliesPauseAfterTheImportDuringWhichItArrived() {
+        var isPauseWaiting = new CompletableFuture<Boolean>();
+        var importReply = new CompletableFuture<Reply>();
+        var pauseReply = new CompletableFuture<Reply>();
+        wallet.afterProposal = _ -> {
+            wallet.afterProposal = _ -> {};
+            var readCount = new AtomicInteger();
+            wallet.ledgerListener = _ -> {
+                if (!Thread.holdsLock(wallet) && readCount.incrementAndGet() == 3) {
+                    isPauseWaiting.complete(true);
+                    importReply.join();
+                }
+            };
+            Thread.startVirtualThread(() -> {
+                pauseReply.complete(sendLater(() -> sendAction("pause")));
+                wallet.ledgerListener = _ -> {};
+                isPauseWaiting.complete(false);
+            });
+            isPauseWaiting.join();
+        };
+
+        importReply.complete(sendLargeImport());
+
+        importReply.join().expectStatus(200);
+        pauseReply.join().expectStatus(200);
+        assertThat(getStoredNumber("budget_micros")).isEqualTo(9_000_000);
+        assertThat(getStoredText("status")).isEqualTo("paused");
+    }
+
+    @Test
+    void refusesCreationAfterPauseGotStatus404() {
+        for (String[] headers : List.of(new String[0], new String[] {"If-Match", "*"})) {
+            String id = "new-" + headers.length;
+            var laterWrite = sendBefore(
+                    AdminCommand.Conditional.class,
+                    () -> admin.sendRequest("POST", "/v1/campaigns/" + id + ":pause", "", headers));
+
+            assertSuperseded(admin.putCampaign(id, DOMAIN, BUDGET_MICROS, PRICE_MICROS));
+
+            laterWrite.join().expectStatus(404);
+            admin.sendGet("/v1/campaigns/" + id).expectStatus(404);
+        }
+    }
+
+    @Test
+    void refusesRaiseAfterLaterWriteGotStatus412() {
+        var laterWrite = sendBefore(AdminCommand.Conditional.class, () -> putBudget(5, "If-Match", "\"99\""));
+
+        assertSuperseded(putBudget(9_000_000));
+
+        laterWrite.join().expectStatus(412);
+    }
+
+    @Test
+    void refusesRaiseAfterLaterImportGotStatus409() {
+        var laterWrite = sendBefore(
+                AdminCommand.Conditional.class, () -> importCsv("id,budget_usd,version\nsale,3,v9-00000000"));
+
+        assertSuperseded(putBudget(9_000_000));
+
+        laterWrite.join().expectStatus(409);
+    }
+
+    @Test
+    void refusesRequestThatArrivesWithOutdatedWriteCount() {
+        sendAction("pause").expectStatus(200);
+        String writeCount =
+                admin.getJson("/v1/cluster/write-count").required("write_count").asText();
+        sendAction("pause", "X-Write-Count", writeCount).expectStatus(200);
+
+        assertSuperseded(sendAction("resume", "X-Write-Count", writeCount));
+    }
+
+    @Test
+    void refusesRequestThatWaitedInSocketOfPausedReplica() throws Exception {
+        var isLoopPaused = new CompletableFuture<Boolean>();
+        var isLoopResumed = new CompletableFuture<Boolean>();
+        group.execute(() -> {
+            isLoopPaused.complete(true);
+            isLoopResumed.join();
+        });
+        isLoopPaused.join();
+        URI server = URI.create(admin.baseUrl());
+        try (var socket = new Socket(server.getHost(), server.getPort())) {
+            String request = "POST /v1/campaigns/sale:resume HTTP/1.0\r\nAuthorization: Bearer %s\r\n\r\n";
+            socket.getOutputStream().write(request.formatted(admin.token()).getBytes(UTF_8));
+            // The write is after the window of the request's arrival, and within that of its reading.
+            wallet.writeDelay = LedgerClient.ARRIVAL_WINDOW;
+            var pause = CampaignChange.ofStatus("sale", Campaign.Status.PAUSED);
+            wallet.applyCommand(
+                    new AdminCommand.Conditional(1, new AdminCommand.PutCampaigns(0, 0, List.of(pause), "other", 0)));
+            isLoopResumed.complete(true);
+
+            assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+                    .contains("\"superseded\":true");
+        } finally {
+            isLoopResumed.complete(true);
+        }
+        assertThat(getStoredText("status")).isEqualTo("paused");
+    }
+
+    private Reply sendLargeImport() {
+        String file = IntStream.range(0, 3000)
+                .mapToObj(
+                        index -> formatCampaign(index == 0 ? "sale" : "bulk-" + index, DOMAIN, 9_000_000, PRICE_MICROS))
+                .collect(joining());
+        return admin.sendRequest("POST", "/v1/campaigns:import", file);
+    }
+
+    /** Delays the next proposal of {@code commandType} until {@code laterWrite} is answered. */
+    private CompletableFuture<Reply> sendBefore(Class<? extends AdminCommand> commandType, Supplier<Reply> laterWrite) {
+        var reply = new CompletableFuture<Reply>();
+        wallet.beforeProposal = command -> {
+            if (commandType.isInstance(command)) {
+                wallet.beforeProposal = _ -> {};
+                reply.complete(sendLater(laterWrite));
+            }
+        };
+        return reply;
+    }
+
+    private Reply sendLater(Supplier<Reply> write) {
+        wallet.writeDelay = Duration.ofHours(1);
+        return write.get();
+    }
+
+    private static void assertSuperseded(Reply reply) {
+        assertThat(reply.expectStatus(503).path("superseded").asBoolean()).isTrue();
+    }
+}

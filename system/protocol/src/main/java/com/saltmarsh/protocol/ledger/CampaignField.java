@@ -1,0 +1,65 @@
+package com.saltmarsh.protocol.ledger;
+
+import com.saltmarsh.campaign.Campaign;
+import com.saltmarsh.campaign.Targeting;
+import com.saltmarsh.protocol.model.CampaignDefinition;
+import java.util.List;
+import java.util.function.Function;
+
+/** A part of a campaign that a change sets or keeps. Values that are valid only in combination are one field. */
+public enum CampaignField {
+    BUDGET,
+    ADVERTISER_ID,
+    SEAT,
+    STATUS,
+    PRICES,
+    SCHEDULE,
+    DEAL_IDS,
+    COUNTRIES,
+    DOMAINS,
+    DEVICE_TYPES,
+    SEGMENTS,
+    CREATIVES;
+
+    /** Returns the field's bit in a stored set of fields. */
+    int getMask() {
+        return 1 << ordinal();
+    }
+
+    /** Returns the mask of all fields but {@code excludedFields}. */
+    public static int computeMaskWithout(List<CampaignField> excludedFields) {
+        int mask = (1 << values().length) - 1;
+        for (CampaignField field : excludedFields) {
+            mask &= ~field.getMask();
+        }
+        return mask;
+    }
+
+    /** Returns {@code changed} with the fields in {@code keptMask} taken from {@code stored}. */
+    static CampaignDefinition mergeFields(CampaignDefinition stored, CampaignDefinition changed, int keptMask) {
+        if ((keptMask & ~BUDGET.getMask()) == 0) {
+            return changed;
+        }
+        Campaign storedCampaign = stored.toCampaign(0);
+        Campaign changedCampaign = changed.toCampaign(0);
+        Function<CampaignField, Campaign> source =
+                field -> (keptMask & field.getMask()) != 0 ? storedCampaign : changedCampaign;
+        return CampaignDefinition.of(new Campaign(
+                stored.id(),
+                source.apply(ADVERTISER_ID).advertiserId(),
+                source.apply(STATUS).status(),
+                0,
+                source.apply(PRICES).bidPriceMicros(),
+                source.apply(PRICES).maxBidPriceMicros(),
+                source.apply(SCHEDULE).startTime(),
+                source.apply(SCHEDULE).endTime(),
+                new Targeting(
+                        source.apply(DEAL_IDS).targeting().dealIds(),
+                        source.apply(COUNTRIES).targeting().countries(),
+                        source.apply(DOMAINS).targeting().domains(),
+                        source.apply(DEVICE_TYPES).targeting().deviceTypes(),
+                        source.apply(SEGMENTS).targeting().segments()),
+                source.apply(CREATIVES).creatives(),
+                source.apply(SEAT).seat()));
+    }
+}

@@ -1,0 +1,80 @@
+package com.saltmarsh.admin.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.http.HttpTimeoutException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+class AdminClientTest {
+    private HttpServer server;
+    private List<String> urls;
+
+    @BeforeEach
+    void startServer() throws IOException {
+        server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+        server.start();
+        urls = List.of("http://127.0.0.1:" + server.getAddress().getPort());
+    }
+
+    @AfterEach
+    void stopServer() {
+        server.stop(0);
+    }
+
+    @Test
+    void sendsNewWriteCountWithEachAttemptAndRepeatsOnlySupersededWrite() {
+        var writeCount = new AtomicInteger();
+        List<String> sentCounts = new CopyOnWriteArrayList<>();
+        server.createContext(
+                "/v1/cluster/write-count",
+                exchange -> sendJson(exchange, 200, "{\"write_count\": %d}".formatted(writeCount.incrementAndGet())));
+        server.createContext("/v1/campaigns", exchange -> {
+            sentCounts.add(exchange.getRequestHeaders().getFirst("X-Write-Count"));
+            sendJson(exchange, 503, sentCounts.size() == 1 ? "{\"superseded\": true}" : "{\"detail\": \"no quorum\"}");
+        });
+
+        try (var client = new AdminClient(urls, "token").enableWriteOrder()) {
+            assertThatThrownBy(() -> client.sendJson("POST", "/v1/campaigns/sale:resume", Map.of()))
+                    .hasMessageContaining("no quorum");
+        }
+        assertThat(sentCounts).containsExactly("1", "2");
+    }
+
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void failsWhenResponseStallsAfterItsHeaders() {
+        server.createContext("/", exchange -> {
+            exchange.sendResponseHeaders(200, 0);
+            exchange.getResponseBody().write('{');
+            exchange.getResponseBody().flush();
+        });
+
+        try (var client = new AdminClient(urls, "token", null, Duration.ofMillis(50))) {
+            assertThatThrownBy(() -> client.openStream("/v1/campaigns:export").readAllBytes())
+                    .isInstanceOf(HttpTimeoutException.class);
+        }
+    }
+
+    private static void sendJson(HttpExchange exchange, int status, String body) throws IOException {
+        try (exchange) {
+            exchange.getResponseHeaders().set("Content-Type", "application/json");
+            exchange.sendResponseHeaders(status, 0);
+            exchange.getResponseBody().write(body.getBytes(UTF_8));
+        }
+    }
+}
