@@ -1,0 +1,32 @@
+# An abandoned write undid a later decrease or pause
+
+**Found by** an independent test with random faults and recorded histories, by a model.
+
+**Symptom.** A cut-off follower received a raise. The client timed out, its FIN was lost, and it lowered the budget through
+the leader. After the heal the raise committed, and 20 times the acknowledged budget was spent (9 of 12 rounds).
+
+**Cause.** The replica read the write count, which is the write's precondition, after a barrier that waited through the
+partition. It also repeated a superseded write for 5 s. Both relied on an open socket as proof that the caller still waited.
+
+**Fix.** The precondition is the count at the request's arrival, however long the barrier, the parsing or the staging takes.
+
+- Each replica records its write count over time (`WriteCountHistory`).
+- The HTTP loop ticks every 25 ms, and a request counts from the fourth last tick (`ArrivalClock`). One that waited in the
+  socket of a paused process therefore counts from before the pause.
+- Writes that the replica learns of within 300 ms of that tick still count as earlier, while the caller is connected. A
+  follower learns of a commit after the leader has answered it, so without this window a caller's own previous write could
+  supersede its next one, and so could any concurrent writer.
+- The command line reads the count first and sends it as `X-Write-Count`, which needs no clock and has no window. It repeats
+  a superseded write, since it knows that it is still waiting.
+- Absent campaigns, nodes, tokens and leases shared one target. Each name now has its own, up to a hash collision.
+
+**Not chosen.** `If-Match` in the command line: a later write that changes nothing keeps the entity tag.
+
+**Limit.** No server can order a request by a delay before its arrival. Without `X-Write-Count`, a write can still follow a
+later one that was committed before it reached the replica's machine, or within the window.
+
+**Tests.** `AbandonedWriteTest` and `AdminClientTest`.
+
+**Cost.** A write that loses races for its target for the whole window, or that waits through a fault while its target is
+written, gets 503 and must be repeated. The command line makes one more call per write. A wallet's HTTP loop wakes 40 times a
+second. The ledger's format changes.

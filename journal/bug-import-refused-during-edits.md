@@ -1,0 +1,21 @@
+# An import without versions kept getting 412
+
+**Found by** an independent test of the admin API, by a model.
+
+**Symptom.** An import of 40,000 budgets got 412 six times of six, while another caller paused five campaigns a second.
+
+**Cause.** A row that changes only the budget is sent without its definition, and requires the revision that was read. Some
+campaign changed during each of 10 attempts.
+
+**Not chosen.** Sending whole definitions, or merging fields, lets an [abandoned import](bug-abandoned-write.md) change a campaign
+after a later write was answered. Skipping the rows would acknowledge changes that were never applied. Only refusing would
+starve imports under any steady flow of edits.
+
+**Fix.** An import of 16 KiB or more takes its write number when its upload ends (`OpenImport`). Campaign writes that arrive later wait for
+it, and are then applied on top. They wait for at most 4 s; if one overtakes the import, the import gets 503. A failed import's
+staged changes are dropped.
+
+**Test.** `AbandonedWriteTest.appliesPauseAfterTheImportDuringWhichItArrived`.
+
+**Cost.** Any campaign write, a pause included, can take up to 4 s longer during an import. An import still gets 503 if one of its
+campaigns is written during a slow upload, or after those 4 s.
