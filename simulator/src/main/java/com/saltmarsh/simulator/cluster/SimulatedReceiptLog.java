@@ -4,6 +4,7 @@ import com.saltmarsh.protocol.cell.BackupSelector;
 import com.saltmarsh.protocol.cell.ReceiptLog;
 import com.saltmarsh.protocol.message.CellMessage.LogOrigin;
 import com.saltmarsh.protocol.message.CellMessage.LogReport;
+import com.saltmarsh.protocol.message.CellMessage.LogRequest;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.OfferId;
 import com.saltmarsh.protocol.model.Receipt;
@@ -100,10 +101,11 @@ final class SimulatedReceiptLog implements ReceiptLog {
     }
 
     @Override
-    public void readLog(long leaseId, long replayPosition) {
+    public void readLog(LogRequest request) {
+        long leaseId = request.leaseId();
         LogFile log = disk.getLog(leaseId);
         Map<OfferId, RecoveredReceipt> receipts = new LinkedHashMap<>();
-        for (LogFile.Entry entry : log.listRecordsAfter(replayPosition)) {
+        for (LogFile.Entry entry : log.listRecordsAfter(request.replayPosition())) {
             OfferId id = new OfferId(entry.receipt());
             switch (entry.type()) {
                 case RECEIPT -> receipts.put(id, new RecoveredReceipt(Kind.PRESUMED, entry.receipt()));

@@ -19,6 +19,7 @@ import com.saltmarsh.protocol.ledger.CommandCodec;
 import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.LedgerSnapshot;
 import com.saltmarsh.protocol.message.CellMessage.LogReport;
+import com.saltmarsh.protocol.message.CellMessage.LogRequest;
 import com.saltmarsh.protocol.message.Message;
 import com.saltmarsh.protocol.message.MessageCodec;
 import com.saltmarsh.protocol.model.LeaseTerms;
@@ -44,7 +45,23 @@ final class InMemoryCluster implements Caller, ReceiptLog {
     /** The content of the log of the gateway's earlier lease. */
     LogReport earlierLog;
 
-    private final ManualClock clock = new ManualClock();
+    long gatewayClockOffsetMillis;
+    boolean isDiskStalled;
+    Duration deadline = Duration.ofMillis(100);
+    final List<Receipt> loggedReceipts = new ArrayList<>();
+
+    final ManualClock clock = new ManualClock();
+    private final Clock gatewayClock = new Clock() {
+        @Override
+        public long getNanos() {
+            return clock.getNanos();
+        }
+
+        @Override
+        public long getEpochMillis() {
+            return clock.getEpochMillis() + gatewayClockOffsetMillis;
+        }
+    };
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
     private final EventListener listener = (event, _) -> events.add(event);
     private Bidder bidder;
@@ -84,8 +101,7 @@ final class InMemoryCluster implements Caller, ReceiptLog {
     }
 
     void startGateway() {
-        cell = new Cell(
-                new CellConfig(createLeaseTerms(), Duration.ofMillis(100), Timeouts.DEFAULT), clock, this, listener);
+        cell = new Cell(new CellConfig(createLeaseTerms(), deadline, Timeouts.DEFAULT), gatewayClock, this, listener);
         connectGateway();
     }
 
@@ -143,11 +159,15 @@ final class InMemoryCluster implements Caller, ReceiptLog {
 
     /** Returns the answer to a request from the domain of the campaign {@code id}. */
     String sendRequest(String id) {
+        startRequest(id);
+        runMillis(200);
+        return answers.removeLast();
+    }
+
+    void startRequest(String id) {
         String body = """
                 {"id":"r","site":{"domain":"%s.example"},"imp":[{"id":"1","banner":{"w":300,"h":250}}]}""".formatted(id);
         cell.onRequest(body.getBytes(StandardCharsets.UTF_8), clock.getNanos(), this);
-        runMillis(200);
-        return answers.removeLast();
     }
 
     void runMillis(int millis) {
@@ -201,6 +221,7 @@ final class InMemoryCluster implements Caller, ReceiptLog {
 
     @Override
     public long appendReceipt(Receipt receipt) {
+        loggedReceipts.add(receipt);
         return ++logPosition;
     }
 
@@ -211,6 +232,9 @@ final class InMemoryCluster implements Caller, ReceiptLog {
 
     @Override
     public void requestSync() {
+        if (isDiskStalled) {
+            return;
+        }
         tasks.add(() -> {
             cell.onLogBackedUp(logLeaseId, logPosition);
             cell.onLogSynced(logLeaseId, logPosition);
@@ -224,7 +248,7 @@ final class InMemoryCluster implements Caller, ReceiptLog {
     public void assignBackups(NodeInfo gateway, List<NodeInfo> stores) {}
 
     @Override
-    public void readLog(long leaseId, long replayPosition) {
+    public void readLog(LogRequest request) {
         tasks.add(() -> cell.onLogRead(earlierLog));
     }
 }

@@ -2,17 +2,16 @@ package com.saltmarsh.receipt;
 
 import com.saltmarsh.protocol.cell.ReceiptLog;
 import com.saltmarsh.protocol.message.CellMessage.LogReport;
+import com.saltmarsh.protocol.message.CellMessage.LogRequest;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.receipt.replication.BackupShipper;
-import com.saltmarsh.receipt.replication.StoreClients;
 import com.saltmarsh.receipt.storage.LogRecord;
 import com.saltmarsh.receipt.storage.LogRecovery;
 import com.saltmarsh.receipt.storage.ReceiptStore;
 import com.saltmarsh.transport.Transport;
 import com.saltmarsh.wire.WireWriter;
 import io.prometheus.metrics.core.metrics.Histogram;
-import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -22,7 +21,6 @@ import java.util.concurrent.Executors;
 
 /** The event loop's side of a gateway's receipt log: it encodes records, and leaves all I/O to other threads. */
 final class DiskReceiptLog implements ReceiptLog, AutoCloseable {
-    private static final Duration POSITION_QUERY_TIMEOUT = Duration.ofSeconds(1);
 
     private final ReceiptStore store;
     private final Transport transport;
@@ -34,6 +32,7 @@ final class DiskReceiptLog implements ReceiptLog, AutoCloseable {
             Thread.ofPlatform().daemon().name("receipt-background").factory());
     private final Set<Long> leaseIdsBeingRead = ConcurrentHashMap.newKeySet();
     private final WireWriter records = new WireWriter();
+    private String gatewayName = "";
     private long openLeaseId;
     private long position;
     private boolean isOpen;
@@ -142,26 +141,21 @@ final class DiskReceiptLog implements ReceiptLog, AutoCloseable {
 
     @Override
     public void assignBackups(NodeInfo gateway, List<NodeInfo> stores) {
+        gatewayName = gateway.name();
         shipper.assignStores(gateway, stores);
     }
 
     @Override
-    public void readLog(long leaseId, long replayPosition) {
-        if (leaseIdsBeingRead.add(leaseId)) {
+    public void readLog(LogRequest request) {
+        if (leaseIdsBeingRead.add(request.leaseId())) {
+            String name = gatewayName;
             background.execute(() -> {
-                LogReport report =
-                        LogRecovery.createReport(store, leaseId, replayPosition, fetchBackupPosition(leaseId));
-                leaseIdsBeingRead.remove(leaseId);
+                LogCopies copies = LogCopies.fetchCopies(request, name, transport);
+                LogReport report = copies.applyToReport(LogRecovery.createReport(
+                        store, request.leaseId(), request.replayPosition(), copies.lastPosition()));
+                leaseIdsBeingRead.remove(request.leaseId());
                 eventLoop.execute(() -> listener.onLogRead(report));
             });
-        }
-    }
-
-    private long fetchBackupPosition(long leaseId) {
-        try (var clients = new StoreClients(transport)) {
-            return clients.fetchInventory(shipper.getAssignedStores(), POSITION_QUERY_TIMEOUT)
-                    .findLastPositions()
-                    .getOrDefault(leaseId, 0L);
         }
     }
 

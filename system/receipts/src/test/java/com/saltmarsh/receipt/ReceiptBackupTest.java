@@ -3,6 +3,7 @@ package com.saltmarsh.receipt;
 import static com.saltmarsh.receipt.TestNode.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.saltmarsh.protocol.message.CellMessage;
 import com.saltmarsh.protocol.message.CellMessage.LogOrigin;
 import com.saltmarsh.protocol.message.CellMessage.LogReport;
 import com.saltmarsh.protocol.model.Extent;
@@ -150,7 +151,7 @@ class ReceiptBackupTest {
 
         gateway = new TestNode(root, "gateway", NodeInfo.Role.GATEWAY);
         gateway.assignBackups(List.of(second.info, first.info));
-        gateway.log.readLog(7, 5);
+        gateway.log.readLog(new CellMessage.LogRequest(7, 5, 0, 1, List.of(second.info, first.info)));
         waitUntil(() -> gateway.report != null);
         var expectedReceipt = new RecoveredReceipt(RecoveredReceipt.Kind.CONFIRMED, TestNode.createReceipt(8, 2));
         assertThat(gateway.report).isEqualTo(new LogReport(7, LogOrigin.ORIGINAL, 7, 7, List.of(expectedReceipt)));
@@ -189,5 +190,46 @@ class ReceiptBackupTest {
         gateway.assignBackups(List.of(first.info));
         waitUntil(() -> gateway.hasFailed);
         assertThat(gateway.backedUpPosition).isZero();
+    }
+
+    @Test
+    void trustsEarlierLogOnlyAfterComparingItWithItsOwnBackup() throws Exception {
+        gateway.assignBackups(List.of(first.info));
+        gateway.log.openLog(7);
+        long reportedPosition = gateway.appendBids(8, 0, 3);
+        Path openFile = root.resolve("gateway/receipts/lease-7")
+                .toFile()
+                .listFiles((_, name) -> name.endsWith(".open"))[0]
+                .toPath();
+        byte[] oldContent = Files.readAllBytes(openFile);
+        long lastPosition = gateway.appendBids(8, 3, 6);
+        waitUntil(() -> gateway.backedUpPosition == lastPosition);
+        gateway.close();
+        first.close();
+        // The file keeps its inode, as on a block device that is rolled back.
+        Files.move(
+                openFile.getParent()
+                        .toFile()
+                        .listFiles((_, name) -> name.endsWith(".segment"))[0]
+                        .toPath(),
+                openFile);
+        Files.write(openFile, oldContent);
+        gateway = new TestNode(root, "gateway", NodeInfo.Role.GATEWAY);
+        gateway.assignBackups(List.of(second.info));
+
+        assertThat(readLog(reportedPosition).origin()).isEqualTo(LogOrigin.COPY);
+
+        first = new TestNode(root, "first", NodeInfo.Role.GATEWAY);
+        waitUntil(() -> readLog(reportedPosition).origin() == LogOrigin.ORIGINAL);
+        assertThat(gateway.report)
+                .isEqualTo(new LogReport(7, LogOrigin.ORIGINAL, reportedPosition, lastPosition, List.of()));
+    }
+
+    private LogReport readLog(long reportedPosition) {
+        gateway.report = null;
+        gateway.log.readLog(new CellMessage.LogRequest(
+                7, reportedPosition, 0, reportedPosition, List.of(gateway.info, first.info, second.info)));
+        waitUntil(() -> gateway.report != null);
+        return gateway.report;
     }
 }

@@ -1,6 +1,7 @@
 package com.saltmarsh.node.warmup;
 
 import com.saltmarsh.protocol.cell.ReceiptLog;
+import com.saltmarsh.protocol.message.CellMessage.LogRequest;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.receipt.LogListener;
@@ -51,5 +52,5 @@ final class DiscardingReceiptLog implements ReceiptLog {
     public void assignBackups(NodeInfo gateway, List<NodeInfo> stores) {}
 
     @Override
-    public void readLog(long earlierLeaseId, long replayPosition) {}
+    public void readLog(LogRequest request) {}
 }

@@ -1,12 +1,16 @@
 package com.saltmarsh.protocol.cell;
 
 import com.saltmarsh.protocol.Ticker;
+import com.saltmarsh.protocol.model.DailyRow;
 import com.saltmarsh.protocol.model.Receipt;
 import java.time.Duration;
 
 /** The receipt log of one lease, and how far it is appended, synced and backed up. */
 final class LeaseLog {
     private static final Duration STALL_TIMEOUT = Duration.ofMillis(250);
+
+    /** A new leader whose clock is behind by less does not reopen a day. A larger step corrects a wrong clock. */
+    private static final long MAX_LEADER_SKEW_MILLIS = 60_000;
 
     private final ReceiptLog log;
     private final Ticker ticker;
@@ -17,11 +21,23 @@ final class LeaseLog {
     private long syncedPosition;
     private long backedUpPosition;
     private long lastProgressNanos;
+    private long dayStartMillis;
 
     LeaseLog(long leaseId, ReceiptLog log, Ticker ticker) {
         this.log = log;
         this.ticker = ticker;
         log.openLog(leaseId);
+    }
+
+    void onLeaderTime(long leaderMillis) {
+        if (leaderMillis >= dayStartMillis || leaderMillis < dayStartMillis - MAX_LEADER_SKEW_MILLIS) {
+            dayStartMillis = DailyRow.toEpochDay(leaderMillis) * DailyRow.DAY_MILLIS;
+        }
+    }
+
+    /** Returns the start of the leader's day. No new receipt may be earlier, because earlier days' invoices are final. */
+    long getDayStartMillis() {
+        return dayStartMillis;
     }
 
     long appendReceipt(Receipt receipt) {

@@ -21,7 +21,7 @@ final class LogReporter {
     void onRequest(LogRequest request) {
         LogReport report = reports.get(request.leaseId());
         if (report == null || request.firstIndex() == 0) {
-            receiptLog.readLog(request.leaseId(), request.replayPosition());
+            receiptLog.readLog(request);
         } else {
             sendPart(report, request.firstIndex());
         }

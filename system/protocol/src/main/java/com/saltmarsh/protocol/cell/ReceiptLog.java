@@ -1,5 +1,6 @@
 package com.saltmarsh.protocol.cell;
 
+import com.saltmarsh.protocol.message.CellMessage.LogRequest;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.Receipt;
 import java.util.List;
@@ -33,6 +34,6 @@ public interface ReceiptLog {
     /** Sets the nodes that may hold the backups, from which a {@link BackupSelector} selects. */
     void assignBackups(NodeInfo gateway, List<NodeInfo> stores);
 
-    /** Reads the records after {@code replayPosition} in the log of the earlier lease {@code leaseId}. */
-    void readLog(long leaseId, long replayPosition);
+    /** Reads the end of an earlier lease's log, and compares its length with its copies. */
+    void readLog(LogRequest request);
 }

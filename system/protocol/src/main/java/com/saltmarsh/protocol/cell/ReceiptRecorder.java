@@ -83,7 +83,10 @@ final class ReceiptRecorder {
             log.appendOutcome(predicted, false);
         }
         pending.receipt = pending.offer.createReceipt(
-                pending.offerStream.id, request.requestId, candidateIndex, clock.getEpochMillis());
+                pending.offerStream.id,
+                request.requestId,
+                candidateIndex,
+                Math.max(clock.getEpochMillis(), log.getDayStartMillis()));
         pending.receiptPosition = log.appendReceipt(pending.receipt);
         request.logPosition = pending.receiptPosition;
     }

@@ -148,10 +148,20 @@ final class SpendReporter {
         witnessTable.removeClosedStreams();
         forEachStream(UnreportedOffers::onReportCommitted);
         if (barrierMillis == 0) {
-            barrierMillis = reply.leaderMillis();
+            log.onLeaderTime(reply.leaderMillis());
+            barrierMillis = isPreviousDayUndecided()
+                    ? Math.min(reply.leaderMillis(), log.getDayStartMillis() - 1)
+                    : reply.leaderMillis();
             forEachStream(UnreportedOffers::setBarrier);
         }
         return true;
+    }
+
+    private boolean isPreviousDayUndecided() {
+        return progress.asOfMillis() < log.getDayStartMillis()
+                && streams.stream()
+                        .flatMap(bidder -> bidder.chain.openStreams.stream())
+                        .anyMatch(stream -> stream.unreported.hasUndecidedReceiptBefore(log.getDayStartMillis()));
     }
 
     private void forEachStream(Consumer<UnreportedOffers> action) {

@@ -163,6 +163,12 @@ final class UnreportedOffers {
         barrierSequence = sentSequence;
     }
 
+    boolean hasUndecidedReceiptBefore(long timeMillis) {
+        return offers.stream()
+                .anyMatch(pending ->
+                        !pending.decided && pending.receipt != null && pending.receipt.timeMillis() < timeMillis);
+    }
+
     boolean isBarrierReported() {
         return reportedSequence >= barrierSequence;
     }

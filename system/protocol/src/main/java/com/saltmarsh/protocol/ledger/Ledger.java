@@ -99,21 +99,22 @@ public final class Ledger {
             case LeaderCommand.OpenStream(long leaseId, var bidder) ->
                 applyToLease(leaseId, OPEN, lease -> new Opened(leases.openStream(lease, bidder)));
             case LeaderCommand.FenceLease(long leaseId) ->
-                applyToLease(leaseId, OPEN, lease -> recoveryRules.fenceLease(lease, term));
+                applyToLease(leaseId, OPEN, lease -> recoveryRules.fenceLease(lease, term, formatVersion));
             case LeaderCommand.MarkInDoubt(long leaseId) ->
                 applyToLease(leaseId, List.of(LeaseState.FENCED), recoveryRules::markInDoubt);
             case LeaderCommand.RecoverStream(var report) -> {
                 if (formatVersion >= 2) {
                     lateReceiptRules.recordReceipts(report.receipts());
                 }
-                yield recoveryRules.recoverStream(report);
+                yield recoveryRules.recoverStream(report, formatVersion);
             }
             case LeaderCommand.RecoverFromWitness(var report) -> {
                 lateReceiptRules.recordReceipts(report.offers().receipts());
-                yield recoveryRules.recoverFromWitness(report);
+                yield recoveryRules.recoverFromWitness(report, formatVersion);
             }
             case LeaderCommand.RecoverLog(var report) ->
-                applyToLease(report.leaseId(), RECOVERING, lease -> recoveryRules.recoverLog(lease, report));
+                applyToLease(
+                        report.leaseId(), RECOVERING, lease -> recoveryRules.recoverLog(lease, report, formatVersion));
             case LeaderCommand.ReadBarrier _ -> new Applied();
             case LeaderCommand.LowerBudgets lower -> campaigns.lowerBudgets(lower, formatVersion);
             case AdminCommand.Conditional write ->
@@ -205,7 +206,7 @@ public final class Ledger {
         NodeInfo gateway = command.terms().gateway();
         for (CellLease lease : List.copyOf(leases.getLeases())) {
             if (lease.isOpen() && lease.terms.gateway().name().equals(gateway.name())) {
-                recoveryRules.fenceLease(lease, term);
+                recoveryRules.fenceLease(lease, term, formatVersion);
             }
         }
         nodes.putNode(gateway, /* needsAdmission= */ formatVersion >= 3);

@@ -11,6 +11,7 @@ import com.saltmarsh.protocol.message.CellMessage.LogOrigin;
 import com.saltmarsh.protocol.message.CellMessage.LogReport;
 import com.saltmarsh.protocol.message.WitnessMessage.WitnessReport;
 import com.saltmarsh.protocol.model.LeaseTerms;
+import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;
 import java.util.List;
@@ -27,7 +28,7 @@ final class RecoveryRules {
         this.listener = listener;
     }
 
-    CommandResult fenceLease(CellLease lease, long term) {
+    CommandResult fenceLease(CellLease lease, long term, int formatVersion) {
         escrow.markFenced(lease, term);
         leases.publishEvent(Event.LEASE_FENCED, lease);
 
@@ -40,8 +41,7 @@ final class RecoveryRules {
                 stream.pendingReceipts
                         .tailMap(stream.reportedSequence)
                         .values()
-                        .forEach(
-                                receipt -> escrow.chargeRecovered(lease, new RecoveredReceipt(Kind.PRESUMED, receipt)));
+                        .forEach(receipt -> chargePresumed(lease, receipt, receipt.timeMillis(), formatVersion));
             }
             leases.closeLease(lease, Closer.QUORUM_FENCE);
         } else {
@@ -61,7 +61,7 @@ final class RecoveryRules {
         return new Applied();
     }
 
-    CommandResult recoverStream(RecoveryReport report) {
+    CommandResult recoverStream(RecoveryReport report, int formatVersion) {
         ClosedStream closedStream = leases.findClosedStream(report.streamId());
         if (closedStream != null) {
             acceptLateReport(closedStream, report);
@@ -78,7 +78,7 @@ final class RecoveryRules {
         lease.updateProgress(lease.progress, report.logPosition());
         report.receipts().forEach(stream.stagedReceipts::addReceipt);
         if (report.part().isLast()) {
-            chargeStagedReceipts(stream);
+            chargeStagedReceipts(stream, formatVersion);
             leases.closeStream(stream, Closer.BIDDER);
             leases.closeLeaseIfSettled(lease);
         }
@@ -86,7 +86,7 @@ final class RecoveryRules {
     }
 
     /** A bidder knows all that its witnesses do, so their reports count only if they close the stream or follow its write-off. */
-    CommandResult recoverFromWitness(WitnessReport report) {
+    CommandResult recoverFromWitness(WitnessReport report, int formatVersion) {
         RecoveryReport offers = report.offers();
         if (leases.findWrittenOffStream(offers.streamId()) != null) {
             storeReportedReceipts(offers.receipts());
@@ -103,7 +103,7 @@ final class RecoveryRules {
         stream.witnesses.addReport(report);
         if (stream.witnesses.canClose(0)) {
             stream.witnesses.listReceipts().forEach(stream.stagedReceipts::addReceipt);
-            chargeStagedReceipts(stream);
+            chargeStagedReceipts(stream, formatVersion);
             leases.closeStream(stream, Closer.WITNESSES);
             leases.closeLeaseIfSettled(stream.lease);
         }
@@ -133,14 +133,29 @@ final class RecoveryRules {
     }
 
     /** Charges the unreported offers, and stores the receipts of the reported bids. */
-    private void chargeStagedReceipts(LedgerStream stream) {
+    private void chargeStagedReceipts(LedgerStream stream, int formatVersion) {
+        // A presumed receipt can be on a bidder's clock, so it takes the time of the confirmed one before it.
+        long gatewayMillis = 0;
         for (RecoveredReceipt recovered : stream.stagedReceipts.listReceipts()) {
-            if (recovered.receipt().sequence() >= stream.reportedSequence) {
-                escrow.chargeRecovered(stream.lease, recovered);
-            } else if (recovered.kind() == Kind.CONFIRMED) {
-                escrow.storeReceipt(recovered);
+            boolean isReported = recovered.receipt().sequence() < stream.reportedSequence;
+            if (recovered.kind() == Kind.CONFIRMED) {
+                gatewayMillis = recovered.receipt().timeMillis();
+                if (isReported) {
+                    escrow.storeReceipt(recovered);
+                } else {
+                    escrow.chargeRecovered(stream.lease, recovered);
+                }
+            } else if (!isReported) {
+                chargePresumed(stream.lease, recovered.receipt(), gatewayMillis, formatVersion);
             }
         }
+    }
+
+    /** The days before the lease's last report are final, so they get no further row. */
+    private void chargePresumed(CellLease lease, Receipt receipt, long gatewayMillis, int formatVersion) {
+        long timeMillis =
+                formatVersion >= 3 ? Math.max(gatewayMillis, lease.progress.asOfMillis()) : receipt.timeMillis();
+        escrow.chargeRecovered(lease, new RecoveredReceipt(Kind.PRESUMED, receipt.withTime(timeMillis)));
     }
 
     private static void stageUnreportedReceipts(CellLease lease, List<RecoveredReceipt> receipts) {
@@ -152,7 +167,7 @@ final class RecoveryRules {
         }
     }
 
-    CommandResult recoverLog(CellLease lease, LogReport report) {
+    CommandResult recoverLog(CellLease lease, LogReport report, int formatVersion) {
         boolean authentic =
                 report.origin() == LogOrigin.ORIGINAL || (report.origin() == LogOrigin.COPY && lease.logConfirmed);
         long knownPosition = Math.max(lease.progress.logPosition(), report.backupPosition());
@@ -171,7 +186,7 @@ final class RecoveryRules {
         lease.updateProgress(lease.progress, report.logPosition());
         stageUnreportedReceipts(lease, report.receipts());
         if (report.part().isLast()) {
-            lease.streams.values().forEach(this::chargeStagedReceipts);
+            lease.streams.values().forEach(stream -> chargeStagedReceipts(stream, formatVersion));
             leases.closeLease(lease, Closer.LOG);
         }
         return new Applied();

@@ -239,8 +239,14 @@ public sealed interface CellMessage extends Message {
     /** The answer to a {@link SampleRequest}. */
     record SampleReply(long sampleId, List<byte[]> bodies) implements CellMessage {}
 
-    /** Asks a restarted gateway for the receipts after {@code replayPosition} in the log of an earlier lease. */
-    record LogRequest(long leaseId, long replayPosition, int firstIndex) implements CellMessage {}
+    /**
+     * Asks a restarted gateway for the receipts after {@code replayPosition} in the log of an earlier lease.
+     *
+     * @param backupPosition the log's backups at its last report have at least this position
+     * @param stores every node that can have a copy of the log
+     */
+    record LogRequest(long leaseId, long replayPosition, int firstIndex, long backupPosition, List<NodeInfo> stores)
+            implements CellMessage {}
 
     /** Whether a log is the file that the gateway wrote, a copy of it, or lacks its opening record or is corrupt. */
     enum LogOrigin {

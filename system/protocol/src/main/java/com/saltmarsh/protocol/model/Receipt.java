@@ -72,6 +72,11 @@ public record Receipt(
         return receipt;
     }
 
+    public Receipt withTime(long newTimeMillis) {
+        return new Receipt(
+                streamId, sequence, campaignIndex, priceMicros, newTimeMillis, requestId, impressionId, hasIdPrefix);
+    }
+
     private Receipt withIds(String newRequestId, String newImpressionId) {
         return new Receipt(
                 streamId, sequence, campaignIndex, priceMicros, timeMillis, newRequestId, newImpressionId, hasIdPrefix);

@@ -236,8 +236,12 @@ final class CellService {
         if (lease == null || !parts.isContiguous(reportKey, part)) {
             return;
         }
-        IntConsumer requester = firstIndex -> connection.send(
-                new LogRequest(lease.getId(), lease.getProgress().replayPosition(), firstIndex));
+        IntConsumer requester = firstIndex -> connection.send(new LogRequest(
+                lease.getId(),
+                lease.getProgress().replayPosition(),
+                firstIndex,
+                lease.getProgress().backupPosition(),
+                List.copyOf(ledger.getNodes())));
         gate.appendIfValid(
                 new LeaderCommand.RecoverLog(report),
                 session.terms.gateway(),

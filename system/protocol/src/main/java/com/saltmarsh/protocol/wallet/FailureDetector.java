@@ -5,11 +5,13 @@ import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.ledger.CellLease;
 import com.saltmarsh.protocol.ledger.LeaderCommand;
 import com.saltmarsh.protocol.ledger.LeaseTable;
+import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.message.CellMessage.LogRequest;
 import com.saltmarsh.protocol.model.LeaseState;
 import com.saltmarsh.protocol.model.LeaseTerms;
 import com.saltmarsh.protocol.model.NodeInfo;
 import java.time.Duration;
+import java.util.List;
 
 /** Decides when to fence a cell lease, and asks for the evidence that settles a fenced one. */
 final class FailureDetector {
@@ -18,6 +20,7 @@ final class FailureDetector {
     /** A bidder knows more outcomes than its witnesses, so it gets this long to close its stream itself. */
     private static final Duration WITNESS_DELAY = Duration.ofMillis(300);
 
+    private final Ledger ledger;
     private final LeaseTable leases;
     private final CommandPipeline pipeline;
     private final CellSessions sessions;
@@ -26,13 +29,14 @@ final class FailureDetector {
     private final Timeouts timeouts;
 
     FailureDetector(
-            LeaseTable leases,
+            Ledger ledger,
             CommandPipeline pipeline,
             CellSessions sessions,
             BidderService bidders,
             Ticker ticker,
             Timeouts timeouts) {
-        this.leases = leases;
+        this.ledger = ledger;
+        this.leases = ledger.getLeaseTable();
         this.pipeline = pipeline;
         this.sessions = sessions;
         this.bidders = bidders;
@@ -107,7 +111,12 @@ final class FailureDetector {
                     && !successor.backupStores.isEmpty()
                     && candidate.name().equals(gateway.name())
                     && successor.leaseId != lease.getId()) {
-                successor.send(new LogRequest(lease.getId(), lease.getProgress().replayPosition(), 0));
+                successor.send(new LogRequest(
+                        lease.getId(),
+                        lease.getProgress().replayPosition(),
+                        0,
+                        lease.getProgress().backupPosition(),
+                        List.copyOf(ledger.getNodes())));
                 session.nextLogRequestNanos = ticker.getRunningNanos() + LOG_REQUEST_INTERVAL_NANOS;
             }
         }

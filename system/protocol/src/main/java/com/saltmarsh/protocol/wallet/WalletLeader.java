@@ -47,8 +47,7 @@ final class WalletLeader implements ProtocolNode {
         bidderService = new BidderService(ledger.getLeaseTable(), pipeline, gate, sessions, ticker, timeouts);
         backupAssigner = new BackupAssigner(ledger, sessions);
         cellService = new CellService(ledger, pipeline, sessions, allocator, reviewer, bidderService, clock, listener);
-        failureDetector =
-                new FailureDetector(ledger.getLeaseTable(), pipeline, sessions, bidderService, ticker, timeouts);
+        failureDetector = new FailureDetector(ledger, pipeline, sessions, bidderService, ticker, timeouts);
     }
 
     void onConnected(Connection connection) {

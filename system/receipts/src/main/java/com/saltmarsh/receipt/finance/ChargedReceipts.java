@@ -88,9 +88,11 @@ public final class ChargedReceipts {
         this.context = context;
         this.inventory = inventory;
         parts = inventory.listParts(ledger);
-        isEveryStoreReachable = inventory.listUnreachableStores(ledger).isEmpty()
-                && parts.stream()
-                        .noneMatch(part -> part.isArchived() && part.holders().isEmpty());
+        isEveryStoreReachable =
+                inventory.listUnreachableStores(ledger.getNodes()).isEmpty()
+                        && parts.stream()
+                                .noneMatch(part ->
+                                        part.isArchived() && part.holders().isEmpty());
         prunedPositions = ledger.getPrunedReceipts().mapPositionsByLease();
         prunedSequences = new Long2LongOpenHashMap(ledger.getPrunedReceipts().mapSequencesByStream());
         for (CellLease lease : ledger.getLeaseTable().getLeases()) {

@@ -28,7 +28,7 @@ record ArchiveProbe(StoreClients clients, NodeInfo writer, String name) implemen
         int requiredHostCount = Math.min(
                 2,
                 CopyPlacement.countHosts(
-                        Stream.concat(stores.stream(), inventory.listUnreachableStores(ledger).stream())
+                        Stream.concat(stores.stream(), inventory.listUnreachableStores(ledger.getNodes()).stream())
                                 .toList()));
         Collections.shuffle(stores);
         for (NodeInfo writer : stores.subList(0, Math.min(MAX_WRITER_COUNT, stores.size()))) {

@@ -72,10 +72,6 @@ public final class BackupShipper implements AutoCloseable {
         selector.updateAndGet(current -> current.withStores(gateway, stores));
     }
 
-    public List<NodeInfo> getAssignedStores() {
-        return getSelector().getStores();
-    }
-
     public int countMissingHosts() {
         return getSelector().countMissingHosts();
     }

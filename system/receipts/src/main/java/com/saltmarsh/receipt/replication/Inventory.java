@@ -7,6 +7,7 @@ import com.saltmarsh.protocol.model.CopyPlacement;
 import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.protocol.model.NodeInfo;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -118,11 +119,11 @@ public record Inventory(Map<NodeInfo, StoreMessage.Extents> extentsByStore) {
                 .toList();
     }
 
-    /** Returns the stores of {@code ledger} at whose address nobody answered. */
-    public List<NodeInfo> listUnreachableStores(Ledger ledger) {
+    /** Returns those of {@code stores} at whose address nobody answered. */
+    public List<NodeInfo> listUnreachableStores(Collection<NodeInfo> stores) {
         Set<String> addresses =
                 extentsByStore.keySet().stream().map(NodeInfo::peerAddress).collect(Collectors.toSet());
-        return ledger.getNodes().stream()
+        return stores.stream()
                 .filter(store -> !addresses.contains(store.peerAddress()))
                 .toList();
     }

@@ -1,0 +1,86 @@
+package com.saltmarsh.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.saltmarsh.protocol.ledger.LeaderCommand;
+import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerSnapshot;
+import com.saltmarsh.protocol.ledger.LedgerStream;
+import com.saltmarsh.protocol.message.BidderMessage;
+import com.saltmarsh.protocol.model.DailyRow;
+import com.saltmarsh.protocol.model.LeaseTerms;
+import com.saltmarsh.protocol.model.Receipt;
+import com.saltmarsh.protocol.model.RecoveredReceipt;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** No receipt gets a day that a spend report's time has passed. */
+class FinalDayTest {
+    private static final long MIDNIGHT_MILLIS = DailyRow.DAY_MILLIS;
+
+    private final InMemoryCluster cluster = new InMemoryCluster();
+
+    private void runClusterUntil(long epochMillis) {
+        cluster.clock.advanceTime(Duration.ofMillis(epochMillis - 2000 - cluster.clock.getEpochMillis()));
+        cluster.startWallet(LedgerSnapshot.createEmpty());
+        cluster.electWallet();
+        cluster.putCampaign("sale", 1000, 1_000_000_000);
+        cluster.startGateway();
+        cluster.startBidder();
+        cluster.runMillis(2000);
+    }
+
+    private long getAsOfMillis() {
+        return cluster.wallet
+                .getLedger()
+                .getSpendReport(0, cluster.clock.getEpochMillis())
+                .asOfMillis();
+    }
+
+    @Test
+    void datesBidOfLaggingGatewayOnTheLeadersDay() {
+        cluster.gatewayClockOffsetMillis = -1000;
+        runClusterUntil(MIDNIGHT_MILLIS + 500);
+        assertThat(getAsOfMillis()).isGreaterThan(MIDNIGHT_MILLIS);
+
+        assertThat(cluster.sendRequest("sale")).isEqualTo("sale at 1000");
+        assertThat(cluster.loggedReceipts).extracting(Receipt::timeMillis).containsExactly(MIDNIGHT_MILLIS);
+    }
+
+    @Test
+    void keepsDayOpenUntilItsLastOfferIsDecided() {
+        cluster.deadline = Duration.ofSeconds(1);
+        runClusterUntil(MIDNIGHT_MILLIS - 10);
+        cluster.isDiskStalled = true;
+        cluster.startRequest("sale");
+        cluster.runMillis(700);
+        assertThat(cluster.answers).isEmpty();
+        assertThat(getAsOfMillis()).isEqualTo(MIDNIGHT_MILLIS - 1);
+
+        cluster.runMillis(700);
+        assertThat(cluster.answers).containsExactly("timeout");
+        assertThat(getAsOfMillis()).isGreaterThan(MIDNIGHT_MILLIS);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 0, 1", "3, 200000000, 1", "2, 200000000, 200000000"})
+    void ignoresBiddersClockInPresumedReceipt(int formatVersion, long bidderMillis, long expectedMillis) {
+        var wallet = new WalletFixture(100 * WalletFixture.PRICE);
+        WalletFixture.Gateway gateway = wallet.openLease("gateway", LeaseTerms.GrantMode.MEMORY);
+        LedgerStream stream = gateway.openStream("bidder");
+        wallet.applyCommand(new LeaderCommand.FenceLease(gateway.lease.getId()));
+        var presumed = new RecoveredReceipt(
+                RecoveredReceipt.Kind.PRESUMED,
+                new Receipt(stream.getId(), 0, 0, WalletFixture.PRICE, bidderMillis, "r", "1"));
+        var report = new BidderMessage.RecoveryReport(
+                stream.getId(), stream.getBidder().incarnation(), 0, List.of(presumed));
+
+        Ledger ledger = wallet.replica.getLedger();
+        ledger.applyCommand(ledger.getAppliedIndex() + 1, 1, formatVersion, new LeaderCommand.RecoverStream(report));
+        assertThat(ledger.getRecoveredReceipts().getFirst().receipt().timeMillis())
+                .isEqualTo(expectedMillis);
+    }
+}
