@@ -144,8 +144,9 @@ class AbandonedWriteTest extends AdminApiFixture {
         isLoopPaused.join();
         URI server = URI.create(admin.baseUrl());
         try (var socket = new Socket(server.getHost(), server.getPort())) {
-            String request = "POST /v1/campaigns/sale:resume HTTP/1.0\r\nAuthorization: Bearer %s\r\n\r\n";
-            socket.getOutputStream().write(request.formatted(admin.token()).getBytes(UTF_8));
+            String request = "POST /v1/campaigns/sale:resume HTTP/1.0\r\nAuthorization: Bearer %s\r\n\r\n"
+                    .formatted(admin.token());
+            socket.getOutputStream().write(request.getBytes(UTF_8));
             // The write is after the window of the request's arrival, and within that of its reading.
             wallet.writeDelay = LedgerClient.ARRIVAL_WINDOW;
             var pause = CampaignChange.ofStatus("sale", Campaign.Status.PAUSED);
