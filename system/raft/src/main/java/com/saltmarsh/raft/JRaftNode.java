@@ -4,7 +4,6 @@ import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.closure.ReadIndexClosure;
 import com.alipay.sofa.jraft.conf.Configuration;
-import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.Task;
@@ -17,35 +16,29 @@ import com.alipay.sofa.jraft.storage.LogManager;
 import com.alipay.sofa.jraft.util.Utils;
 import com.saltmarsh.security.PrivateFiles;
 import java.io.IOException;
-import java.lang.reflect.Field;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.locks.Lock;
-import java.util.stream.Stream;
 
-/** Configures a JRaft node, and confines the use of its internals to one class. */
+/** Configures a JRaft node, and translates between its types and this package's. */
 final class JRaftNode {
     static final String DIRECTORY_NAME = "raft";
     static final String GROUP_ID = "wallet";
     /** The size of a batch of entries or of a piece of a snapshot. It occupies a link of 4 MB/s for 4 ms. */
     static final int MAX_REQUEST_BYTES = 16 << 10;
 
-    // The vote filter needs the term, configuration and last log id, for which JRaft 1.4.1 has no public accessor.
-    private static final Field READ_LOCK = findField("readLock");
-    private static final Field CURRENT_TERM = findField("currTerm");
-    private static final Field CONFIGURATION = findField("conf");
-    private static final Field LOG_MANAGER = findField("logManager");
+    /** The entries that an added replica may lack when it becomes a member. */
+    private static final int MAX_CATCH_UP_MARGIN = 1_000;
 
     record State(long term, LogId lastLogId, boolean isLeader, List<String> members) {
         static final State EMPTY = new State(0, new LogId(0, 0), false, List.of());
     }
 
-    private final NodeImpl node;
+    private final CorrectedNode node;
 
     /** Opens the log and restores the last snapshot, which blocks until the state machine has accepted it. */
-    JRaftNode(RaftConfig config, ClusterIdentity identity, NodeOptions options) throws IOException {
+    JRaftNode(RaftConfig config, List<String> initialMembers, NodeOptions options) throws IOException {
         Path directory = PrivateFiles.createDirectory(config.dataDirectory().resolve(DIRECTORY_NAME));
         options.setLogUri(Files.createDirectories(directory.resolve("log")).toString());
         options.setRaftMetaUri(
@@ -54,11 +47,11 @@ final class JRaftNode {
                 Files.createDirectories(directory.resolve("snapshot")).toString());
         Utils.fsync(directory.toFile());
         Utils.fsync(config.dataDirectory().toFile());
-        options.setInitialConf(RaftAddresses.toConfiguration(identity.initialMembers()));
+        options.setInitialConf(RaftAddresses.toConfiguration(initialMembers));
         applySettings(config, options);
         PeerId peerId = RaftAddresses.toPeerId(config.address());
         NodeManager.getInstance().addAddress(peerId.getEndpoint());
-        node = new NodeImpl(GROUP_ID, peerId);
+        node = new CorrectedNode(GROUP_ID, peerId);
         if (!node.init(options)) {
             throw new IOException("cannot open the Raft storage in directory=%s; the preceding log lines name the cause"
                     .formatted(directory));
@@ -100,34 +93,14 @@ final class JRaftNode {
     }
 
     State readState() {
-        try {
-            Lock readLock = (Lock) READ_LOCK.get(node);
-            readLock.lock();
-            try {
-                // Unsynced entries count, because a leader replicates an entry before its own disk has it.
-                var lastLogId = ((LogManager) LOG_MANAGER.get(node)).getLastLogId(false);
-                return new State(
-                        CURRENT_TERM.getLong(node),
-                        new LogId(lastLogId.getTerm(), lastLogId.getIndex()),
-                        node.isLeader(false),
-                        RaftAddresses.fromPeerIds(((ConfigurationEntry) CONFIGURATION.get(node)).listPeers()));
-            } finally {
-                readLock.unlock();
-            }
-        } catch (IllegalAccessException exception) {
-            throw new LinkageError("cannot read the fields of NodeImpl", exception);
-        }
+        return node.readState();
     }
 
     /** Returns whether the log holds {@code logId}, or the snapshot covers its index. */
     boolean containsEntry(LogId logId) {
-        try {
-            var log = (LogManager) LOG_MANAGER.get(node);
-            return logId.index() < log.getFirstLogIndex()
-                    || (logId.index() <= log.getLastLogIndex() && log.getTerm(logId.index()) == logId.term());
-        } catch (IllegalAccessException exception) {
-            throw new LinkageError("cannot read the fields of NodeImpl", exception);
-        }
+        LogManager log = node.getLogManager();
+        return logId.index() < log.getFirstLogIndex()
+                || (logId.index() <= log.getLastLogIndex() && log.getTerm(logId.index()) == logId.term());
     }
 
     /** Returns whether this replica leads, or transfers the leadership. Does not block. */
@@ -211,22 +184,23 @@ final class JRaftNode {
                     RaftError.EINVAL,
                     "members=[%s] would have no majority: aliveCount=%d".formatted(configuration, aliveCount));
         }
+        // With a fixed margin, an empty replica would count as caught up while the log is short, as after a restore.
+        node.getOptions().setCatchupMargin(Math.clamp(node.getLastLogIndex() / 10, 0, MAX_CATCH_UP_MARGIN));
         var result = new CompletableFuture<Void>();
         node.changePeers(configuration, status -> completeFuture(result, status));
         return result;
     }
 
-    /** Starts a transfer to {@code target}. If that is empty, a live follower is chosen, from {@code preferredPeers} first. */
-    void transferLeadership(String target, List<String> preferredPeers) {
-        List<PeerId> alivePeers = node.listAlivePeers();
-        // JRaft's own choice is the longest log, which in an idle group can belong to a dead follower.
-        PeerId peerId = target.isEmpty()
-                ? Stream.concat(preferredPeers.stream().map(RaftAddresses::toPeerId), alivePeers.stream())
-                        .filter(peer -> alivePeers.contains(peer) && !peer.equals(node.getServerId()))
-                        .findFirst()
-                        .orElseThrow(() -> new RaftRequestException(RaftError.EINVAL, "no follower is alive"))
-                : RaftAddresses.toPeerId(target);
-        Status status = node.transferLeadershipTo(peerId);
+    /** Returns the followers that have answered this leader within its lease, or all of them just after an election. */
+    List<String> listAliveFollowers() {
+        return RaftAddresses.fromPeerIds(node.listAlivePeers().stream()
+                .filter(peer -> !peer.equals(node.getServerId()))
+                .toList());
+    }
+
+    /** Starts a transfer to {@code target}. */
+    void transferLeadership(String target) {
+        Status status = node.transferLeadershipTo(RaftAddresses.toPeerId(target));
         if (!status.isOk()) {
             throw new RaftRequestException(status);
         }
@@ -242,16 +216,6 @@ final class JRaftNode {
             future.complete(null);
         } else {
             future.completeExceptionally(new RaftRequestException(status));
-        }
-    }
-
-    private static Field findField(String name) {
-        try {
-            Field field = NodeImpl.class.getDeclaredField(name);
-            field.setAccessible(true);
-            return field;
-        } catch (NoSuchFieldException exception) {
-            throw new LinkageError("NodeImpl has no field=%s; JRaft 1.4.1 is required".formatted(name), exception);
         }
     }
 }

@@ -16,7 +16,7 @@ import java.util.concurrent.TimeUnit;
 
 /** Probes and administers a Raft group through its Raft ports. Every method blocks. */
 public final class RaftClient {
-    private static final long CHANGE_TIMEOUT_MILLIS = 300_000;
+    static final long CHANGE_TIMEOUT_MILLIS = 300_000;
     private static final long POLL_INTERVAL_MILLIS = 50;
 
     private final RaftTransport transport;
@@ -43,13 +43,14 @@ public final class RaftClient {
     }
 
     /**
-     * Adds and removes members in one step. Returns when the added replicas have caught up and the change is committed. The
+     * Adds and removes members in one step. Returns when the change is committed and the added replicas have applied it. The
      * leader refuses the change if it has started another since it gave the status {@code leader}.
      */
     public void changeMembers(ReplicaStatus leader, List<String> added, List<String> removed)
             throws InterruptedException {
+        List<ReplicaStatus> addedReplicas = new ArrayList<>();
         for (String address : RaftAddresses.normalizeAll(added)) {
-            awaitOpenFilter(address);
+            addedReplicas.add(awaitOpenFilter(address, leader));
         }
         var request = new MemberChangeRequest(
                 leader.term(),
@@ -58,6 +59,16 @@ public final class RaftClient {
                 RaftAddresses.normalizeAll(removed));
         sendCommand(
                 leader, RequestType.CHANGE_MEMBERS, MemberChangeRequest.CODEC.encode(request), CHANGE_TIMEOUT_MILLIS);
+        for (ReplicaStatus replica : addedReplicas) {
+            try {
+                sendCommand(replica, RequestType.AWAIT_CATCH_UP, new byte[0], CHANGE_TIMEOUT_MILLIS);
+            } catch (RaftRequestException exception) {
+                throw new RaftRequestException(
+                        RaftError.ECATCHUP,
+                        "the change is committed, but replica=%s has not caught up: %s"
+                                .formatted(replica.address(), exception.getMessage()));
+            }
+        }
     }
 
     /** Transfers the leadership to {@code target}, or if that is empty, to any live follower. Returns the new leader. */
@@ -102,12 +113,23 @@ public final class RaftClient {
     }
 
     /** A new replica accepts entries only after it has probed its peers. */
-    private void awaitOpenFilter(String address) throws InterruptedException {
+    private ReplicaStatus awaitOpenFilter(String address, ReplicaStatus leader) throws InterruptedException {
         long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
         while (true) {
-            List<String> awaitedPeers = joinResponse(requestStatus(address)).awaitedPeers();
+            ReplicaStatus status = joinResponse(requestStatus(address));
+            if (!status.address().equals(address)) {
+                throw new RaftRequestException(
+                        RaftError.EINVAL,
+                        "replica=%s advertises address=%s, and must be added under that"
+                                .formatted(address, status.address()));
+            }
+            if (status.identity() != null && !status.hasIdentityOf(leader)) {
+                throw new RaftRequestException(
+                        RaftError.EINVAL, "replica=%s belongs to another cluster".formatted(address));
+            }
+            List<String> awaitedPeers = status.awaitedPeers();
             if (awaitedPeers.isEmpty()) {
-                return;
+                return status;
             }
             if (System.nanoTime() - deadlineNanos > 0) {
                 throw new RaftRequestException(
@@ -117,7 +139,8 @@ public final class RaftClient {
         }
     }
 
-    private List<ReplicaStatus> requestStatuses(Collection<String> addresses) {
+    /** Returns the statuses of those {@code addresses} that answer, in the same order. */
+    List<ReplicaStatus> requestStatuses(Collection<String> addresses) {
         List<CompletableFuture<Optional<ReplicaStatus>>> replies = addresses.stream()
                 .map(address -> requestStatus(address).handle((status, _) -> Optional.ofNullable(status)))
                 .toList();

@@ -141,6 +141,11 @@ public final class RaftLog implements AutoCloseable {
         return Optional.ofNullable(leadership).map(Leadership::address).map(replica::findLastStatus);
     }
 
+    /** Returns whether this replica takes itself for the leader. It is a hint, and may be stale. */
+    public boolean isLeading() {
+        return appender != null;
+    }
+
     /** Returns the replicas that answered the last probe, about a second ago, including this one. */
     public List<ReplicaStatus> listReachableReplicas() {
         return replica.reachableReplicas();
@@ -241,6 +246,10 @@ public final class RaftLog implements AutoCloseable {
             return CompletableFuture.supplyAsync(
                     () -> Uncheck.apply(fileCopier::readChunk, new WireReader(body)), blockingExecutor);
         }
+        if (type == RequestType.AWAIT_CATCH_UP && clusterId == replica.getClusterId()) {
+            return requestReadBarrier(Duration.ofMillis(RaftClient.CHANGE_TIMEOUT_MILLIS))
+                    .thenApply(_ -> new byte[0]);
+        }
         if (type != RequestType.PROPOSE || clusterId != replica.getClusterId()) {
             return replica.handleRequest(type, clusterId, body);
         }
@@ -259,7 +268,7 @@ public final class RaftLog implements AutoCloseable {
                     "term=%d started less than %d ms ago"
                             .formatted(current.term(), RaftConfig.MIN_LEADERSHIP_DURATION.toMillis()));
         }
-        replica.transferLeadership(request.readString());
+        replica.awaitNode().transferLeadership(request.readString());
     }
 
     private CompletableFuture<Void> appendProposal(long term, byte[] entry) {

@@ -10,6 +10,7 @@ import com.alipay.sofa.jraft.storage.SnapshotStorage;
 import com.alipay.sofa.jraft.storage.impl.RocksDBLogStorage;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
  * Creates JRaft's storage, which times each write, and tells the {@link RestartRecorder} of each change. JRaft acknowledges or
@@ -18,10 +19,12 @@ import java.util.List;
 final class RecordingStorageFactory extends DefaultJRaftServiceFactory {
     private final RestartRecorder recorder;
     private final AttachedFileCopier fileCopier;
+    private final BooleanSupplier canVoteForSelf;
     private final WriteTimer logTimer = new WriteTimer();
     private final WriteTimer voteTimer = new WriteTimer();
 
-    RecordingStorageFactory(RestartRecorder recorder, AttachedFileCopier fileCopier) {
+    RecordingStorageFactory(RestartRecorder recorder, AttachedFileCopier fileCopier, BooleanSupplier canVoteForSelf) {
+        this.canVoteForSelf = canVoteForSelf;
         this.recorder = recorder;
         this.fileCopier = fileCopier;
     }
@@ -83,6 +86,6 @@ final class RecordingStorageFactory extends DefaultJRaftServiceFactory {
 
     @Override
     public RaftMetaStorage createRaftMetaStorage(String uri, RaftOptions options) {
-        return new VoteStorage(Path.of(uri), recorder, voteTimer);
+        return new VoteStorage(Path.of(uri), recorder, voteTimer, canVoteForSelf);
     }
 }

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -46,11 +47,14 @@ final class Replica {
     private final Runnable damagedSnapshotHandler;
     private final AtomicLong memberChangeCount = new AtomicLong();
     private final Object memberChangeLock = new Object();
+    private final List<String> joiningAddresses = new CopyOnWriteArrayList<>();
     private final VoteFilter voteFilter;
     private final SuccessorSelector successors = new SuccessorSelector();
     private final Map<String, ReplicaStatus> lastStatusByAddress = new ConcurrentHashMap<>();
     private volatile List<ReplicaStatus> reachableReplicas = List.of();
     private volatile @Nullable Member member;
+    /** Guarded by {@code memberChangeLock}. */
+    private List<String> serviceAddresses = List.of();
 
     Replica(
             RaftConfig config,
@@ -67,7 +71,7 @@ final class Replica {
         this.blockingExecutor = blockingExecutor;
         this.logger = logger;
         this.restartRecorder = new RestartRecorder(config, logger);
-        this.storage = new RecordingStorageFactory(restartRecorder, fileCopier);
+        this.storage = new RecordingStorageFactory(restartRecorder, fileCopier, this::canVoteForSelf);
         this.quarantine = new StorageQuarantine(config.dataDirectory());
         this.damagedSnapshotHandler = damagedSnapshotHandler;
         this.voteFilter = new VoteFilter(config.listPeers(), restartRecorder::recordMinimum);
@@ -139,6 +143,7 @@ final class Replica {
             }
             ReplicaStatus local = readStatus();
             publishStatuses(local, replies);
+            publishServiceAddresses();
             successors.recordProbe(replies.stream()
                     .collect(Collectors.toMap(
                             ReplicaStatus::address, reply -> reply.lastLogId().index(), Math::max)));
@@ -172,9 +177,34 @@ final class Replica {
         return Objects.requireNonNull(member).node();
     }
 
-    /** Starts a transfer to {@code target}, or if that is empty, to a live follower. */
+    /** Starts a transfer to {@code target}, or if that is empty, to any follower. Nothing commits meanwhile, so the follower must answer first. */
     void transferLeadership(String target) {
-        awaitNode().transferLeadership(target, successors.listSuccessors());
+        JRaftNode node = awaitNode();
+        List<String> candidates = List.of(target);
+        if (target.isEmpty()) {
+            List<String> followers = node.listAliveFollowers();
+            candidates = Stream.concat(successors.listSuccessors().stream(), followers.stream())
+                    .filter(followers::contains)
+                    .distinct()
+                    .toList();
+        }
+        for (String candidate : candidates) {
+            if (client.requestStatuses(List.of(candidate)).stream().anyMatch(this::isParticipating)) {
+                node.transferLeadership(candidate);
+                return;
+            }
+        }
+        throw target.isEmpty()
+                ? new RaftRequestException(RaftError.EINVAL, "no follower is alive")
+                : new RaftRequestException(
+                        RaftError.EHOSTDOWN, "replica=%s does not answer the leader, or cannot vote".formatted(target));
+    }
+
+    private boolean isParticipating(ReplicaStatus status) {
+        ClusterIdentity identity = status.identity();
+        return identity != null
+                && identity.clusterId() == getClusterId()
+                && status.awaitedPeers().isEmpty();
     }
 
     @Nullable
@@ -228,9 +258,18 @@ final class Replica {
 
     /** Refuses a delayed or duplicated request, which could otherwise undo a later change. */
     private CompletableFuture<Void> startMemberChange(JRaftNode node, MemberChangeRequest request) {
+        List<ReplicaStatus> added = client.requestStatuses(request.added()).stream()
+                .filter(this::isParticipating)
+                .toList();
+        if (!added.stream().map(ReplicaStatus::address).toList().equals(request.added())) {
+            throw new RaftRequestException(
+                    RaftError.EHOSTDOWN,
+                    "not all of added=%s answer leader=%s".formatted(request.added(), config.address()));
+        }
         // JRaft's own list of live peers includes dead ones for one timeout after an election.
-        List<String> aliveReplicas = Stream.concat(Stream.of(readStatus()), probePeers().stream())
-                .filter(status -> status.awaitedPeers().isEmpty())
+        List<String> aliveReplicas = Stream.of(List.of(readStatus()), probePeers(), added)
+                .flatMap(List::stream)
+                .filter(this::isParticipating)
                 .map(ReplicaStatus::address)
                 .toList();
         synchronized (memberChangeLock) {
@@ -241,7 +280,29 @@ final class Replica {
                         "an election or another change followed term=%d changeCount=%d, so the change is not in effect; repeat it"
                                 .formatted(request.term(), request.readChangeCount()));
             }
-            return node.changeMembers(request.added(), request.removed(), aliveReplicas);
+            CompletableFuture<Void> change = node.changeMembers(request.added(), request.removed(), aliveReplicas);
+            added.forEach(status -> lastStatusByAddress.put(status.address(), status));
+            joiningAddresses.addAll(request.added());
+            // Clients must learn of the added replicas from this one, because the change may remove all that they know.
+            publishServiceAddresses();
+            return change.whenComplete((_, _) -> request.added().forEach(joiningAddresses::remove));
+        }
+    }
+
+    private void publishServiceAddresses() {
+        synchronized (memberChangeLock) {
+            // A replica stops joining only after it has become a member, so the members are read second.
+            List<String> joining = List.copyOf(joiningAddresses);
+            List<String> addresses = Stream.concat(joining.stream(), readStatus().members().stream())
+                    .flatMap(address -> Stream.ofNullable(lastStatusByAddress.get(address)))
+                    .map(ReplicaStatus::serviceAddress)
+                    .distinct()
+                    .sorted()
+                    .toList();
+            if (!addresses.equals(serviceAddresses)) {
+                serviceAddresses = addresses;
+                stateMachine.publishServiceAddresses(addresses);
+            }
         }
     }
 
@@ -286,7 +347,9 @@ final class Replica {
                 transport, voteFilter, identity.clusterId(), this::canLead, damagedSnapshotHandler);
         options.setFsm(stateMachine);
         options.setServiceFactory(storage);
-        var node = new JRaftNode(config, identity, options);
+        // The first replica of a group that has grown must not take itself for the only member when its disk is empty.
+        boolean wasOnlyMember = identity.initialMembers().equals(List.of(config.address()));
+        var node = new JRaftNode(config, wasOnlyMember ? config.replicas() : identity.initialMembers(), options);
         // The only member of a group elects itself without any request, so the vote filter could not stop it.
         if (node.readState().members().equals(List.of(config.address()))
                 && !config.listPeers().isEmpty()) {
@@ -311,6 +374,14 @@ final class Replica {
     private boolean canLead() {
         JRaftNode node = findNode();
         return node != null && node.isLeaderOrTransferring() && !storage.isLogStalled();
+    }
+
+    /** A replica that replays the log of a group that has grown passes through configurations in which it is the only member. */
+    private boolean canVoteForSelf() {
+        JRaftNode node = findNode();
+        return node == null
+                ? config.listPeers().isEmpty()
+                : voteFilter.allowsPreVote(node.readState().lastLogId());
     }
 
     /** Storing a term on a stalled disk would block the node and the transport's event loop. */

@@ -17,5 +17,7 @@ enum RequestType {
     /** A follower asks the leader of a given term for a transfer to itself. */
     REQUEST_LEADERSHIP,
     /** Answered with a chunk of an attached file, unless the receiver's copy is damaged. */
-    READ_ATTACHED_FILE
+    READ_ATTACHED_FILE,
+    /** Answered once the receiver has applied every entry that was committed before the request. */
+    AWAIT_CATCH_UP
 }

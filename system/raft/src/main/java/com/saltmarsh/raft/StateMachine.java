@@ -28,6 +28,9 @@ public interface StateMachine<E, S> {
     /** Ends the last {@link #startLeading}. Entries appended in that term may still be applied afterwards. */
     void stopLeading();
 
+    /** Gives the service addresses of the members that have answered a probe, and of the replicas that are being added. */
+    default void setServiceAddresses(List<String> addresses) {}
+
     /** Returns an immutable view of the state, which another thread writes. */
     Consumer<WireWriter> captureSnapshot();
 

@@ -12,6 +12,7 @@ import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import com.saltmarsh.wire.WireWriter;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
@@ -172,6 +173,11 @@ final class StateMachineAdapter<E, S> implements com.alipay.sofa.jraft.StateMach
 
     @Override
     public void onShutdown() {}
+
+    /** Called on any thread. */
+    void publishServiceAddresses(List<String> addresses) {
+        queueCallback(() -> stateMachine.setServiceAddresses(addresses));
+    }
 
     private void queueCallback(Runnable callback) {
         callbackPermits.acquireUninterruptibly();

@@ -13,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.apache.commons.io.function.Uncheck;
 import org.jspecify.annotations.Nullable;
 
@@ -24,10 +25,12 @@ final class VoteStorage implements RaftMetaStorage {
     private final Path directory;
     private final RestartRecorder recorder;
     private final WriteTimer writeTimer;
+    private final BooleanSupplier canVoteForSelf;
     private Vote vote = new Vote(0, "");
     private @Nullable NodeImpl node;
 
-    VoteStorage(Path directory, RestartRecorder recorder, WriteTimer writeTimer) {
+    VoteStorage(Path directory, RestartRecorder recorder, WriteTimer writeTimer, BooleanSupplier canVoteForSelf) {
+        this.canVoteForSelf = canVoteForSelf;
         this.directory = directory;
         this.recorder = recorder;
         this.writeTimer = writeTimer;
@@ -78,7 +81,9 @@ final class VoteStorage implements RaftMetaStorage {
     @Override
     public boolean setTermAndVotedFor(long term, PeerId candidate) {
         vote = new Vote(term, candidate.isEmpty() ? "" : candidate.toString());
-        return writeTimer.timeWrite(this::storeVote);
+        // A failure ends the candidacy. Nothing else can stop a replica that its log shows as the only member.
+        return writeTimer.timeWrite(this::storeVote)
+                && (!candidate.equals(Objects.requireNonNull(node).getServerId()) || canVoteForSelf.getAsBoolean());
     }
 
     @Override

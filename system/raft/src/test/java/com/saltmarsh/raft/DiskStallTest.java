@@ -4,13 +4,11 @@ import static com.saltmarsh.raft.TestGroup.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.saltmarsh.raft.TestGroup.Member;
-import java.lang.reflect.Field;
 import java.nio.file.Path;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Each write of the log or the vote ends in the {@link RestartRecorder}, so it stalls while a test holds that monitor. */
 class DiskStallTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
@@ -18,7 +16,7 @@ class DiskStallTest {
         try (var group = new TestGroup(directory, 3)) {
             group.members.forEach(Member::readEntries);
             Member leader = group.awaitLeader();
-            synchronized (readField(readField(leader.log, "replica"), "restartRecorder")) {
+            synchronized (leader.getWriteMonitor()) {
                 // A refused entry ends the term.
                 leader.log.appendEntry(leader.leaderTerm, new byte[isVoteWrite ? TermAppender.MAX_ENTRY_BYTES + 1 : 1]);
                 waitUntil(() -> leader.listPeers().stream().anyMatch(peer -> peer.leaderTerm != 0));
@@ -27,11 +25,5 @@ class DiskStallTest {
             assertThat(leader.readEntries()).endsWith("during");
             assertThat(leader.failure).isNotDone();
         }
-    }
-
-    private static Object readField(Object owner, String name) throws ReflectiveOperationException {
-        Field field = owner.getClass().getDeclaredField(name);
-        field.setAccessible(true);
-        return field.get(owner);
     }
 }

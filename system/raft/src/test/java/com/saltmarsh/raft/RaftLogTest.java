@@ -62,6 +62,24 @@ class RaftLogTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void transfersLeadershipToFollowerThatStillRuns(int stoppedIndex) throws Exception {
+        try (var group = new TestGroup(directory, 3)) {
+            group.members.forEach(Member::readEntries);
+            Member leader = group.awaitLeader();
+            // No election starts by itself, and the leader still takes the stopped follower for alive.
+            for (Member member : group.members) {
+                member.getNode().implementation().getOptions().setElectionTimeoutMs(3_600_000);
+            }
+            leader.listPeers().get(stoppedIndex).disconnect();
+            assertThat(group.client
+                            .transferLeadership(group.listAddresses(), "")
+                            .address())
+                    .isEqualTo(leader.listPeers().get(1 - stoppedIndex).address);
+        }
+    }
+
     @Test
     void grantsALeadershipRequestOnlyAfterTheMinimumDuration() throws Exception {
         try (var group = new TestGroup(directory, 3)) {

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One replica of three is dead, and another restarts. */
 class RestartRecordTest {
@@ -64,6 +65,18 @@ class RestartRecordTest {
         }
         restarted.commitEntry("second");
         assertThat(survivor.readEntries()).containsExactly("first", "second");
+    }
+
+    @Test
+    @ExpectedToFail("A reboot loses the restart record, and nothing on a disk proves that it is current")
+    void rejoinsAfterRebootWithAnIntactDisk() throws Exception {
+        startGroup();
+        dead.stop();
+        restarted.stop();
+        Files.delete(recordFile);
+        restarted.start();
+        waitUntil(() -> restarted.log.listReachableReplicas().size() == 2);
+        assertThat(readStatus(restarted).awaitedPeers()).isEmpty();
     }
 
     @Test

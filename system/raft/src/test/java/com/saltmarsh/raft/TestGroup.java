@@ -110,6 +110,12 @@ final class TestGroup implements AutoCloseable {
         FileUtils.deleteQuietly(runtimeDirectory.toFile());
     }
 
+    private static Object readField(Object owner, String name) throws ReflectiveOperationException {
+        var field = owner.getClass().getDeclaredField(name);
+        field.setAccessible(true);
+        return field.get(owner);
+    }
+
     private static synchronized int selectPort() throws IOException {
         if (basePort == 0) {
             basePort = LoopbackPorts.reserveRange();
@@ -125,6 +131,8 @@ final class TestGroup implements AutoCloseable {
         final CompletableFuture<Throwable> failure = new CompletableFuture<>();
         final Set<String> damagedFileNames = ConcurrentHashMap.newKeySet();
         volatile long leaderTerm;
+        volatile List<String> serviceAddresses = List.of();
+        volatile CompletableFuture<Void> applyGate = CompletableFuture.completedFuture(null);
         volatile long appliedIndex;
         volatile int snapshotCount;
         volatile boolean hasRestoredSnapshot;
@@ -163,6 +171,7 @@ final class TestGroup implements AutoCloseable {
 
         void stop() {
             if (log != null) {
+                applyGate.complete(null);
                 log.close();
                 transport.close();
                 executor.close();
@@ -171,9 +180,18 @@ final class TestGroup implements AutoCloseable {
             }
         }
 
+        /** Each write of the log or the vote ends in the restart recorder, so it stalls while a test holds this monitor. */
+        Object getWriteMonitor() throws ReflectiveOperationException {
+            return readField(readField(log, "replica"), "restartRecorder");
+        }
+
         /** Loses every message in flight, as a crash does. */
         void disconnect() {
             transport.close();
+        }
+
+        JRaftNode getNode() throws ReflectiveOperationException {
+            return ((Replica) readField(log, "replica")).awaitNode();
         }
 
         Path copyDisk() throws IOException {
@@ -246,6 +264,7 @@ final class TestGroup implements AutoCloseable {
 
         @Override
         public void applyEntry(long index, long term, String entry) {
+            applyGate.join();
             if (entry.equals(FILE_ENTRY)) {
                 byte[] content = new byte[100_000];
                 new Random(1).nextBytes(content);
@@ -256,6 +275,11 @@ final class TestGroup implements AutoCloseable {
             if (proposals.containsKey(entry)) {
                 proposals.get(entry).complete(null);
             }
+        }
+
+        @Override
+        public void setServiceAddresses(List<String> addresses) {
+            serviceAddresses = addresses;
         }
 
         @Override

@@ -53,6 +53,8 @@ final class ReplicatedWallet implements WalletAccess {
     /** Reading a file takes a few milliseconds, so scrubbing uses under 1% of a core. */
     private static final Duration HISTORY_SCRUB_PAUSE = Duration.ofSeconds(1);
 
+    private static final Duration LEADER_READ_TIMEOUT = Duration.ofSeconds(2);
+
     private final EventLoop loop = EventLoops.createLowLatencyGroup("wallet", 1).next();
     private final SecureRandom random = new SecureRandom();
     private final Message.ReplicaIdentity identity = new Message.ReplicaIdentity(random.nextLong());
@@ -109,6 +111,17 @@ final class ReplicatedWallet implements WalletAccess {
 
     RaftLog getLog() {
         return log;
+    }
+
+    /** Returns a copy of the ledger with every commit, or nothing unless this replica leads and has a quorum. Blocks. */
+    Optional<Ledger> readLeaderLedger() {
+        return log.isLeading()
+                        && requestReadBarrier(LEADER_READ_TIMEOUT)
+                                .handle((_, failure) -> failure == null)
+                                .join()
+                ? Optional.of(
+                        new Ledger(readLedger(Ledger::captureQuerySnapshot).join()))
+                : Optional.empty();
     }
 
     ConnectionListener createPeerListener() {
@@ -255,6 +268,11 @@ final class ReplicatedWallet implements WalletAccess {
         public void stopLeading() {
             metrics.isLeader.set(0);
             replica.onLeaderStop();
+        }
+
+        @Override
+        public void setServiceAddresses(List<String> addresses) {
+            replica.setMemberAddresses(addresses);
         }
 
         @Override

@@ -20,7 +20,6 @@ import com.saltmarsh.node.warmup.WalletWarmUp;
 import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.CommandResult;
-import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.LedgerSnapshot;
 import com.saltmarsh.protocol.ledger.PendingRestore;
 import com.saltmarsh.protocol.model.NodeInfo;
@@ -42,7 +41,6 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -117,17 +115,13 @@ public final class WalletNode {
         adminApi.addRoutes(router);
         adminApi.startSamplingSpend();
         receiptApi.addRoutes(router);
-        receiptApi.startLeaderTasks(
-                () -> wallet.findLeaderName().equals(Optional.of(options.getName())), process.getRegistry());
+        receiptApi.startLeaderTasks(wallet.getLog()::isLeading, process.getRegistry());
         new TokenApi(wallet, transport, tokens).addRoutes(router);
         new ReplicaApi(new ReplicaAdministrator(raftTransport, raftConfig.replicas())).addRoutes(router);
         HttpServer.startWithArrivalClock(
                 EventLoops.createGroup("http", 1).next(), process.getHttpBinding(), router, process.getTokens());
 
-        receipts.startRepair(() -> wallet.findLeaderName()
-                .filter(options.getName()::equals)
-                .map(_ -> new Ledger(
-                        wallet.readLedger(Ledger::captureQuerySnapshot).join())));
+        receipts.startRepair(wallet::readLeaderLedger);
         WalletWarmUp.warmWallet();
         RaftWarmUp.warmRaft(process.getTls(), options.getDataDirectory());
         node.heapTouch = HeapSizer.startTouching(HEAP_TOUCH_TIMEOUT);

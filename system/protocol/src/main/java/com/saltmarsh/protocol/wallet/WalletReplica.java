@@ -24,6 +24,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One wallet replica: the ledger and, while the replica leads, a {@link WalletLeader}. */
@@ -46,6 +47,7 @@ public final class WalletReplica implements ProtocolNode {
     private final NavigableMap<Long, Sample> samples = new TreeMap<>();
     private Ledger ledger;
     private @Nullable WalletLeader leader;
+    private List<String> memberAddresses = List.of();
     private long lastSampleId;
     private long lastActivityNanos;
 
@@ -98,6 +100,12 @@ public final class WalletReplica implements ProtocolNode {
 
     public void onLeaderStop() {
         leader = null;
+    }
+
+    /** Announces the peer addresses of the log's members, which are registered in the ledger only after they have joined. */
+    public void setMemberAddresses(List<String> addresses) {
+        memberAddresses = addresses;
+        connections.forEach(this::sendReplicaList);
     }
 
     public void onConnected(Connection connection) {
@@ -185,10 +193,12 @@ public final class WalletReplica implements ProtocolNode {
     }
 
     private void sendReplicaList(Connection connection) {
+        Stream<String> registeredAddresses = ledger.getNodes().stream()
+                .filter(node -> node.role() == NodeInfo.Role.WALLET)
+                .map(NodeInfo::peerAddress);
         connection.send(new Message.ReplicaList(
-                ledger.getNodes().stream()
-                        .filter(node -> node.role() == NodeInfo.Role.WALLET)
-                        .map(NodeInfo::peerAddress)
+                Stream.concat(registeredAddresses, memberAddresses.stream())
+                        .distinct()
                         .toList(),
                 ledger.getLeaseTable().getRestoreId()));
     }

@@ -1,0 +1,205 @@
+package com.saltmarsh.raft;
+
+import static com.saltmarsh.raft.TestGroup.assertNoQuorum;
+import static com.saltmarsh.raft.TestGroup.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
+import com.alipay.sofa.jraft.entity.RaftOutter.EntryMeta;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.saltmarsh.raft.RaftTransport.TrafficClass;
+import com.saltmarsh.raft.TestGroup.Member;
+import com.saltmarsh.security.ClusterTls;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MemberChangeTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void confirmsNoReadDuringUncommittedChangeToOneMember() throws Exception {
+        try (var group = new TestGroup(directory, 3)) {
+            assertNoQuorum(startChangeOnDisconnectedLeader(group));
+        }
+    }
+
+    @Test
+    void appliesCommitsAfterRestartDuringUncommittedChangeToOneMember() throws Exception {
+        try (var group = new TestGroup(directory, 3)) {
+            Member deposed = startChangeOnDisconnectedLeader(group);
+            for (int count = 0; count < 100; count++) {
+                deposed.log.appendEntry(deposed.leaderTerm, "lost".getBytes(UTF_8));
+            }
+            deposed.listPeers().getFirst().commitEntry("first");
+            deposed.stop();
+            deposed.start();
+            assertThat(deposed.readEntries()).containsExactly("first");
+        }
+    }
+
+    @Test
+    void electsLeaderWithVoteOfReplicaThatMissedChange() throws Exception {
+        try (var group = new TestGroup(directory, 3)) {
+            group.members.forEach(Member::readEntries);
+            Member behind = group.members.get(2);
+            behind.stop();
+            group.members.get(1).commitEntry("first");
+            Member added = startMembers(group, 1).getFirst();
+            changeMembers(group, List.of(added), group.members.subList(0, 1));
+            group.members.subList(0, 2).forEach(Member::stop);
+            // The restart excludes a transfer, which needs no pre-vote.
+            added.stop();
+            added.start();
+            behind.start();
+            assertThat(behind.readEntries()).containsExactly("first");
+        }
+    }
+
+    @Test
+    void growsFromOneReplicaWhichThenRecoversFromEmptyDisk() throws Exception {
+        try (var group = new TestGroup(directory, 1)) {
+            Member first = group.awaitLeader();
+            first.commitEntry("first");
+            changeMembers(group, startMembers(group, 2), List.of());
+            first.stop();
+            first.wipeDisk();
+            first.start();
+            group.members.forEach(member -> assertThat(member.readEntries()).containsExactly("first"));
+        }
+    }
+
+    @Test
+    void electsNoReplicaThatHasReplayedOnlyItsSoleMembership() throws Exception {
+        try (var group = new TestGroup(directory, 1);
+                var transport = new RaftTransport(ClusterTls.load(directory.resolve("secrets")))) {
+            Member first = group.awaitLeader();
+            changeMembers(group, startMembers(group, 2), List.of());
+            group.members.forEach(Member::stop);
+            first.wipeDisk();
+            first.listPeers().forEach(peer -> peer.electionTimeoutMillis = 3_600_000);
+            for (Member member : group.members) {
+                member.start();
+            }
+            waitUntil(() -> readStatus(group, first).awaitedPeers().isEmpty());
+
+            // A leader sends the log's first entry, and fails.
+            long term = 100;
+            var request = AppendEntriesRequest.newBuilder()
+                    .setGroupId(JRaftNode.GROUP_ID)
+                    .setServerId(group.members.getLast().address)
+                    .setPeerId(first.address)
+                    .setTerm(term)
+                    .setPrevLogTerm(0)
+                    .setPrevLogIndex(0)
+                    .setCommittedIndex(0)
+                    .addEntries(EntryMeta.newBuilder()
+                            .setTerm(1)
+                            .setType(EntryType.ENTRY_TYPE_CONFIGURATION)
+                            .addPeers(first.address))
+                    .build();
+            long clusterId = readStatus(group, first).identity().clusterId();
+            transport
+                    .sendRequest(
+                            first.address,
+                            TrafficClass.DATA,
+                            RequestType.APPEND_ENTRIES,
+                            clusterId,
+                            request.toByteArray(),
+                            TestGroup.TIMEOUT.toMillis())
+                    .join();
+            waitUntil(() -> readStatus(group, first).term() > term);
+            assertNoQuorum(first);
+        }
+    }
+
+    @Test
+    void announcesReplacementsOfEveryMemberThroughOldLeader() throws Exception {
+        try (var group = new TestGroup(directory, 1)) {
+            Member removed = group.awaitLeader();
+            removed.commitEntry("first");
+            changeMembers(group, startMembers(group, 2), List.of(removed));
+            removed.stop();
+            assertThat(removed.serviceAddresses).contains("service-of-wallet-1", "service-of-wallet-2");
+            assertThat(group.members.getLast().readEntries()).containsExactly("first");
+        }
+    }
+
+    @Test
+    void completesOnlyAfterAddedReplicaHasAppliedLog() throws Exception {
+        try (var executor = Executors.newSingleThreadExecutor();
+                var group = new TestGroup(directory, 1)) {
+            Member leader = group.awaitLeader();
+            leader.commitEntry("first");
+            Member added = startMembers(group, 1).getFirst();
+            added.applyGate = new CompletableFuture<>();
+            var entriesAtCompletion = executor.submit(() -> {
+                changeMembers(group, List.of(added), List.of());
+                return List.copyOf(added.entries);
+            });
+            waitUntil(() -> readStatus(group, added).members().contains(added.address));
+            assertThatThrownBy(() -> entriesAtCompletion.get(500, TimeUnit.MILLISECONDS))
+                    .isInstanceOf(TimeoutException.class);
+            added.applyGate.complete(null);
+            assertThat(entriesAtCompletion.get()).containsExactly("first");
+        }
+    }
+
+    @Test
+    void refusesReplicaUnderAnotherAddressThanItAdvertises() throws Exception {
+        try (var group = new TestGroup(directory, 1)) {
+            group.awaitLeader();
+            String address = startMembers(group, 1).getFirst().address;
+            ReplicaStatus leader = group.client.findLeader(group.listAddresses());
+            assertThatThrownBy(() -> group.client.changeMembers(
+                            leader, List.of(address.replace("127.0.0.1", "localhost")), List.of()))
+                    .isInstanceOfSatisfying(
+                            RaftRequestException.class,
+                            refusal -> assertThat(refusal.isInvalidRequest()).isTrue())
+                    .hasMessageContaining("advertises address=" + address);
+        }
+    }
+
+    /** The long election timeout keeps the leader in its term without a quorum. */
+    private static Member startChangeOnDisconnectedLeader(TestGroup group) throws Exception {
+        group.members.forEach(Member::readEntries);
+        Member leader = group.awaitLeader();
+        leader.getNode().implementation().getOptions().setElectionTimeoutMs(3_600_000);
+        leader.disconnect();
+        var _ = leader.getNode().changeMembers(List.of(), listAddresses(leader.listPeers()), List.of(leader.address));
+        return leader;
+    }
+
+    private static List<Member> startMembers(TestGroup group, int count) throws IOException {
+        List<Member> members = new ArrayList<>();
+        while (members.size() < count) {
+            members.add(group.addMember());
+            members.getLast().start();
+        }
+        return members;
+    }
+
+    private static void changeMembers(TestGroup group, List<Member> added, List<Member> removed)
+            throws InterruptedException {
+        group.client.changeMembers(
+                group.client.findLeader(group.listAddresses()), listAddresses(added), listAddresses(removed));
+    }
+
+    private static List<String> listAddresses(List<Member> members) {
+        return members.stream().map(member -> member.address).toList();
+    }
+
+    private static ReplicaStatus readStatus(TestGroup group, Member member) {
+        return group.client.requestStatuses(List.of(member.address)).getFirst();
+    }
+}
