@@ -18,7 +18,8 @@ import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.LongPredicate;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,11 +29,18 @@ import org.jspecify.annotations.Nullable;
 final class JRaftRequestHandler {
     private final NodeImpl node;
     private final VoteFilter voteFilter;
-    private final LongPredicate canEnterTerm;
+    private final LongSupplier storedTerm;
+    private final BooleanSupplier isDiskStalled;
     private final Executor blockingExecutor;
 
-    JRaftRequestHandler(NodeImpl node, VoteFilter voteFilter, LongPredicate canEnterTerm, Executor blockingExecutor) {
-        this.canEnterTerm = canEnterTerm;
+    JRaftRequestHandler(
+            NodeImpl node,
+            VoteFilter voteFilter,
+            LongSupplier storedTerm,
+            BooleanSupplier isDiskStalled,
+            Executor blockingExecutor) {
+        this.storedTerm = storedTerm;
+        this.isDiskStalled = isDiskStalled;
         this.node = node;
         this.voteFilter = voteFilter;
         this.blockingExecutor = blockingExecutor;
@@ -55,10 +63,15 @@ final class JRaftRequestHandler {
 
     CompletableFuture<byte[]> handleRequest(RequestType type, byte[] body) {
         Message request = JRaftRpcClient.parseMessage(findParser(type), body);
-        if (!passesFilter(voteFilter, request)) {
+        // JRaft refuses an outdated leader with this replica's term. Without that, the leader would stay and never be
+        // followed.
+        boolean isOutdated =
+                request instanceof AppendEntriesRequest append && append.getTerm() < storedTerm.getAsLong();
+        if (isOutdated ? !voteFilter.isOpen() : !passesFilter(voteFilter, request)) {
             throw new RaftRequestException(RaftError.EPERM, "the receiver's vote filter refused the request");
         }
-        if (!canEnterTerm.test(findResultingTerm(request))) {
+        // Storing a term on a stalled disk would block the node and the transport's event loop.
+        if (findResultingTerm(request) > storedTerm.getAsLong() && isDiskStalled.getAsBoolean()) {
             throw new RaftRequestException(RaftError.EBUSY, "the receiver's disk has stalled");
         }
         // JRaft's leader dates its own lease by its slowest live follower, so it could grant that follower's pre-vote.

@@ -350,21 +350,28 @@ final class Replica {
         // The first replica of a group that has grown must not take itself for the only member when its disk is empty.
         boolean wasOnlyMember = identity.initialMembers().equals(List.of(config.address()));
         var node = new JRaftNode(config, wasOnlyMember ? config.replicas() : identity.initialMembers(), options);
-        // The only member of a group elects itself without any request, so the vote filter could not stop it.
-        if (node.readState().members().equals(List.of(config.address()))
+        VoteFilter.Minimum previousMinimum = restartRecorder.verifyDisk(identity, node);
+        // The vote filter of a group's only member waits for nobody.
+        if (previousMinimum == null
+                && node.readState().members().equals(List.of(config.address()))
                 && !config.listPeers().isEmpty()) {
+            node.implementation().shutdown();
             throw new IOException(("this replica is the only member in its log, but replicas=%s lists others. If the "
                             + "data directory is an old copy, empty it; otherwise list only this replica")
                     .formatted(config.replicas()));
         }
-        VoteFilter.Minimum previousMinimum = restartRecorder.verifyDisk(identity, node);
         if (previousMinimum != null) {
             voteFilter.setMinimum(previousMinimum);
         }
         member = new Member(
                 identity,
                 node,
-                new JRaftRequestHandler(node.implementation(), voteFilter, this::canEnterTerm, blockingExecutor));
+                new JRaftRequestHandler(
+                        node.implementation(),
+                        voteFilter,
+                        restartRecorder::getStoredTerm,
+                        storage::isLogStalled,
+                        blockingExecutor));
     }
 
     /**
@@ -382,11 +389,6 @@ final class Replica {
         return node == null
                 ? config.listPeers().isEmpty()
                 : voteFilter.allowsPreVote(node.readState().lastLogId());
-    }
-
-    /** Storing a term on a stalled disk would block the node and the transport's event loop. */
-    private boolean canEnterTerm(long term) {
-        return term <= restartRecorder.getStoredTerm() || !storage.isLogStalled();
     }
 
     private ReplicaStatus readStatus() {

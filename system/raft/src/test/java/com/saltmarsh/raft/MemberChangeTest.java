@@ -136,6 +136,23 @@ class MemberChangeTest {
     }
 
     @Test
+    void restartsReplacementOfOnlyMemberWithItsFirstOptions() throws Exception {
+        try (var group = new TestGroup(directory, 1)) {
+            Member removed = group.awaitLeader();
+            removed.commitEntry("first");
+            Member added = startMembers(group, 1).getFirst();
+            changeMembers(group, List.of(added), List.of(removed));
+            group.members.forEach(Member::stop);
+            added.start();
+            assertThat(added.readEntries()).containsExactly("first");
+
+            added.stop();
+            added.restoreDisk(added.copyDisk());
+            assertThatThrownBy(added::start).hasMessageContaining("the only member in its log");
+        }
+    }
+
+    @Test
     void completesOnlyAfterAddedReplicaHasAppliedLog() throws Exception {
         try (var executor = Executors.newSingleThreadExecutor();
                 var group = new TestGroup(directory, 1)) {

@@ -80,6 +80,19 @@ class RestartRecordTest {
     }
 
     @Test
+    void rejoinsAfterRebootAsCandidateOfLaterTerm() throws Exception {
+        startGroup();
+        Member leader = group.awaitLeader();
+        Member candidate = leader.listPeers().getFirst();
+        Path candidateRecord = findRecordFile(candidate);
+        candidate.stop();
+        VoteStorage.writeVote(candidate.dataDirectory.resolve("raft/meta"), new Vote(100, candidate.address));
+        Files.delete(candidateRecord);
+        candidate.start();
+        assertThat(candidate.readEntries()).containsExactly("first");
+    }
+
+    @Test
     void rejoinsAfterALeaderTruncatedItsLog() throws Exception {
         startGroup();
         Member deposed = group.awaitLeader();

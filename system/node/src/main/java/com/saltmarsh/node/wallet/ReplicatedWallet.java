@@ -221,7 +221,10 @@ final class ReplicatedWallet implements WalletAccess {
         @Override
         public void onMessage(WalletConnection connection, Message message) {
             metrics.countMessage(message);
-            replica.onMessage(connection, message);
+            // A replica that has never had a quorum may run on another cluster's data directory.
+            if (!(message instanceof Message.CatalogRequest) || log.isLeading() || lastQuorumMillis.get() > 0) {
+                replica.onMessage(connection, message);
+            }
         }
 
         @Override
