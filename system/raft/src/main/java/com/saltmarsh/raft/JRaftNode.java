@@ -20,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** Configures a JRaft node, and translates between its types and this package's. */
 final class JRaftNode {
@@ -64,6 +65,9 @@ final class JRaftNode {
         options.setSnapshotIntervalSecs(config.snapshotIntervalSeconds());
         options.setFilterBeforeCopyRemote(true);
         options.setRpcDefaultTimeout(2_000);
+        // A download starts again after this timeout, and its duration grows with the history. Heartbeats detect a dead
+        // peer.
+        options.setRpcInstallSnapshotTimeout(Math.toIntExact(TimeUnit.HOURS.toMillis(6)));
         options.setRpcProcessorThreadPoolSize(6);
         options.setTimerPoolSize(2);
         // Each unshared timer is a hashed wheel whose thread wakes every millisecond.
