@@ -19,7 +19,7 @@ final class DeliveryMonitor {
     static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(2);
     private static final int SAMPLE_COUNT = 5;
 
-    private record Sample(long timeMillis, Accounts accounts) {}
+    private record Sample(long timeNanos, Accounts accounts) {}
 
     private final LedgerClient ledgerClient;
     private final Clock clock;
@@ -34,7 +34,7 @@ final class DeliveryMonitor {
     void takeSample() {
         try {
             var sample = new Sample(
-                    clock.getEpochMillis(),
+                    clock.getNanos(),
                     ledgerClient
                             .readLedger(Ledger::captureQuerySnapshot)
                             .campaigns()
@@ -59,6 +59,7 @@ final class DeliveryMonitor {
     /** Returns a function from a campaign and its index in {@code accounts}, which are current, to its description. */
     synchronized BiFunction<Campaign, Integer, ObjectNode> createDescriber(Accounts accounts) {
         long nowMillis = clock.getEpochMillis();
+        long nowNanos = clock.getNanos();
         Sample oldest = samples.peekFirst();
         return (campaign, index) -> {
             long spentMicros = accounts.get(index, Field.SPENT);
@@ -66,11 +67,10 @@ final class DeliveryMonitor {
                     .objectNode()
                     .put("state", getState(campaign, spentMicros, Instant.ofEpochMilli(nowMillis)))
                     .put("spent_micros", spentMicros);
-            if (oldest != null && nowMillis > oldest.timeMillis()) {
+            if (oldest != null && nowNanos - oldest.timeNanos() > 0) {
                 long recentMicros = Math.max(0, spentMicros - oldest.accounts().get(index, Field.SPENT));
                 description.put(
-                        "spend_micros_per_second",
-                        Math.round(recentMicros * 1000.0 / (nowMillis - oldest.timeMillis())));
+                        "spend_micros_per_second", Math.round(recentMicros * 1e9 / (nowNanos - oldest.timeNanos())));
             }
             return description;
         };

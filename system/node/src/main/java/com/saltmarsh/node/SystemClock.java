@@ -1,12 +1,19 @@
 package com.saltmarsh.node;
 
 import com.saltmarsh.protocol.Clock;
-import java.util.concurrent.TimeUnit;
+import java.time.InstantSource;
 
-/** Epoch time is the wall time at construction plus the monotonic time since, so a clock step has no effect. */
+/** The clocks of the operating system. Epoch time follows every step of the wall clock, also backward. */
 public final class SystemClock implements Clock {
-    private final long startEpochMillis = System.currentTimeMillis();
-    private final long startNanos = System.nanoTime();
+    private final InstantSource wallClock;
+
+    public SystemClock() {
+        this(InstantSource.system());
+    }
+
+    SystemClock(InstantSource wallClock) {
+        this.wallClock = wallClock;
+    }
 
     @Override
     public long getNanos() {
@@ -15,6 +22,6 @@ public final class SystemClock implements Clock {
 
     @Override
     public long getEpochMillis() {
-        return startEpochMillis + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+        return wallClock.millis();
     }
 }

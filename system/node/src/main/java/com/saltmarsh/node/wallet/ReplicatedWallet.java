@@ -182,7 +182,7 @@ final class ReplicatedWallet implements WalletAccess {
     private <T> CompletableFuture<T> trackQuorum(Supplier<CompletableFuture<T>> request) {
         long startMillis = clock.getEpochMillis();
         return request.get().thenApply(result -> {
-            lastQuorumMillis.accumulateAndGet(startMillis, Math::max);
+            lastQuorumMillis.set(startMillis);
             return result;
         });
     }

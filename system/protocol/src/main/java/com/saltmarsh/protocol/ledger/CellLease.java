@@ -171,4 +171,9 @@ public final class CellLease {
                 fenceAllowances.copy(),
                 expired);
     }
+
+    /** A timestamp from a leader whose clock was ahead proves nothing about {@code nowMillis}, and counts as 0. */
+    long getReportedUntilMillis(long nowMillis) {
+        return progress.asOfMillis() - nowMillis > SpendReport.MAX_AGE_MILLIS ? 0 : progress.asOfMillis();
+    }
 }

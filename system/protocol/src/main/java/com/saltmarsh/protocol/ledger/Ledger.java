@@ -305,9 +305,9 @@ public final class Ledger {
     public SpendReport getSpendReport(int campaignIndex, long readStartMillis) {
         long asOfMillis = Math.min(readStartMillis, getPendingRestore().asOfMillis());
         for (CellLease lease : leases.getLeases()) {
-            if (lease.progress.asOfMillis() < asOfMillis
-                    && lease.couldHoldMoney(campaignIndex, campaigns.getAccounts())) {
-                asOfMillis = lease.progress.asOfMillis();
+            long leaseMillis = lease.getReportedUntilMillis(readStartMillis);
+            if (leaseMillis < asOfMillis && lease.couldHoldMoney(campaignIndex, campaigns.getAccounts())) {
+                asOfMillis = leaseMillis;
             }
         }
         Accounts accounts = campaigns.getAccounts();

@@ -1,0 +1,18 @@
+# Nodes ignored a correction of the wall clock
+
+**Found by** two independent tests, of receipts and of the money protocol, by models.
+
+**Symptom.** A node that started before NTP stepped its clock invoiced bids on the wrong day, ignored schedules, or refused
+reports. After a leader had been ahead, a report that lacked bids passed as current.
+
+**Cause.** `SystemClock` read the wall clock once. A lease's `as_of` in the future was replaced by the reader's time.
+
+**Fix.** The clock follows the wall clock. The spend rate uses monotonic time, and the time of the last quorum may decrease. An
+`as_of` over 2 s ahead of the reader makes the report stale. The systemd units start after `time-sync.target`.
+
+**Failed attempt.** A test that ran a JVM under libfaketime hung in the JVM in 2 of 3 runs, so the test injects an
+`InstantSource`.
+
+**Test.** `SystemClockTest`, and `ClusterScenarioTest.reportWithALeaderTimestampFromTheFutureIsStale`.
+
+**Cost.** None known.
