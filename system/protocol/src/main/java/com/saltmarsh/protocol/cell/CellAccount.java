@@ -28,6 +28,9 @@ final class CellAccount {
     /** This campaign's part of the {@link UnusedGrants}, which is not in {@link #heldMicros}. */
     long unusedGrantMicros;
 
+    /** What the wallet takes {@link #heldMicros} to be at most: the latest reported balance, plus refills. */
+    long statedMicros;
+
     /** The most that the wallet last allowed the cell to hold. */
     long limitMicros;
 

@@ -144,8 +144,9 @@ final class CellWallet {
         updateEmptySlice(account);
         if (!account.acceptsMoney()) {
             updateEligibility(account);
-        } else if (account.heldMicros > account.limitMicros) {
-            queueRefill(account); // The wallet recalls only the balances that it knows.
+        } else if (account.heldMicros > Math.min(account.limitMicros, account.statedMicros)) {
+            // The wallet recalls only the balances that it knows.
+            queueRefill(account, /* isUrgent= */ account.heldMicros > account.limitMicros);
         }
     }
 
@@ -206,6 +207,7 @@ final class CellWallet {
                 returnExcess(account, computeKeptMicros(account));
             }
             account.recallDeferred &= account.heldMicros > account.limitMicros;
+            account.statedMicros = account.heldMicros;
             balances.add(account.campaignIndex, account.heldMicros);
             long shortfallMicros = computeCellTarget(account) - account.heldMicros;
             if (shortfallMicros > 0 && account.acceptsMoney() && !isRefillTooLate(account)) {
@@ -236,6 +238,7 @@ final class CellWallet {
         reply.limits().forEach((campaignIndex, micros) -> getAccount(campaignIndex).limitMicros = micros);
         reply.refills().forEach((campaignIndex, micros) -> {
             CellAccount account = getAccount(campaignIndex);
+            account.statedMicros += micros;
             creditAccount(account, micros);
             boolean hasDemand = account.getRecentDemandMicros(ticker.getRunningNanos()) > 0;
             for (BidderSlices bidder : bidders) {

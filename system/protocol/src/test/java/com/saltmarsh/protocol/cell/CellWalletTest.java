@@ -55,6 +55,22 @@ class CellWalletTest {
     }
 
     @Test
+    void restatesABalanceThatAVoidOfferRaisedAfterItsReport() {
+        receiveRefill(10 * PRICE);
+        CellAccount account = wallet.findAccount(0);
+        account.limitMicros = 10 * PRICE;
+        wallet.debitAccount(account, 10 * PRICE);
+        wallet.addDemand(account, PRICE);
+        wallet.takeRefillRequests(new Amounts());
+
+        wallet.creditAccount(account, 10 * PRICE);
+
+        var balances = new Amounts();
+        wallet.takeRefillRequests(balances);
+        assertThat(balances).hasToString("[0=10000]");
+    }
+
+    @Test
     void returnsARecalledSliceOnlyWhenItsBurstHasEnded() {
         receiveRefill(10 * PRICE);
         wallet.addDemand(wallet.findAccount(0), 7 * PRICE);
