@@ -267,6 +267,14 @@ final class BidderService {
         return majority > 0 || lease.getStreams().isEmpty();
     }
 
+    /** Returns whether most bidders of a cell are in contact with this leader. */
+    boolean areMostReachable(CellLease lease) {
+        return lease.getStreams().stream()
+                        .mapToInt(stream -> isSilent(stream, timeouts.streamTimeout()) ? -1 : 1)
+                        .sum()
+                > 0;
+    }
+
     private boolean isSilent(LedgerStream stream, Duration duration) {
         BidderSession session = byIncarnation.get(stream.getBidder().incarnation());
         return session == null ? ticker.hasElapsed(0, duration) : isSilent(session, duration);

@@ -20,6 +20,9 @@ final class FailureDetector {
     /** A bidder knows more outcomes than its witnesses, so it gets this long to close its stream itself. */
     private static final Duration WITNESS_DELAY = Duration.ofMillis(300);
 
+    /** After a partition, a node needs up to this long for TCP's next retransmission, or for a new connection. */
+    private static final Duration RECONNECT_TIMEOUT = Duration.ofSeconds(2);
+
     private final Ledger ledger;
     private final LeaseTable leases;
     private final CommandPipeline pipeline;
@@ -27,6 +30,9 @@ final class FailureDetector {
     private final BidderService bidders;
     private final Ticker ticker;
     private final Timeouts timeouts;
+
+    /** The latest time at which no cell was reporting. */
+    private long lastOutageNanos = -RECONNECT_TIMEOUT.toNanos();
 
     FailureDetector(
             Ledger ledger,
@@ -45,6 +51,9 @@ final class FailureDetector {
     }
 
     void checkLeases() {
+        if (isEveryCellSilent()) {
+            lastOutageNanos = ticker.getRunningNanos();
+        }
         for (CellSession session : sessions.getAll()) {
             CellLease lease = leases.findLease(session.leaseId);
             if (lease != null && lease.isOpen()) {
@@ -60,21 +69,46 @@ final class FailureDetector {
         }
     }
 
-    /** If most cells are silent, the fault is probably the wallet's, and fencing them all would only add load. */
     private boolean shouldFence(CellSession session, CellLease lease) {
         return sessions.isSilent(session, timeouts.fenceTimeout())
                 && (lease.getTerms().durability() == LeaseTerms.Durability.QUORUM
                         || sessions.isSilent(session, timeouts.leaseTtl())
                         || bidders.haveLostGateway(lease)
-                        || areMostOtherCellsReporting(session));
+                        || isGatewayAtFault(session, lease));
     }
 
-    /** A cell that fell silent together with {@code silentSession}, only a report later, does not count. */
+    /** If the fault is the wallet's, fences would only add load, and interrupt cells that are about to reconnect. */
+    private boolean isGatewayAtFault(CellSession session, CellLease lease) {
+        return ticker.hasElapsed(lastOutageNanos, RECONNECT_TIMEOUT)
+                && (areMostOtherCellsReporting(session)
+                        || (sessions.isSilent(session, timeouts.fenceTimeout().plus(RECONNECT_TIMEOUT))
+                                && bidders.areMostReachable(lease)));
+    }
+
+    /** A single silent cell says nothing about the wallet. */
+    private boolean isEveryCellSilent() {
+        int silentCount = 0;
+        for (CellSession session : sessions.getAll()) {
+            if (sessions.findGrantableLease(session) != null) {
+                if (isReporting(session)) {
+                    return false;
+                }
+                silentCount++;
+            }
+        }
+        return silentCount > 1;
+    }
+
+    /** A cell that fell silent together with another, only a report later, does not count. */
+    private boolean isReporting(CellSession session) {
+        return !sessions.isSilent(session, timeouts.fenceTimeout().dividedBy(2));
+    }
+
     private boolean areMostOtherCellsReporting(CellSession silentSession) {
         int majority = 0;
         for (CellSession session : sessions.getAll()) {
             if (!session.equals(silentSession) && sessions.findGrantableLease(session) != null) {
-                majority += sessions.isSilent(session, timeouts.fenceTimeout().dividedBy(2)) ? -1 : 1;
+                majority += isReporting(session) ? 1 : -1;
             }
         }
         return majority > 0;
