@@ -140,15 +140,19 @@ final class InMemoryCluster implements Caller, ReceiptLog {
 
     /** Creates a campaign that targets the domain {@code id}.example. */
     void putCampaign(String id, long priceMicros, long budgetMicros) {
-        var creative = new Creative("banner", Creative.Format.BANNER, 300, 250, 0, "", "x", "", List.of());
         var targeting = new Targeting(List.of(), List.of(), List.of(id + ".example"), List.of(), List.of());
+        putCampaign(id, priceMicros, priceMicros, budgetMicros, targeting);
+    }
+
+    void putCampaign(String id, long priceMicros, long maxPriceMicros, long budgetMicros, Targeting targeting) {
+        var creative = new Creative("banner", Creative.Format.BANNER, 300, 250, 0, "", "x", "", List.of());
         var campaign = new Campaign(
                 id,
                 id,
                 Campaign.Status.ACTIVE,
                 budgetMicros,
                 priceMicros,
-                priceMicros,
+                maxPriceMicros,
                 null,
                 null,
                 targeting,
@@ -159,14 +163,25 @@ final class InMemoryCluster implements Caller, ReceiptLog {
 
     /** Returns the answer to a request from the domain of the campaign {@code id}. */
     String sendRequest(String id) {
-        startRequest(id);
+        return sendBody(formatBody(id));
+    }
+
+    String sendBody(String body) {
+        startBody(body);
         runMillis(200);
         return answers.removeLast();
     }
 
     void startRequest(String id) {
-        String body = """
+        startBody(formatBody(id));
+    }
+
+    private static String formatBody(String id) {
+        return """
                 {"id":"r","site":{"domain":"%s.example"},"imp":[{"id":"1","banner":{"w":300,"h":250}}]}""".formatted(id);
+    }
+
+    private void startBody(String body) {
         cell.onRequest(body.getBytes(StandardCharsets.UTF_8), clock.getNanos(), this);
     }
 

@@ -79,7 +79,7 @@ public final class CellNode implements AutoCloseable {
     /** Stops bidding, and blocks until the lease is closed. */
     void drain(Duration timeout) throws InterruptedException, TimeoutException {
         driver.execute(cell::startDrain);
-        driver.waitUntil(cell::isDrained, timeout, "the wallet closed this gateway's lease");
+        driver.waitUntil(cell::isDrained, timeout, "the wallet closed every lease of this gateway");
     }
 
     @Override

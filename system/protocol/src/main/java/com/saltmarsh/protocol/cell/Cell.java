@@ -12,6 +12,8 @@ import com.saltmarsh.protocol.WalletLink;
 import com.saltmarsh.protocol.message.CellMessage.BackupAssignment;
 import com.saltmarsh.protocol.message.CellMessage.BudgetNotice;
 import com.saltmarsh.protocol.message.CellMessage.CellHello;
+import com.saltmarsh.protocol.message.CellMessage.DrainConfirmation;
+import com.saltmarsh.protocol.message.CellMessage.DrainRequest;
 import com.saltmarsh.protocol.message.CellMessage.GrantReply;
 import com.saltmarsh.protocol.message.CellMessage.LeaseOpened;
 import com.saltmarsh.protocol.message.CellMessage.LogReport;
@@ -50,6 +52,7 @@ public final class Cell implements ProtocolNode {
     private boolean isLeaseRequested;
 
     private boolean draining;
+    private boolean isDrainConfirmed;
     private boolean warmingUp;
     /** The gateway takes no lease until its disk works again. */
     private boolean awaitingDisk;
@@ -142,6 +145,8 @@ public final class Cell implements ProtocolNode {
         } else if (canTakeLease() && !isLeaseRequested) {
             isLeaseRequested = true;
             link.send(new CellHello(link.getTerm(), config.terms(), 0));
+        } else if (draining) {
+            link.send(new DrainRequest(config.terms().gateway().name()));
         }
     }
 
@@ -150,6 +155,7 @@ public final class Cell implements ProtocolNode {
             case BackupAssignment assignment ->
                 receiptLog.assignBackups(config.terms().gateway(), assignment.stores());
             case LogRequest request when findLease(request.leaseId()) == null -> logReporter.onRequest(request);
+            case DrainConfirmation _ -> isDrainConfirmed = true;
             case LeaseOpened opened -> {
                 isLeaseRequested = false;
                 if (lease == null && canTakeLease()) {
@@ -246,6 +252,7 @@ public final class Cell implements ProtocolNode {
     public void onLogFailed() {
         awaitingDisk = true;
         stopBidding("the receipt log failed");
+        sendHello();
     }
 
     /** While set, the wallet assigns no bidder, but can request the logs of this gateway's earlier leases. */
@@ -257,11 +264,14 @@ public final class Cell implements ProtocolNode {
         draining = true;
         if (lease != null) {
             lease.startDrain();
+        } else {
+            sendHello();
         }
     }
 
+    /** Returns whether the wallet has closed every lease of this gateway, those of earlier processes included. */
     public boolean isDrained() {
-        return draining && lease == null;
+        return isDrainConfirmed;
     }
 
     public boolean isReady() {

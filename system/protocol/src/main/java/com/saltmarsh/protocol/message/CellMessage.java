@@ -22,6 +22,12 @@ public sealed interface CellMessage extends Message {
     /** The lease is committed. Its first report starts its validity. */
     record LeaseOpened(long leaseId) implements CellMessage {}
 
+    /** A draining gateway to each leader, once it holds no lease. Earlier leases of its name may still be unsettled. */
+    record DrainRequest(String gatewayName) implements CellMessage {}
+
+    /** The answer to a {@link DrainRequest}: every lease of the gateway is closed. */
+    record DrainConfirmation() implements CellMessage {}
+
     /**
      * The spend of the offers from {@code fromSequence} up to, and excluding, {@code toSequence}.
      *

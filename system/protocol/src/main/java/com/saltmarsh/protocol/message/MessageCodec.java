@@ -54,7 +54,9 @@ public final class MessageCodec {
             WitnessMessage.WitnessRequest.class,
             WitnessMessage.WitnessReport.class,
             BidderMessage.CrashedBidders.class,
-            Message.ReplicaIdentity.class));
+            Message.ReplicaIdentity.class,
+            CellMessage.DrainRequest.class,
+            CellMessage.DrainConfirmation.class));
 
     private MessageCodec() {}
 }

@@ -4,6 +4,7 @@ import com.saltmarsh.protocol.Clock;
 import com.saltmarsh.protocol.Connection;
 import com.saltmarsh.protocol.EventListener;
 import com.saltmarsh.protocol.EventListener.Event;
+import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.ledger.CellLease;
 import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.LeaderCommand;
@@ -48,11 +49,12 @@ final class CellService {
     private final BudgetReviewer reviewer;
     private final OnDemandGranter granter;
     private final BidderService bidders;
+    private final Timeouts timeouts;
     private final Clock clock;
     private final EventListener listener;
     private final Set<Connection> openingConnections = new HashSet<>();
 
-    /** The gateways that were refused a lease because a restore is pending. */
+    /** The gateways that were refused a lease because a restore is pending, or their name's holder may still connect. */
     private final Map<Connection, CellHello> refusedHellos = new LinkedHashMap<>();
 
     CellService(
@@ -62,6 +64,7 @@ final class CellService {
             Allocator allocator,
             BudgetReviewer reviewer,
             BidderService bidders,
+            Timeouts timeouts,
             Clock clock,
             EventListener listener) {
         this.ledger = ledger;
@@ -72,6 +75,7 @@ final class CellService {
         this.reviewer = reviewer;
         this.granter = new OnDemandGranter(ledger, pipeline, allocator, reviewer);
         this.bidders = bidders;
+        this.timeouts = timeouts;
         this.clock = clock;
         this.listener = listener;
     }
@@ -123,14 +127,19 @@ final class CellService {
                 .toList();
         for (CellSession predecessor : predecessors) {
             String address = predecessor.terms.gateway().peerAddress();
-            if (predecessor.connection != null
-                    && sessions.findGrantableLease(predecessor) != null
-                    && !address.equals(gateway.peerAddress())) {
+            if (sessions.findGrantableLease(predecessor) == null || address.equals(gateway.peerAddress())) {
+                continue;
+            }
+            if (predecessor.connection != null) {
                 listener.onEvent(
                         Event.DUPLICATE_NAME,
                         "refused gateway name=%s at %s, because it is running at %s"
                                 .formatted(gateway.name(), gateway.peerAddress(), address));
                 connection.close();
+                return;
+            }
+            if (!sessions.isSilent(predecessor, timeouts.fenceTimeout())) {
+                refusedHellos.put(connection, hello);
                 return;
             }
         }
@@ -152,9 +161,10 @@ final class CellService {
     }
 
     void retryRefusedHellos() {
-        if (!ledger.getPendingRestore().isPending()) {
-            refusedHellos.forEach(this::onHello);
+        if (!refusedHellos.isEmpty() && !ledger.getPendingRestore().isPending()) {
+            Map<Connection, CellHello> hellos = new LinkedHashMap<>(refusedHellos);
             refusedHellos.clear();
+            hellos.forEach(this::onHello);
         }
     }
 

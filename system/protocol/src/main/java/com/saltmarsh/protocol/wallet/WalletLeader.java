@@ -30,6 +30,7 @@ final class WalletLeader implements ProtocolNode {
     private final CellSessions sessions;
     private final BudgetReviewer reviewer;
     private final CellService cellService;
+    private final DrainConfirmer drainConfirmer;
     private final BackupAssigner backupAssigner;
     private final BidderService bidderService;
     private final FailureDetector failureDetector;
@@ -46,7 +47,9 @@ final class WalletLeader implements ProtocolNode {
         var gate = new ReportGate(ledger.getValidator(), pipeline, listener);
         bidderService = new BidderService(ledger.getLeaseTable(), pipeline, gate, sessions, ticker, timeouts);
         backupAssigner = new BackupAssigner(ledger, sessions);
-        cellService = new CellService(ledger, pipeline, sessions, allocator, reviewer, bidderService, clock, listener);
+        cellService = new CellService(
+                ledger, pipeline, sessions, allocator, reviewer, bidderService, timeouts, clock, listener);
+        drainConfirmer = new DrainConfirmer(ledger.getLeaseTable(), pipeline);
         failureDetector = new FailureDetector(ledger, pipeline, sessions, bidderService, ticker, timeouts);
     }
 
@@ -73,6 +76,7 @@ final class WalletLeader implements ProtocolNode {
     @Override
     public void onMessage(Connection connection, Message message) {
         switch (message) {
+            case CellMessage.DrainRequest request -> drainConfirmer.onRequest(connection, request);
             case CellMessage cellMessage -> cellService.onMessage(connection, cellMessage);
             case BidderStatus status -> bidderService.onStatus(connection, status);
             case CrashedBidders crashed -> bidderService.onCrashedBidders(crashed);
@@ -88,6 +92,7 @@ final class WalletLeader implements ProtocolNode {
         connections.remove(connection);
 
         cellService.onClosed(connection);
+        drainConfirmer.onClosed(connection);
         bidderService.onClosed(connection);
     }
 
@@ -100,6 +105,7 @@ final class WalletLeader implements ProtocolNode {
             backupAssigner.assignBackups();
             cellService.retryRefusedHellos();
             cellService.answerRefusedReports();
+            drainConfirmer.confirmDrains();
             reviewer.reviewCampaigns();
         }
 
