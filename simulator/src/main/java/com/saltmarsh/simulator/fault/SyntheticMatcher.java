@@ -1,5 +1,6 @@
 package com.saltmarsh.simulator.fault;
 
+import com.saltmarsh.auction.RefusedPrices;
 import com.saltmarsh.campaign.Campaign;
 import com.saltmarsh.campaign.Creative;
 import com.saltmarsh.campaign.Targeting;
@@ -11,9 +12,9 @@ import com.saltmarsh.protocol.model.ByteRange;
 import com.saltmarsh.protocol.model.CampaignDefinition;
 import com.saltmarsh.protocol.model.Candidate;
 import com.saltmarsh.protocol.model.CatalogEntry;
+import com.saltmarsh.protocol.model.LongColumn;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +29,7 @@ public final class SyntheticMatcher implements Matcher {
     static final byte[] MALFORMED_BODY = {};
 
     private final Map<Integer, CatalogEntry> entries = new TreeMap<>();
-    private final BitSet exhaustedCampaigns = new BitSet();
+    private final LongColumn refusedPrices = new LongColumn();
     private final PriorityQueue<Candidate> candidates =
             new PriorityQueue<>(Comparator.comparingLong(Candidate::priceMicros).reversed());
 
@@ -76,8 +77,8 @@ public final class SyntheticMatcher implements Matcher {
     }
 
     @Override
-    public void setExhausted(int campaignIndex, boolean exhausted) {
-        exhaustedCampaigns.set(campaignIndex, exhausted);
+    public void setRefusedPrice(int campaignIndex, long priceMicros) {
+        refusedPrices.set(campaignIndex, priceMicros);
     }
 
     @Override
@@ -116,11 +117,11 @@ public final class SyntheticMatcher implements Matcher {
             if ((campaignMask & (1 << entry.campaignIndex())) == 0 || epochMillis > definition.activeUntilMillis()) {
                 continue;
             }
-            if (exhaustedCampaigns.get(entry.campaignIndex())) {
+            long priceMicros = definition.bidPriceMicros()
+                    + (definition.maxPriceMicros() - definition.bidPriceMicros()) * pricePercent / 100;
+            if (!RefusedPrices.canPay(refusedPrices.get(entry.campaignIndex()), priceMicros)) {
                 exhaustedMatch = true;
             } else {
-                long priceMicros = definition.bidPriceMicros()
-                        + (definition.maxPriceMicros() - definition.bidPriceMicros()) * pricePercent / 100;
                 candidates.add(new Candidate(entry.campaignIndex(), entry.revision(), 0, priceMicros, ""));
             }
         }

@@ -1,5 +1,6 @@
 package com.saltmarsh.simulator.slice;
 
+import com.saltmarsh.auction.RefusedPrices;
 import com.saltmarsh.openrtb.BidRequest;
 import com.saltmarsh.openrtb.BidRequestParser;
 import com.saltmarsh.openrtb.InvalidRequestException;
@@ -10,7 +11,7 @@ import com.saltmarsh.protocol.model.Candidate;
 import com.saltmarsh.protocol.model.Catalog;
 import com.saltmarsh.protocol.model.CatalogEntry;
 import it.unimi.dsi.fastutil.HashCommon;
-import java.util.BitSet;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.IdentityHashMap;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -27,7 +28,7 @@ final class SharedIndex {
     private final Catalog latestCatalog = new Catalog();
     private final NavigableMap<Integer, Change> changesByRevision = new TreeMap<>();
     private final IdentityHashMap<byte[], BidRequest> parsedRequests = new IdentityHashMap<>();
-    private final BitSet indexedExhausted = new BitSet();
+    private final Int2LongOpenHashMap indexedPrices = new Int2LongOpenHashMap();
     private long indexedExhaustedHash;
     private int indexedVersion;
 
@@ -53,8 +54,8 @@ final class SharedIndex {
     }
 
     private final class BidderView implements Matcher {
-        private final BitSet exhausted = new BitSet();
-        /** The Zobrist hash of {@link #exhausted}, which saves comparing the sets for each request. */
+        private final Int2LongOpenHashMap refusedPrices = new Int2LongOpenHashMap();
+        /** An incremental hash of {@link #refusedPrices}, which saves comparing the maps for each request. */
         private long exhaustedHash;
 
         private int version;
@@ -70,11 +71,10 @@ final class SharedIndex {
         }
 
         @Override
-        public void setExhausted(int campaignIndex, boolean isExhausted) {
-            if (exhausted.get(campaignIndex) != isExhausted) {
-                exhausted.flip(campaignIndex);
-                exhaustedHash ^= HashCommon.murmurHash3(campaignIndex + 1L);
-            }
+        public void setRefusedPrice(int campaignIndex, long priceMicros) {
+            exhaustedHash += (priceMicros - refusedPrices.put(campaignIndex, priceMicros))
+                    * HashCommon.murmurHash3(campaignIndex + 1L);
+            indexedPrices.putIfAbsent(campaignIndex, RefusedPrices.NONE);
         }
 
         @Override
@@ -99,11 +99,12 @@ final class SharedIndex {
             }
             indexedVersion = version;
             if (exhaustedHash != indexedExhaustedHash) {
-                indexedExhausted.xor(exhausted);
-                indexedExhausted.stream()
-                        .forEach(campaignIndex -> index.setExhausted(campaignIndex, exhausted.get(campaignIndex)));
-                indexedExhausted.clear();
-                indexedExhausted.or(exhausted);
+                indexedPrices.int2LongEntrySet().fastForEach(entry -> {
+                    long priceMicros = refusedPrices.get(entry.getIntKey());
+                    if (entry.setValue(priceMicros) != priceMicros) {
+                        index.setRefusedPrice(entry.getIntKey(), priceMicros);
+                    }
+                });
                 indexedExhaustedHash = exhaustedHash;
             }
             index.startMatch(request, impressionIndex, epochMillis);

@@ -37,7 +37,7 @@ public final class CampaignIndex {
     private final Int2IntOpenHashMap videoCountsByDurationSeconds = new Int2IntOpenHashMap();
     private final Int2IntOpenHashMap termFilterIdsByPausedIndex = new Int2IntOpenHashMap();
     private final BitSet activeIndexes = new BitSet();
-    private final BitSet exhaustedIndexes = new BitSet();
+    private final RefusedPrices refusedPrices = new RefusedPrices();
     private @Nullable IndexedCampaign[] campaigns = new IndexedCampaign[0];
     private int campaignCount;
 
@@ -45,11 +45,12 @@ public final class CampaignIndex {
         termFilterIdsByPausedIndex.defaultReturnValue(TermFilters.UNRESTRICTED);
         terms = new Terms(tieSeed);
         var query = new Query(terms);
-        var scanner = new PostingScanner(query, signatures, termFilters, creativeFilters, this::getCampaign);
+        var scanner =
+                new PostingScanner(query, signatures, termFilters, creativeFilters, refusedPrices, this::getCampaign);
         cursor = new MatchCursor(this, query, scanner, tieSeed);
     }
 
-    /** Inserts or replaces a campaign. Its budget is ignored, and its exhausted flag is kept. */
+    /** Inserts or replaces a campaign. Its budget is ignored, and its refused price is kept. */
     public void put(int campaignIndex, Campaign campaign) {
         put(campaignIndex, campaign, Set.of());
     }
@@ -80,7 +81,7 @@ public final class CampaignIndex {
         }
     }
 
-    /** Removes a campaign with all its parts, if the index has it. Its exhausted flag is kept. */
+    /** Removes a campaign with all its parts, if the index has it. Its refused price is kept. */
     public void remove(int campaignIndex) {
         if (campaignIndex < campaigns.length && campaigns[campaignIndex] != null) {
             cursor.invalidate();
@@ -106,15 +107,23 @@ public final class CampaignIndex {
                 + BYTES_PER_FILTERED_TERM * termFilters.getTermCount();
     }
 
-    /** Sets whether matches omit the campaign for lack of budget. The campaign need not be in the index yet. */
+    /** Sets whether the campaign can pay no price at all, or every price. */
     public void setExhausted(int campaignIndex, boolean exhausted) {
-        if (exhaustedIndexes.get(campaignIndex) == exhausted) {
-            return;
-        }
-        exhaustedIndexes.set(campaignIndex, exhausted);
-        if (activeIndexes.get(campaignIndex)) {
+        setRefusedPrice(campaignIndex, exhausted ? 1 : RefusedPrices.NONE);
+    }
+
+    /** Omits the campaign's bids from {@code priceMicros} up, for lack of budget. The campaign need not be in the index yet. */
+    public void setRefusedPrice(int campaignIndex, long priceMicros) {
+        long previousMicros = refusedPrices.get(campaignIndex);
+        refusedPrices.set(campaignIndex, priceMicros);
+        if (activeIndexes.get(campaignIndex) && priceMicros != previousMicros) {
             cursor.invalidate();
-            postingTable.flipSignatureBits(getCampaign(campaignIndex), Signatures.FUNDED | Signatures.EXHAUSTED);
+            IndexedCampaign campaign = getCampaign(campaignIndex);
+            long changedBits = Signatures.computeBudgetBits(campaign, previousMicros)
+                    ^ Signatures.computeBudgetBits(campaign, priceMicros);
+            if (changedBits != 0) {
+                postingTable.flipSignatureBits(campaign, changedBits);
+            }
         }
     }
 
@@ -145,7 +154,7 @@ public final class CampaignIndex {
     }
 
     private long[] createPosting(IndexedCampaign campaign) {
-        long signature = signatures.computeSignature(campaign, exhaustedIndexes.get(campaign.campaignIndex));
+        long signature = signatures.computeSignature(campaign, refusedPrices.get(campaign.campaignIndex));
         int decidedDimensions = PostingTable.findKeyDimensions(campaign) | signatures.findExactDimensions(signature);
         int termFilterId = termFilters.acquireFilter(campaign, ALL_DIMENSIONS & ~decidedDimensions);
         long[] posting = new long[Postings.WORD_COUNT];

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether a campaign may bid on the impression that a query has selected, with which creative and at which
- * price. Status, schedule and budget are left to the caller. Reused.
+ * price. Status and schedule are left to the caller. Reused.
  *
  * <p>On each deal the campaign bids with its first creative that passes every rule. Among the deals, the highest price
  * wins, and then the first in the request.
@@ -15,6 +15,7 @@ final class Evaluator {
     private final Query query;
     private final IntArrayList allowedCreativeIndexes = new IntArrayList();
     private Rule latestViolation = Rule.FORMAT;
+    private long refusedPriceMicros;
     private long priceMicros;
     private int dealIndex;
     private int creativeIndex;
@@ -27,6 +28,13 @@ final class Evaluator {
     /** Returns null if the campaign may bid, or else the rule that stopped the creative and deal that got furthest. */
     @Nullable
     Rule evaluate(IndexedCampaign campaign) {
+        return evaluate(campaign, RefusedPrices.NONE);
+    }
+
+    /** A bid at {@code newRefusedPriceMicros} or more violates {@link Rule#FLOOR}, like one above the maximum price. */
+    @Nullable
+    Rule evaluate(IndexedCampaign campaign, long newRefusedPriceMicros) {
+        refusedPriceMicros = newRefusedPriceMicros;
         query.work.countSteps(2 * WorkCounter.OBJECT_STEPS);
         Rule violation = query.findImpressionViolation();
         if (violation == null) {
@@ -140,11 +148,11 @@ final class Evaluator {
         if (floorMicros > CampaignValidator.MAX_PRICE_MICROS) {
             return Rule.UNUSABLE_FLOOR;
         }
-        if (floorMicros > campaign.maxPriceMicros) {
+        long bidMicros = isFixedPrice ? floorMicros : Math.max(campaign.bidPriceMicros, floorMicros);
+        if (floorMicros > campaign.maxPriceMicros || !RefusedPrices.canPay(refusedPriceMicros, bidMicros)) {
             lowestFloorMicros = Math.min(lowestFloorMicros, floorMicros);
             return Rule.FLOOR;
         }
-        long bidMicros = isFixedPrice ? floorMicros : Math.max(campaign.bidPriceMicros, floorMicros);
         if (bidMicros > priceMicros || (bidMicros == priceMicros && offeredIndex < dealIndex)) {
             priceMicros = bidMicros;
             dealIndex = offeredIndex;

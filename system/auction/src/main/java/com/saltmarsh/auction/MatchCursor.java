@@ -75,7 +75,7 @@ public final class MatchCursor {
         random = new SplittableRandom(tieSeed);
     }
 
-    /** Moves to the next eligible campaign that is not exhausted, and returns false if there is none. */
+    /** Moves to the next eligible campaign that can pay its price, and returns false if there is none. */
     public boolean next() {
         if (!findNext()) {
             return false;
@@ -347,7 +347,7 @@ public final class MatchCursor {
         if (sampledCampaignIndexes.contains(campaignIndex)) {
             return false;
         }
-        Rule violation = evaluator.evaluate(campaign);
+        Rule violation = evaluator.evaluate(campaign, scanner.getRefusedPriceMicros(campaignIndex));
         if (violation == Rule.PODDEDUPE) {
             query.markIfDuplicate(campaign);
         }

@@ -17,6 +17,7 @@ final class PostingScanner {
     private final Signatures signatures;
     private final TermFilters termFilters;
     private final CreativeFilters creativeFilters;
+    private final RefusedPrices refusedPrices;
     private final IntFunction<IndexedCampaign> campaigns;
     private long serialNumber;
     private long epochMillis;
@@ -29,11 +30,13 @@ final class PostingScanner {
             Signatures signatures,
             TermFilters termFilters,
             CreativeFilters creativeFilters,
+            RefusedPrices refusedPrices,
             IntFunction<IndexedCampaign> campaigns) {
         this.query = query;
         this.signatures = signatures;
         this.termFilters = termFilters;
         this.creativeFilters = creativeFilters;
+        this.refusedPrices = refusedPrices;
         this.campaigns = campaigns;
     }
 
@@ -96,6 +99,7 @@ final class PostingScanner {
             long signature = chunk[offset + Postings.SIGNATURE];
             long excludedSlots = 1L << slot;
             if (matchesSignature(signature)
+                    && canPay(signature, sortKey, pricing)
                     && !query.isMarkedAsDuplicate(Postings.getCampaignIndex(sortKey))
                     && matchesLimits(chunk[offset + Postings.LIMITS], pricing)) {
                 int kind = candidateCount++ < UNFILTERED_CANDIDATE_COUNT
@@ -115,6 +119,17 @@ final class PostingScanner {
 
     private boolean matchesSignature(long signature) {
         return (signature & requiredBits) == requiredBits && (signature & formatBits) != 0;
+    }
+
+    /** A search among the exhausted campaigns ignores budgets. */
+    long getRefusedPriceMicros(int campaignIndex) {
+        return (requiredBits & Signatures.FUNDED) == 0 ? RefusedPrices.NONE : refusedPrices.get(campaignIndex);
+    }
+
+    private boolean canPay(long signature, long sortKey, Pricing pricing) {
+        return (signature & Signatures.EXHAUSTED) == 0
+                || RefusedPrices.canPay(
+                        getRefusedPriceMicros(Postings.getCampaignIndex(sortKey)), pricing.getPriceMicros(sortKey));
     }
 
     private boolean matchesLimits(long limits, Pricing pricing) {

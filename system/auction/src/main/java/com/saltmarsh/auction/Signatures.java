@@ -52,8 +52,15 @@ final class Signatures {
     private final Field deviceTypes = new Field(Terms.DEVICE_TYPE, 52, 9, new TermSet());
     private final List<Field> fields = List.of(formats, countries, deviceTypes);
 
-    long computeSignature(IndexedCampaign campaign, boolean isExhausted) {
-        long signature = (isExhausted ? EXHAUSTED : FUNDED) | (campaign.hasSchedule() ? HAS_SCHEDULE : 0);
+    /** A campaign that can pay only some of its prices has both bits. A deal's fixed price can be below the bid price. */
+    static long computeBudgetBits(IndexedCampaign campaign, long refusedPriceMicros) {
+        long minPriceMicros = campaign.hasTerm(Terms.DEAL, Terms.OPEN_AUCTION) ? campaign.bidPriceMicros : 1;
+        return (RefusedPrices.canPay(refusedPriceMicros, minPriceMicros) ? FUNDED : 0)
+                | (RefusedPrices.canPay(refusedPriceMicros, campaign.maxPriceMicros) ? 0 : EXHAUSTED);
+    }
+
+    long computeSignature(IndexedCampaign campaign, long refusedPriceMicros) {
+        long signature = computeBudgetBits(campaign, refusedPriceMicros) | (campaign.hasSchedule() ? HAS_SCHEDULE : 0);
         for (Field field : fields) {
             signature |= field.assignBits(campaign);
         }

@@ -46,8 +46,8 @@ public final class IndexMatcher implements Matcher {
     }
 
     @Override
-    public void setExhausted(int campaignIndex, boolean exhausted) {
-        index.setExhausted(campaignIndex, exhausted);
+    public void setRefusedPrice(int campaignIndex, long priceMicros) {
+        index.setRefusedPrice(campaignIndex, priceMicros);
     }
 
     @Override

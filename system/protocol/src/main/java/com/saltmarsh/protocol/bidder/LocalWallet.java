@@ -1,5 +1,6 @@
 package com.saltmarsh.protocol.bidder;
 
+import com.saltmarsh.auction.RefusedPrices;
 import com.saltmarsh.auction.WorkLimitException;
 import com.saltmarsh.openrtb.BidRequest;
 import com.saltmarsh.openrtb.InvalidRequestException;
@@ -54,15 +55,16 @@ final class LocalWallet {
                 recalledCampaigns.set(campaignIndex);
             }
         });
-        update.exhaustionChanges().forEach((campaignIndex, flag) -> {
-            exhaustedCampaigns.set(campaignIndex, flag != 0);
-            matcher.setExhausted(campaignIndex, flag != 0);
+        update.exhaustionChanges().forEach((campaignIndex, priceMicros) -> {
+            exhaustedCampaigns.set(campaignIndex, priceMicros != RefusedPrices.NONE);
+            matcher.setRefusedPrice(campaignIndex, priceMicros);
         });
     }
 
     /** The matcher outlives the stream, and the next gateway sends its own list of exhausted campaigns. */
     void clearExhaustion() {
-        exhaustedCampaigns.stream().forEach(campaignIndex -> matcher.setExhausted(campaignIndex, false));
+        exhaustedCampaigns.stream()
+                .forEach(campaignIndex -> matcher.setRefusedPrice(campaignIndex, RefusedPrices.NONE));
     }
 
     AuctionReply runAuction(ByteRange body, int candidateLimit, long epochMillis) {

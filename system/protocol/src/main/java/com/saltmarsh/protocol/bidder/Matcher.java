@@ -12,8 +12,8 @@ public interface Matcher {
     /** Inserts or replaces a campaign. It keeps the parts that the entry omits. If it throws, the campaign is absent. */
     void putCampaign(CatalogEntry entry);
 
-    /** Excludes or includes a campaign, which may not have been put yet. */
-    void setExhausted(int campaignIndex, boolean exhausted);
+    /** Excludes a campaign's bids from {@code priceMicros} up, or none if that is 0. The campaign may not have been put yet. */
+    void setRefusedPrice(int campaignIndex, long priceMicros);
 
     /** The result is valid until the next call. */
     BidRequest parseRequest(ByteRange body) throws InvalidRequestException;
@@ -21,10 +21,10 @@ public interface Matcher {
     /** Starts the iteration of {@link #nextCandidate} for one impression. Impressions are matched in order, from 0. */
     void startMatch(BidRequest request, int impressionIndex, long epochMillis);
 
-    /** Returns the next eligible campaign that is not exhausted, in descending price. */
+    /** Returns the next eligible campaign that can pay its price, in descending price. */
     @Nullable
     Candidate nextCandidate();
 
-    /** Returns whether an exhausted campaign is eligible for an impression that has no candidate. */
+    /** Returns whether a campaign that lacks the money is eligible for an impression that has no candidate. */
     boolean hasExhaustedMatch();
 }

@@ -54,7 +54,7 @@ final class ActiveLease {
         reporter =
                 new SpendReporter(id, config, clock, link, wallet, unusedGrants, limiter, log, streams, witnessTable);
         router = new StreamRouter(streams, deadlineNanos);
-        var selector = new CandidateSelector(wallet, ticker);
+        var selector = new CandidateSelector(wallet);
         var funder = new OfferFunder(wallet, selector, unusedGrants, reporter, ticker);
         var grants = new GrantRequester(id, funder, selector, limiter, link, clock, config);
         recorder = new ReceiptRecorder(id, config, clock, link, log, selector);

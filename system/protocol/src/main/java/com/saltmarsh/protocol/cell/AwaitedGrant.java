@@ -1,8 +1,6 @@
 package com.saltmarsh.protocol.cell;
 
-import com.saltmarsh.protocol.model.Candidate;
 import com.saltmarsh.protocol.model.OfferId;
-import java.util.List;
 
 /** An offer for which its gateway or its bidder asks the wallet. */
 final class AwaitedGrant {
@@ -26,12 +24,6 @@ final class AwaitedGrant {
 
     OfferId getOfferId() {
         return new OfferId(pending.offerStream.id, pending.offer.sequence());
-    }
-
-    List<Candidate> listRequestedCandidates() {
-        return isFromBidder
-                ? pending.offer.candidates().subList(0, pending.offer.requestedCount())
-                : pending.listCandidatesAboveFallback();
     }
 
     boolean isObsolete() {

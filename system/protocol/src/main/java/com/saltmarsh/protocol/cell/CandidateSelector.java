@@ -1,20 +1,16 @@
 package com.saltmarsh.protocol.cell;
 
-import com.saltmarsh.protocol.Ticker;
 import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.Candidate;
-import com.saltmarsh.protocol.model.Grant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the candidates of an offer that the cell can pay for, and those that the wallet may fund. */
 final class CandidateSelector {
     private final CellWallet wallet;
-    private final Ticker ticker;
 
-    CandidateSelector(CellWallet wallet, Ticker ticker) {
+    CandidateSelector(CellWallet wallet) {
         this.wallet = wallet;
-        this.ticker = ticker;
     }
 
     /** A candidate that matched another revision is never funded, so a pause binds as soon as the gateway has it. */
@@ -91,25 +87,6 @@ final class CandidateSelector {
         return prices;
     }
 
-    /**
-     * A campaign whose remainder is between its bid price and a floor is not exhausted, and stays the first candidate of
-     * every impression with that floor.
-     */
-    void cacheRefusals(List<Candidate> requestedCandidates, @Nullable Grant grant) {
-        for (Candidate candidate : requestedCandidates) {
-            if (grant != null && grant.campaignIndex() == candidate.campaignIndex()) {
-                return;
-            }
-            CellAccount account = findCurrentAccount(candidate);
-            if (account != null
-                    && !account.exhausted
-                    && candidate.priceMicros() > account.getBidPriceMicros()
-                    && !isRefusalCached(account, candidate)) {
-                account.cacheRefusal(candidate.priceMicros(), ticker.getRunningNanos());
-            }
-        }
-    }
-
     /** Returns the index of the first candidate that the wallet may fund, or {@code maxIndex} if that is lower. */
     private int findGrantableCandidate(PendingOffer pending, int maxIndex) {
         int index = 0;
@@ -121,10 +98,6 @@ final class CandidateSelector {
 
     private boolean isGrantable(Candidate candidate) {
         CellAccount account = findCurrentAccount(candidate);
-        return account != null && !account.exhausted && !isRefusalCached(account, candidate);
-    }
-
-    private boolean isRefusalCached(CellAccount account, Candidate candidate) {
-        return account.isRefusalCached(candidate.priceMicros(), ticker.getRunningNanos());
+        return account != null && account.canWalletGrant(candidate.priceMicros());
     }
 }

@@ -1,12 +1,13 @@
 package com.saltmarsh.protocol.cell;
 
+import com.saltmarsh.auction.RefusedPrices;
 import com.saltmarsh.protocol.SlicePolicy;
 import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.model.CatalogEntry;
 
 /** One campaign's money in a cell. */
 final class CellAccount {
-    private static final long MAX_REFUSAL_TTL_NANOS = 500_000_000;
+
     /** About the time from a return until the wallet can grant that money. */
     private static final long BURST_HALF_LIFE_NANOS = 10_000_000;
     /** Running time advances in ticks, so this lasts at least one. */
@@ -34,8 +35,8 @@ final class CellAccount {
     /** The most that the wallet last allowed the cell to hold. */
     long limitMicros;
 
-    /** The wallet has no money left for the campaign. The cell still spends what it holds. */
-    boolean exhausted;
+    /** The lowest price that the wallet cannot grant, or 0 if it can grant any. The cell still spends what it holds. */
+    long refusedGrantMicros;
 
     /** The next report returns the money above {@link #limitMicros}. */
     boolean recallDeferred;
@@ -45,9 +46,6 @@ final class CellAccount {
     private long burstDemandMicros;
     private long demandNanos;
     private long expectedBurstEndNanos;
-    private long refusedPriceMicros;
-    private long refusalTtlNanos;
-    private long refusalEndNanos;
 
     CellAccount(CatalogEntry entry) {
         this.campaignIndex = entry.campaignIndex();
@@ -83,23 +81,16 @@ final class CellAccount {
         return nowNanos < expectedBurstEndNanos;
     }
 
-    /** The first refusals expire soon, because the cells' returns may be on their way to the wallet. */
-    void cacheRefusal(long priceMicros, long nowNanos) {
-        refusedPriceMicros = priceMicros;
-        refusalTtlNanos = Math.clamp(
-                nowNanos - refusalEndNanos < MAX_REFUSAL_TTL_NANOS ? 2 * refusalTtlNanos : 0,
-                Timeouts.TICK_NANOS / 2,
-                MAX_REFUSAL_TTL_NANOS);
-        refusalEndNanos = nowNanos + refusalTtlNanos;
+    boolean canWalletGrant(long priceMicros) {
+        return RefusedPrices.canPay(refusedGrantMicros, priceMicros);
     }
 
-    /** A positive limit means that the wallet has money again. */
-    boolean isRefusalCached(long priceMicros, long nowNanos) {
-        return limitMicros == 0 && nowNanos < refusalEndNanos && priceMicros >= refusedPriceMicros;
-    }
-
-    boolean isHiddenFromBidders() {
-        return exhausted && Math.max(heldMicros, unusedGrantMicros) < getBidPriceMicros();
+    /** Returns the lowest price that neither the cell nor the wallet can pay, or 0 if they can pay any. */
+    long getRefusedPriceMicros() {
+        return refusedGrantMicros == RefusedPrices.NONE
+                ? RefusedPrices.NONE
+                : RefusedPrices.computeRefusedPrice(
+                        Math.max(refusedGrantMicros - 1, Math.max(heldMicros, unusedGrantMicros)), maxPriceMicros);
     }
 
     long getBidPriceMicros() {
@@ -107,6 +98,6 @@ final class CellAccount {
     }
 
     boolean acceptsMoney() {
-        return !exhausted && !paused;
+        return !paused && (refusedGrantMicros == RefusedPrices.NONE || canWalletGrant(getBidPriceMicros()));
     }
 }

@@ -1,5 +1,6 @@
 package com.saltmarsh.protocol.cell;
 
+import com.saltmarsh.auction.RefusedPrices;
 import com.saltmarsh.protocol.SlicePolicy;
 import com.saltmarsh.protocol.Ticker;
 import com.saltmarsh.protocol.message.CellMessage.BudgetNotice;
@@ -8,6 +9,7 @@ import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.Candidate;
 import com.saltmarsh.protocol.model.CatalogEntry;
 import com.saltmarsh.protocol.model.InvariantViolation;
+import com.saltmarsh.protocol.model.LongColumn;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -38,10 +40,10 @@ final class CellWallet {
 
     /** New accounts, whose first slices must not delay the refills of campaigns with demand. */
     private final ArrayDeque<CellAccount> firstRefillQueue = new ArrayDeque<>();
-    /** Includes campaigns that the catalog does not have yet. */
-    private final BitSet exhaustedCampaigns = new BitSet();
-    /** The campaigns that the bidders were told are exhausted. */
-    private final BitSet hiddenCampaigns = new BitSet();
+    /** The lowest prices that the wallet cannot grant, also of campaigns that the catalog does not have yet. */
+    private final LongColumn refusedGrants = new LongColumn();
+    /** The lowest prices that the bidders were told not to offer. */
+    private final LongColumn hiddenPrices = new LongColumn();
     /** The campaigns for which the bidders were told to ask the wallet. A campaign's first refill does not count. */
     private final BitSet emptySlices = new BitSet();
 
@@ -80,7 +82,7 @@ final class CellWallet {
 
     void addBidder(BidderSlices bidder) {
         bidders.add(bidder);
-        hiddenCampaigns.stream().forEach(campaignIndex -> bidder.exhaustionChanges.add(campaignIndex, 1));
+        hiddenPrices.forEachNonZero(bidder.exhaustionChanges::add);
         emptySlices.stream().forEach(campaignIndex -> bidder.emptySliceChanges.add(campaignIndex, 1));
     }
 
@@ -134,7 +136,7 @@ final class CellWallet {
             BidderSlices bidder = bidders.get(index);
             changeSlice(bidder, account, -bidder.balances.get(account.campaignIndex));
         }
-        if (account.exhausted) {
+        if (account.refusedGrantMicros != RefusedPrices.NONE) {
             updateVisibility(account);
         }
     }
@@ -142,6 +144,7 @@ final class CellWallet {
     void creditAccount(CellAccount account, long micros) {
         account.heldMicros = Math.addExact(account.heldMicros, micros);
         updateEmptySlice(account);
+        updateVisibility(account);
         if (!account.acceptsMoney()) {
             updateEligibility(account);
         } else if (account.heldMicros > Math.min(account.limitMicros, account.statedMicros)) {
@@ -255,11 +258,11 @@ final class CellWallet {
 
     void applyNotice(BudgetNotice notice) {
         if (notice.complete()) {
-            var unlisted = (BitSet) exhaustedCampaigns.clone();
-            notice.exhaustionChanges().forEach((campaignIndex, _) -> unlisted.clear(campaignIndex));
-            unlisted.stream().forEach(campaignIndex -> setExhausted(campaignIndex, false));
+            LongColumn unlisted = refusedGrants.copy();
+            notice.exhaustionChanges().forEach((campaignIndex, _) -> unlisted.set(campaignIndex, RefusedPrices.NONE));
+            unlisted.forEachNonZero((campaignIndex, _) -> setRefusedGrant(campaignIndex, RefusedPrices.NONE));
         }
-        notice.exhaustionChanges().forEach((campaignIndex, flag) -> setExhausted(campaignIndex, flag != 0));
+        notice.exhaustionChanges().forEach(this::setRefusedGrant);
         notice.recalls().forEach((campaignIndex, keptMicros) -> {
             CellAccount account = getAccount(campaignIndex);
             applyRecall(account, keptMicros);
@@ -296,21 +299,21 @@ final class CellWallet {
         }
     }
 
-    private void setExhausted(int campaignIndex, boolean exhausted) {
-        if (exhaustedCampaigns.get(campaignIndex) == exhausted) {
+    private void setRefusedGrant(int campaignIndex, long priceMicros) {
+        if (refusedGrants.get(campaignIndex) == priceMicros) {
             return;
         }
-        exhaustedCampaigns.set(campaignIndex, exhausted);
+        refusedGrants.set(campaignIndex, priceMicros);
         CellAccount account = findAccount(campaignIndex);
         if (account == null) {
-            setHidden(campaignIndex, exhausted);
+            setHidden(campaignIndex, priceMicros);
         } else {
             updateEligibility(account);
         }
     }
 
     private void updateVisibility(CellAccount account) {
-        setHidden(account.campaignIndex, account.isHiddenFromBidders());
+        setHidden(account.campaignIndex, account.getRefusedPriceMicros());
     }
 
     private void updateEmptySlice(CellAccount account) {
@@ -323,10 +326,10 @@ final class CellWallet {
         }
     }
 
-    private void setHidden(int campaignIndex, boolean hidden) {
-        if (hiddenCampaigns.get(campaignIndex) != hidden) {
-            hiddenCampaigns.set(campaignIndex, hidden);
-            bidders.forEach(bidder -> bidder.exhaustionChanges.add(campaignIndex, hidden ? 1 : 0));
+    private void setHidden(int campaignIndex, long priceMicros) {
+        if (hiddenPrices.get(campaignIndex) != priceMicros) {
+            hiddenPrices.set(campaignIndex, priceMicros);
+            bidders.forEach(bidder -> bidder.exhaustionChanges.add(campaignIndex, priceMicros));
         }
     }
 
@@ -351,7 +354,7 @@ final class CellWallet {
     }
 
     private void updateExhaustion(CellAccount account) {
-        account.exhausted = exhaustedCampaigns.get(account.campaignIndex);
+        account.refusedGrantMicros = refusedGrants.get(account.campaignIndex);
         updateVisibility(account);
     }
 

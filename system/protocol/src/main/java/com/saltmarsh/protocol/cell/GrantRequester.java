@@ -233,7 +233,6 @@ final class GrantRequester {
             return;
         }
         pending.awaitingGrant = false;
-        selector.cacheRefusals(awaited.listRequestedCandidates(), grant);
         if (grant == null && awaited.isFromBidder && hasUnrequestedCandidate(pending)) {
             requestGrant(awaited.request, pending);
         } else if (grant == null || !funder.tryUseGrant(pending, grant)) {

@@ -181,8 +181,8 @@ public sealed interface CellMessage extends Message {
      * Wallet to gateway, before the reply to a report or a grant batch, or by itself if it is urgent.
      *
      * @param recalls the most that the cell may keep of each campaign
-     * @param exhaustionChanges 1 for a campaign that became exhausted, 0 for one that has money again
-     * @param complete no campaign is exhausted except those listed
+     * @param exhaustionChanges the lowest price that the wallet cannot grant; 0 if it can grant any
+     * @param complete the wallet can grant any price of each campaign that is not listed
      * @param urgent the cell returns the recalled money in an early report
      */
     record BudgetNotice(Amounts recalls, Amounts exhaustionChanges, boolean complete, boolean urgent)

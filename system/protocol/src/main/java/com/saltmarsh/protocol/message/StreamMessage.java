@@ -59,7 +59,7 @@ public sealed interface StreamMessage extends Message {
      * What has changed since the previous {@link AuctionBatch}.
      *
      * @param sliceChanges added to the bidder's slices; negative for a recall
-     * @param exhaustionChanges 1 for a campaign that became exhausted, 0 for one that has money again
+     * @param exhaustionChanges the lowest price that neither the cell nor the wallet can pay; 0 if they can pay any
      * @param emptySliceChanges 1 for a campaign whose bid price the cell can no longer pay, 0 for one that it can again
      * @param releasedSequence the bidder may drop every offer below it
      * @param logPosition the synced position of the gateway's receipt log

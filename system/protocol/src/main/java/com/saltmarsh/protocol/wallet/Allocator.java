@@ -1,5 +1,6 @@
 package com.saltmarsh.protocol.wallet;
 
+import com.saltmarsh.auction.RefusedPrices;
 import com.saltmarsh.protocol.Clock;
 import com.saltmarsh.protocol.ledger.Accounts;
 import com.saltmarsh.protocol.ledger.CampaignTable;
@@ -87,10 +88,11 @@ final class Allocator {
         return Math.max(0, getUnreservedMicros(campaignIndex) - getUnreservedDecreaseMicros(campaignIndex));
     }
 
-    /** Returns whether the wallet can fund no grant. Cells may still hold slices. */
-    boolean isExhausted(int campaignIndex) {
-        return getUnpromisedMicros(campaignIndex)
-                < campaigns.getDefinition(campaignIndex).bidPriceMicros();
+    /** Returns the lowest price that the wallet cannot grant, or 0 if it can grant any. Cells may still hold slices. */
+    long getRefusedPriceMicros(int campaignIndex) {
+        return RefusedPrices.computeRefusedPrice(
+                getUnpromisedMicros(campaignIndex),
+                campaigns.getDefinition(campaignIndex).maxPriceMicros());
     }
 
     /** Returns the unspent budget, of which the cells hold {@code sliceMicros}. On-demand grants count as spent. */

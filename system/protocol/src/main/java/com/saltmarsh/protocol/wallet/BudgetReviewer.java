@@ -1,5 +1,6 @@
 package com.saltmarsh.protocol.wallet;
 
+import com.saltmarsh.auction.RefusedPrices;
 import com.saltmarsh.protocol.SlicePolicy;
 import com.saltmarsh.protocol.ledger.Accounts;
 import com.saltmarsh.protocol.ledger.Accounts.Field;
@@ -41,7 +42,7 @@ final class BudgetReviewer {
     /** The prices that grant requests asked for, by campaign. They decay by an eighth in each tick. */
     private final Int2LongOpenHashMap grantDemand = new Int2LongOpenHashMap();
 
-    private final BitSet exhausted = new BitSet();
+    private final LongColumn refusedPrices = new LongColumn();
     private final BitSet uncommittedDecreases = new BitSet();
     private List<RankedCell> rankedCells = List.of();
     private int reviewIndex;
@@ -56,7 +57,7 @@ final class BudgetReviewer {
         this.sessions = sessions;
         this.slices = new SliceBalances(ledger);
         for (int campaignIndex = 0; campaignIndex < campaigns.size(); campaignIndex++) {
-            exhausted.set(campaignIndex, allocator.isExhausted(campaignIndex));
+            refusedPrices.set(campaignIndex, allocator.getRefusedPriceMicros(campaignIndex));
         }
     }
 
@@ -75,8 +76,7 @@ final class BudgetReviewer {
 
     void sendExhaustedCampaigns(CellSession session) {
         session.notice = CellSession.createNotice(true);
-        exhausted.stream()
-                .forEach(campaignIndex -> session.notice.exhaustionChanges().add(campaignIndex, 1));
+        refusedPrices.forEachNonZero(session.notice.exhaustionChanges()::add);
         session.sendBudgetNotice();
     }
 
@@ -182,11 +182,11 @@ final class BudgetReviewer {
     }
 
     void updateExhaustion(int campaignIndex) {
-        boolean isExhausted = allocator.isExhausted(campaignIndex);
-        if (isExhausted != exhausted.get(campaignIndex)) {
-            exhausted.set(campaignIndex, isExhausted);
+        long priceMicros = allocator.getRefusedPriceMicros(campaignIndex);
+        if (priceMicros != refusedPrices.get(campaignIndex)) {
+            refusedPrices.set(campaignIndex, priceMicros);
             sessions.getAll()
-                    .forEach(session -> session.notice.exhaustionChanges().add(campaignIndex, isExhausted ? 1 : 0));
+                    .forEach(session -> session.notice.exhaustionChanges().add(campaignIndex, priceMicros));
         }
     }
 
@@ -197,7 +197,7 @@ final class BudgetReviewer {
         }
         long leasedMicros = slices.getTotalMicros(campaignIndex);
         long remainingMicros = allocator.getRemainingMicros(campaignIndex, leasedMicros);
-        long toleratedMicros = exhausted.get(campaignIndex)
+        long toleratedMicros = isExhausted(campaignIndex)
                 ? 0
                 : SlicePolicy.computeToleratedSlices(accounts.get(campaignIndex, Field.REQUESTED_BUDGET));
         return SlicePolicy.computeCap(
@@ -209,6 +209,11 @@ final class BudgetReviewer {
                 definition.maxPriceMicros());
     }
 
+    /** Returns whether the wallet refuses some price of the campaign. */
+    private boolean isExhausted(int campaignIndex) {
+        return refusedPrices.get(campaignIndex) != RefusedPrices.NONE;
+    }
+
     private long getGrantReserveMicros(int campaignIndex) {
         return SlicePolicy.computeGrantReserve(grantDemand.get(campaignIndex));
     }
@@ -218,7 +223,7 @@ final class BudgetReviewer {
         CampaignDefinition definition = campaigns.getDefinition(campaignIndex);
         long capMicros = getCapMicros(campaignIndex, definition, allocator.getEpochMillis());
         if (leasedMicros == 0
-                || (leasedMicros <= capMicros && !contended.get(campaignIndex) && !exhausted.get(campaignIndex))) {
+                || (leasedMicros <= capMicros && !contended.get(campaignIndex) && !isExhausted(campaignIndex))) {
 
             return;
         }

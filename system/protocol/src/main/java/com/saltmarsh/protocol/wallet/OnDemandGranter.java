@@ -134,8 +134,8 @@ final class OnDemandGranter {
         for (int index = 0; index < prices.size(); index++) {
             int campaignIndex = prices.getCampaignIndex(index);
             long priceMicros = prices.getMicros(index);
-            if (!allocator.isActive(campaignIndex)
-                    || priceMicros > campaigns.getDefinition(campaignIndex).maxPriceMicros()) {
+            long maxPriceMicros = campaigns.getDefinition(campaignIndex).maxPriceMicros();
+            if (!allocator.isActive(campaignIndex) || priceMicros > maxPriceMicros) {
                 continue;
             }
             reviewer.recordGrantDemand(campaignIndex, priceMicros);
@@ -143,7 +143,7 @@ final class OnDemandGranter {
             if (remainingMicros >= 0) {
                 allocator.reserveMoney(campaignIndex, priceMicros);
             }
-            if (remainingMicros < priceMicros) {
+            if (remainingMicros < maxPriceMicros) {
                 reviewer.updateExhaustion(campaignIndex);
             }
             if (remainingMicros >= 0) {

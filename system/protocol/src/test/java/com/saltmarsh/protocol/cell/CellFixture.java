@@ -32,7 +32,7 @@ abstract class CellFixture {
     final ManualClock clock = new ManualClock();
     final Ticker ticker = new Ticker(clock);
     final CellWallet wallet = new CellWallet(ticker);
-    final CandidateSelector selector = new CandidateSelector(wallet, ticker);
+    final CandidateSelector selector = new CandidateSelector(wallet);
     final UnusedGrants unusedGrants = new UnusedGrants(wallet);
     final RecordingConnection leader = new RecordingConnection();
     final GrantLimiter limiter = new GrantLimiter(clock, DEADLINE_NANOS);
