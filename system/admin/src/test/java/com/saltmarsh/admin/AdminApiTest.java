@@ -78,7 +78,7 @@ class AdminApiTest {
         assertThat(getDelivery()).hasToString("{\"state\":\"active\",\"spent_micros\":0}");
         wallet.openCell(1_000_000);
         api.sampleSpend();
-        wallet.advanceClock(4000);
+        wallet.advanceClock(3000); // Each reading of the monotonic clock adds a second.
         wallet.applyReport(600_000, 0, 0);
         assertThat(getDelivery().path("spend_micros_per_second").asLong()).isEqualTo(150_000);
 

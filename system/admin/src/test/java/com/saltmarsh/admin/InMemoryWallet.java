@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -164,7 +165,7 @@ final class InMemoryWallet implements WalletAccess, Clock {
     @Override
     public synchronized long getNanos() {
         nanos += 1_000_000_000;
-        return nanos;
+        return nanos + TimeUnit.MILLISECONDS.toNanos(epochMillis);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package com.saltmarsh.protocol;
 
+import com.saltmarsh.protocol.message.Message.CatalogDelta;
 import com.saltmarsh.protocol.message.Message.CatalogRequest;
 import com.saltmarsh.protocol.model.Catalog;
 import java.util.Objects;
@@ -13,13 +14,18 @@ public final class CatalogFeed {
     /** Spreads an import of 40,000 campaigns over 2 s, in which indexing takes a third of a bidder's time. */
     private static final long PACED_INTERVAL_NANOS = 6_000_000;
 
+    /** The interval shrinks so that any backlog is sent within this time. */
+    private static final long MAX_BACKLOG_NANOS = 2_000_000_000;
+
     private final Connection connection;
     private final CatalogDeltaCache deltaCache;
     private @Nullable CatalogRequest request;
-    private long lastSendNanos;
+    private long nextSendNanos;
+    private boolean hasBacklog;
+    private long backlogEndNanos;
 
     public CatalogFeed(Connection connection, CatalogDeltaCache deltaCache, long nowNanos) {
-        lastSendNanos = nowNanos;
+        nextSendNanos = nowNanos + PACED_INTERVAL_NANOS;
         this.connection = connection;
         this.deltaCache = deltaCache;
     }
@@ -43,12 +49,20 @@ public final class CatalogFeed {
         if (request == null || isFollowerCurrent(catalog)) {
             return Long.MAX_VALUE;
         }
-        return isPaced ? Math.max(0, lastSendNanos + PACED_INTERVAL_NANOS - nowNanos) : 0;
+        return isPaced ? Math.max(0, nextSendNanos - nowNanos) : 0;
     }
 
     public void sendDelta(Catalog catalog, long nowNanos) {
-        lastSendNanos = nowNanos;
-        connection.send(deltaCache.getDelta(catalog, Objects.requireNonNull(request)));
+        CatalogDelta delta = deltaCache.getDelta(catalog, Objects.requireNonNull(request));
+        if (!hasBacklog) {
+            backlogEndNanos = nowNanos + MAX_BACKLOG_NANOS;
+        }
+        long remainingEntryCount =
+                Math.min(catalog.getVersion() - delta.getEntries().getLast().revision(), catalog.size());
+        long remainingDeltaCount = 1 + remainingEntryCount / delta.getEntries().size();
+        hasBacklog = remainingEntryCount > 0;
+        nextSendNanos = nowNanos + Math.min(PACED_INTERVAL_NANOS, (backlogEndNanos - nowNanos) / remainingDeltaCount);
+        connection.send(delta);
         request = null;
     }
 }

@@ -176,9 +176,9 @@ class AllowanceTest {
     }
 
     @Test
-    void priceAboveTheMaximumGetsNoGrant() {
+    void priceOfAnEarlierRevisionIsGrantedUpToTheBudget() {
         putCampaign("campaign", PRICE - 1, Long.MAX_VALUE);
-        assertThat(exhaustBudget()).isZero();
+        assertThat(exhaustBudget()).isEqualTo(200);
     }
 
     /** Returns the number of grants that the live cell gets. */

@@ -8,6 +8,7 @@ import com.saltmarsh.protocol.message.CellMessage.BudgetNotice;
 import com.saltmarsh.protocol.message.CellMessage.CellPhase;
 import com.saltmarsh.protocol.message.CellMessage.ReportReply;
 import com.saltmarsh.protocol.model.Catalog;
+import com.saltmarsh.protocol.model.CatalogEntry;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -27,6 +28,7 @@ final class ActiveLease {
     private final Clock clock;
     private final Ticker ticker;
     private final Catalog catalog;
+    private final SupersededEntries supersededEntries;
     private CellPhase phase = CellPhase.SERVING;
     /** The wallet's catalog version when the lease began. No bidder gets requests with an older catalog. */
     private int requiredCatalogVersion = Integer.MAX_VALUE;
@@ -54,7 +56,8 @@ final class ActiveLease {
         reporter =
                 new SpendReporter(id, config, clock, link, wallet, unusedGrants, limiter, log, streams, witnessTable);
         router = new StreamRouter(streams, deadlineNanos);
-        var selector = new CandidateSelector(wallet);
+        supersededEntries = new SupersededEntries(ticker);
+        var selector = new CandidateSelector(wallet, supersededEntries);
         var funder = new OfferFunder(wallet, selector, unusedGrants, reporter, ticker);
         var grants = new GrantRequester(id, funder, selector, limiter, link, clock, config);
         recorder = new ReceiptRecorder(id, config, clock, link, log, selector);
@@ -102,6 +105,14 @@ final class ActiveLease {
         pipeline.onWitnessed(request);
     }
 
+    void putCampaign(CatalogEntry entry) {
+        CellAccount account = wallet.findAccount(entry.campaignIndex());
+        if (account != null) {
+            supersededEntries.supersedeEntry(account, entry, clock.getEpochMillis());
+        }
+        wallet.putCampaign(entry);
+    }
+
     void applyNotice(BudgetNotice notice) {
         wallet.applyNotice(notice);
     }
@@ -120,6 +131,7 @@ final class ActiveLease {
             witnessTable.checkWitnesses();
             witnessTable.removeWaitingRequests(pipeline::tryAbandonWitnesses);
             wallet.sweepAccounts();
+            supersededEntries.removeExpiredEntries();
             router.onTick();
         }
         if (!isServing() && pipeline.getInFlightCount() == 0) {

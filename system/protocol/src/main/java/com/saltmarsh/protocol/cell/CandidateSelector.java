@@ -2,26 +2,39 @@ package com.saltmarsh.protocol.cell;
 
 import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.Candidate;
+import com.saltmarsh.protocol.model.CatalogEntry;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the candidates of an offer that the cell can pay for, and those that the wallet may fund. */
 final class CandidateSelector {
     private final CellWallet wallet;
+    private final SupersededEntries supersededEntries;
 
-    CandidateSelector(CellWallet wallet) {
+    CandidateSelector(CellWallet wallet, SupersededEntries supersededEntries) {
         this.wallet = wallet;
+        this.supersededEntries = supersededEntries;
     }
 
-    /** A candidate that matched another revision is never funded, so a pause binds as soon as the gateway has it. */
+    /** Returns null if the revision that the candidate matched may no longer be funded. */
     @Nullable
     CellAccount findCurrentAccount(Candidate candidate) {
         CellAccount account = wallet.findAccount(candidate.campaignIndex());
-        return account != null
-                        && account.revision == candidate.revision()
-                        && candidate.priceMicros() <= account.maxPriceMicros
-                ? account
-                : null;
+        return account != null && candidate.priceMicros() <= getMaxPriceMicros(account, candidate) ? account : null;
+    }
+
+    private long getMaxPriceMicros(CellAccount account, Candidate candidate) {
+        if (account.revision == candidate.revision()) {
+            return account.maxPriceMicros;
+        }
+        CatalogEntry entry = supersededEntries.findEntry(account, candidate.revision());
+        return entry == null ? 0 : entry.definition().maxPriceMicros();
+    }
+
+    /** Returns the entry that {@code candidate} matched. {@code account} must come from {@link #findCurrentAccount}. */
+    CatalogEntry getEntry(CellAccount account, Candidate candidate) {
+        return Objects.requireNonNull(supersededEntries.findEntry(account, candidate.revision()));
     }
 
     /** Returns the index of the first candidate that the cell can pay for, or the number of candidates. */

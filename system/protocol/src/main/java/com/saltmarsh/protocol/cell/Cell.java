@@ -296,7 +296,7 @@ public final class Cell implements ProtocolNode {
         CatalogEntry entry = catalog.applyChange(change);
         catalog.setLedgerVersion(catalogFollower.getLedgerVersion());
         if (lease != null) {
-            lease.wallet.putCampaign(entry);
+            lease.putCampaign(entry);
         }
     }
 

@@ -20,6 +20,9 @@ final class CellAccount {
     long maxPriceMicros;
     boolean paused;
 
+    /** The latest revision that paused or ended the campaign. */
+    long minFundableRevision;
+
     /** The cell's unspent money, its bidders' slices included. */
     long heldMicros;
     /** The part of {@link #heldMicros} that is in bidders' slices. */

@@ -145,7 +145,7 @@ final class OfferFunder {
         }
         pending.funding = new PendingOffer.Funding(
                 account,
-                account.entry,
+                selector.getEntry(account, candidate),
                 candidateIndex,
                 candidate.priceMicros(),
                 usesGrant ? FundingSource.ON_DEMAND : source);
@@ -170,7 +170,11 @@ final class OfferFunder {
                 selector.releaseFallback(pending);
                 recordRefusals(index);
                 pending.funding = new PendingOffer.Funding(
-                        account, account.entry, index, grant.priceMicros(), FundingSource.ON_DEMAND);
+                        account,
+                        selector.getEntry(account, candidates.get(index)),
+                        index,
+                        grant.priceMicros(),
+                        FundingSource.ON_DEMAND);
                 return true;
             }
             if (account != null

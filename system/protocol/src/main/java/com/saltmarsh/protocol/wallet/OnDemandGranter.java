@@ -134,8 +134,7 @@ final class OnDemandGranter {
         for (int index = 0; index < prices.size(); index++) {
             int campaignIndex = prices.getCampaignIndex(index);
             long priceMicros = prices.getMicros(index);
-            long maxPriceMicros = campaigns.getDefinition(campaignIndex).maxPriceMicros();
-            if (!allocator.isActive(campaignIndex) || priceMicros > maxPriceMicros) {
+            if (!allocator.isActive(campaignIndex)) {
                 continue;
             }
             reviewer.recordGrantDemand(campaignIndex, priceMicros);
@@ -143,7 +142,7 @@ final class OnDemandGranter {
             if (remainingMicros >= 0) {
                 allocator.reserveMoney(campaignIndex, priceMicros);
             }
-            if (remainingMicros < maxPriceMicros) {
+            if (remainingMicros < campaigns.getDefinition(campaignIndex).maxPriceMicros()) {
                 reviewer.updateExhaustion(campaignIndex);
             }
             if (remainingMicros >= 0) {

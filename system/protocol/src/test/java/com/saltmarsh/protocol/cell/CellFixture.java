@@ -32,7 +32,8 @@ abstract class CellFixture {
     final ManualClock clock = new ManualClock();
     final Ticker ticker = new Ticker(clock);
     final CellWallet wallet = new CellWallet(ticker);
-    final CandidateSelector selector = new CandidateSelector(wallet);
+    final SupersededEntries supersededEntries = new SupersededEntries(ticker);
+    final CandidateSelector selector = new CandidateSelector(wallet, supersededEntries);
     final UnusedGrants unusedGrants = new UnusedGrants(wallet);
     final RecordingConnection leader = new RecordingConnection();
     final GrantLimiter limiter = new GrantLimiter(clock, DEADLINE_NANOS);
