@@ -1,5 +1,6 @@
 package com.saltmarsh.benchmarks.micro;
 
+import com.saltmarsh.auction.RefusedPrices;
 import com.saltmarsh.openrtb.BidRequest;
 import com.saltmarsh.openrtb.InvalidRequestException;
 import com.saltmarsh.protocol.bidder.IndexMatcher;
@@ -108,15 +109,15 @@ public class MatchBenchmark {
     @Benchmark
     public void exhaustAndRestoreCampaign() {
         int campaignIndex = advancePosition(campaignCount);
-        matcher.setExhausted(campaignIndex, true);
-        matcher.setExhausted(campaignIndex, false);
+        matcher.setRefusedPrice(campaignIndex, 1);
+        matcher.setRefusedPrice(campaignIndex, RefusedPrices.NONE);
     }
 
     private void generateInput() {
         CatalogShape.Input input = shape.new Input(campaignCount);
         for (int index = 0; index < campaignCount; index++) {
             entries.add(new CatalogEntry(index, index + 1, CampaignDefinition.of(input.createCampaign(index))));
-            matcher.setExhausted(index, input.isExhausted(index));
+            matcher.setRefusedPrice(index, input.isExhausted(index) ? 1 : RefusedPrices.NONE);
         }
         Arrays.setAll(bodies, input::createRequest);
     }
