@@ -64,6 +64,21 @@ public final class BidRequestParser {
         return request;
     }
 
+    /** Reads only {@link BidRequest#tmaxMillis}, which is much faster than {@link #parse}. Returns 0 if it is invalid. */
+    public int findTmaxMillis(byte[] body) {
+        try {
+            json.openDocument(body, 0, body.length);
+            json.enterObject();
+            int tmaxMillis = 0;
+            while (values.findField(Field.TMAX)) {
+                tmaxMillis = readTmaxMillis();
+            }
+            return json.hasRepeatedName() ? parse(body, 0, body.length).tmaxMillis() : tmaxMillis;
+        } catch (InvalidRequestException _) {
+            return 0;
+        }
+    }
+
     private void readDocument(byte[] body, int offset, int length) throws InvalidRequestException {
         request.clear();
         values.resetLimits();

@@ -176,6 +176,19 @@ class BidRequestParserTest {
         assertThat(parseRequest(createRequest("'tmax': " + tmax)).tmaxMillis()).isEqualTo(expectedMillis);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            'tmax': '30'             | 30
+            'ext': {'tmax': 5}       | 0
+            'tmax': 5, 'tmax': null  | 0
+            'tmax': -1               | 0
+            """)
+    void findsTmaxWithoutParsing(String members, int expectedMillis) {
+        assertThat(parser.findTmaxMillis(
+                        createRequest(members).replace('\'', '"').getBytes(UTF_8)))
+                .isEqualTo(expectedMillis);
+    }
+
     @Test
     void neverReadsForeignCurrencyAsUsd() throws Exception {
         BidRequest request = parseRequest("""

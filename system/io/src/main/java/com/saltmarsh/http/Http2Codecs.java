@@ -3,6 +3,7 @@ package com.saltmarsh.http;
 import io.netty.handler.codec.http2.DefaultHttp2Connection;
 import io.netty.handler.codec.http2.DefaultHttp2RemoteFlowController;
 import io.netty.handler.codec.http2.Http2CodecUtil;
+import io.netty.handler.codec.http2.Http2Connection;
 import io.netty.handler.codec.http2.Http2ConnectionHandler;
 import io.netty.handler.codec.http2.Http2ConnectionHandlerBuilder;
 import io.netty.handler.codec.http2.Http2Exception;
@@ -15,13 +16,19 @@ public final class Http2Codecs {
 
     private Http2Codecs() {}
 
-    /** Netty's default distributor keeps a priority tree, and splits bodies into frames of 1 KiB. */
     public static Http2ConnectionHandlerBuilder createBuilder(boolean isServer) {
+        return new Http2ConnectionHandlerBuilder()
+                .connection(createConnection(isServer))
+                .gracefulShutdownTimeoutMillis(0);
+    }
+
+    /** Netty's default distributor keeps a priority tree, and splits bodies into frames of 1 KiB. */
+    public static Http2Connection createConnection(boolean isServer) {
         var connection = new DefaultHttp2Connection(isServer);
         var distributor = new UniformStreamByteDistributor(connection);
         distributor.minAllocationChunk(Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE);
         connection.remote().flowController(new DefaultHttp2RemoteFlowController(connection, distributor));
-        return new Http2ConnectionHandlerBuilder().connection(connection).gracefulShutdownTimeoutMillis(0);
+        return connection;
     }
 
     /** Enlarges the window of a connection whose preface has been sent. */

@@ -11,11 +11,14 @@ public interface DuplexSocket {
     /** Returns whether the kernel has taken all output. */
     boolean isWritable();
 
+    /** Returns false once further output would be dropped. */
+    boolean isOutputOpen();
+
     void setReading(boolean isReading);
 
     /**
-     * Ends the output after the written bytes, and closes the socket once the input has ended too. An earlier close would
-     * let further input reset the connection, which discards the output that is in transit.
+     * Ends the output after the written bytes, and closes the socket once the input has ended too and the peer has
+     * acknowledged the output. After an earlier close, further input or the kernel's orphan timeout would discard it.
      */
     void endOutput();
 

@@ -1,8 +1,6 @@
 package com.saltmarsh.socket;
 
 import com.saltmarsh.os.TimestampedReceiver;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.IoEvent;
 import io.netty.channel.IoRegistration;
 import io.netty.channel.epoll.EpollIoEvent;
@@ -13,6 +11,8 @@ import io.netty.channel.unix.Socket;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.NotYetConnectedException;
+import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -36,11 +36,14 @@ final class TcpSocket implements DuplexSocket, EpollIoHandle {
     /** The TCP state in which the peer has acknowledged all output and its end. */
     private static final int TCP_FIN_WAIT2 = 5;
 
+    /** The state in which the input has ended too. Epoll reports the change to it. */
+    private static final int TCP_CLOSE = 7;
+
     private final Socket socket;
     private final LoopResources resources;
     private final Consumer<TcpSocket> closeObserver;
     private @Nullable SocketListener listener;
-    private @Nullable ByteBuf unsentOutput;
+    private final ArrayDeque<ByteBuffer> unsentOutput = new ArrayDeque<>(0);
 
     /** The time by which the first unread byte had arrived. Valid while {@link #isReadable}. */
     private long readableSinceNanos;
@@ -51,6 +54,7 @@ final class TcpSocket implements DuplexSocket, EpollIoHandle {
     private boolean hasPeerShutdown;
     private boolean hasInputEnded;
     private boolean isOutputEnding;
+    private boolean isOutputShutDown;
     private boolean isClosed;
     private @Nullable IoRegistration registration;
 
@@ -88,9 +92,10 @@ final class TcpSocket implements DuplexSocket, EpollIoHandle {
             if (events.contains(EpollIoOps.EPOLLIN)) {
                 markReadable();
             }
-            if (unsentOutput != null && events.contains(EpollIoOps.EPOLLOUT)) {
-                sendUnsentOutput(unsentOutput);
+            if (!isWritable() && events.contains(EpollIoOps.EPOLLOUT)) {
+                sendUnsentOutput();
             }
+            finishOutput();
         } catch (IOException | RuntimeException exception) {
             closeAfterFailure(exception);
         }
@@ -157,14 +162,13 @@ final class TcpSocket implements DuplexSocket, EpollIoHandle {
 
     @Override
     public void writeBytes(byte[] bytes, int offset, int length) {
-        if (isClosed || isOutputEnding) {
+        if (!isOutputOpen()) {
             return;
         }
         try {
-            int sentCount = unsentOutput == null ? sendBytes(bytes, offset, length) : 0;
+            int sentCount = isWritable() ? sendBytes(bytes, offset, length) : 0;
             if (sentCount < length) {
-                unsentOutput = Objects.requireNonNullElseGet(unsentOutput, Unpooled::buffer)
-                        .writeBytes(bytes, offset + sentCount, length - sentCount);
+                unsentOutput.add(ByteBuffer.wrap(Arrays.copyOfRange(bytes, offset + sentCount, offset + length)));
             }
         } catch (IOException exception) {
             closeAfterFailure(exception);
@@ -186,19 +190,26 @@ final class TcpSocket implements DuplexSocket, EpollIoHandle {
         return sentCount;
     }
 
-    private void sendUnsentOutput(ByteBuf output) throws IOException {
-        output.skipBytes(sendBytes(output.array(), output.arrayOffset() + output.readerIndex(), output.readableBytes()))
-                .discardSomeReadBytes();
-        if (!output.isReadable()) {
-            unsentOutput = null;
-            getListener().onWritable();
-            finishOutput();
+    private void sendUnsentOutput() throws IOException {
+        for (; !unsentOutput.isEmpty(); unsentOutput.remove()) {
+            ByteBuffer part = unsentOutput.element();
+            part.position(
+                    part.position() + sendBytes(part.array(), part.arrayOffset() + part.position(), part.remaining()));
+            if (part.hasRemaining()) {
+                return;
+            }
         }
+        getListener().onWritable();
     }
 
     @Override
     public boolean isWritable() {
-        return unsentOutput == null;
+        return unsentOutput.isEmpty();
+    }
+
+    @Override
+    public boolean isOutputOpen() {
+        return !isClosed && !isOutputEnding;
     }
 
     @Override
@@ -209,14 +220,16 @@ final class TcpSocket implements DuplexSocket, EpollIoHandle {
     }
 
     private void finishOutput() {
-        if (!isOutputEnding || unsentOutput != null || isClosed) {
+        if (!isOutputEnding || !isWritable() || isClosed) {
             return;
         }
         try {
-            if (hasInputEnded) {
-                close();
-            } else {
+            if (!isOutputShutDown) {
+                isOutputShutDown = true;
                 socket.shutdown(/* read= */ false, /* write= */ true);
+            }
+            if (hasInputEnded && readTcpState() == TCP_CLOSE) {
+                close();
             }
         } catch (NotYetConnectedException _) {
             // Netty's exception for ENOTCONN, which shutdown returns after the peer's reset.
@@ -231,14 +244,18 @@ final class TcpSocket implements DuplexSocket, EpollIoHandle {
         if (isClosed) {
             return true;
         }
-        ByteBuffer state = resources.output.slice(0, 1);
         try {
-            socket.getRawOpt(IPPROTO_TCP, TCP_INFO, state);
-            return state.get(0) == TCP_FIN_WAIT2;
+            return readTcpState() == TCP_FIN_WAIT2;
         } catch (IOException exception) {
             closeAfterFailure(exception);
             return true;
         }
+    }
+
+    private int readTcpState() throws IOException {
+        ByteBuffer state = resources.output.slice(0, 1);
+        socket.getRawOpt(IPPROTO_TCP, TCP_INFO, state);
+        return state.get(0);
     }
 
     @Override
@@ -247,7 +264,7 @@ final class TcpSocket implements DuplexSocket, EpollIoHandle {
             return;
         }
         isClosed = true;
-        unsentOutput = null;
+        unsentOutput.clear();
         if (registration != null) {
             registration.cancel();
         }

@@ -73,6 +73,7 @@ final class TlsSocket implements DuplexSocket, SocketListener {
     private boolean hasSocketInputEnded;
     private boolean hasInputEnded;
     private boolean hasOutputEnded;
+    private boolean isEngineClosed;
 
     private TlsSocket(DuplexSocket socket, EventLoop loop, SSLEngine engine, Buffers input, Buffers output) {
         this.socket = socket;
@@ -140,6 +141,7 @@ final class TlsSocket implements DuplexSocket, SocketListener {
                                     pendingArrivalNanos);
                 }
                 if (result.getStatus() == SSLEngineResult.Status.CLOSED) {
+                    isEngineClosed = true;
                     endInput();
                 } else if (result.bytesConsumed() + result.bytesProduced() == 0 && !hasHandshakeStep) {
                     throw new SSLException("the engine refused a record with status=" + result.getStatus());
@@ -261,6 +263,11 @@ final class TlsSocket implements DuplexSocket, SocketListener {
     @Override
     public boolean isWritable() {
         return socket.isWritable();
+    }
+
+    @Override
+    public boolean isOutputOpen() {
+        return !hasOutputEnded && !isEngineClosed && socket.isOutputOpen();
     }
 
     @Override

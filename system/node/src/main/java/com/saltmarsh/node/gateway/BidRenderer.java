@@ -73,6 +73,10 @@ final class BidRenderer {
         return true;
     }
 
+    int getResponseBytes() {
+        return writer.size();
+    }
+
     void sendResponse(BidExchange exchange) {
         exchange.sendBidResponse(writer.array(), writer.size());
     }

@@ -2,6 +2,7 @@ package com.saltmarsh.node.gateway;
 
 import com.saltmarsh.node.gateway.http.BidExchange;
 import com.saltmarsh.node.gateway.http.BidHandler;
+import com.saltmarsh.openrtb.BidRequestParser;
 import com.saltmarsh.protocol.EventListener;
 import com.saltmarsh.protocol.cell.Caller;
 import com.saltmarsh.protocol.cell.RequestStage;
@@ -15,6 +16,7 @@ final class CellBidHandler implements BidHandler {
     private final CellNode cell;
     private final BidMetrics metrics;
     private final BidRenderer renderer;
+    private final BidRequestParser parser = new BidRequestParser();
 
     CellBidHandler(CellNode cell, BidMetrics metrics, EventListener listener) {
         renderer = new BidRenderer(listener);
@@ -24,17 +26,17 @@ final class CellBidHandler implements BidHandler {
 
     @Override
     public void onBidRequest(byte[] body, BidExchange exchange) {
-        cell.submitRequest(body, exchange.getArrivalNanos(), new HttpCaller(exchange));
+        cell.submitRequest(body, exchange.getArrivalNanos(), new HttpCaller(exchange, parser.findTmaxMillis(body)));
     }
 
     @Override
     public void onBodyTimeout(BidExchange exchange) {
-        new HttpCaller(exchange).sendTimeout(RequestStage.READ);
+        new HttpCaller(exchange, 0).sendTimeout(RequestStage.READ);
     }
 
     @Override
     public void onNoBid(BidExchange exchange, NoBidReason reason) {
-        new HttpCaller(exchange).sendNoBid(reason);
+        new HttpCaller(exchange, 0).sendNoBid(reason);
     }
 
     @Override
@@ -44,14 +46,23 @@ final class CellBidHandler implements BidHandler {
 
     private final class HttpCaller implements Caller {
         private final BidExchange exchange;
+        private final int tmaxMillis;
 
-        HttpCaller(BidExchange exchange) {
+        HttpCaller(BidExchange exchange, int tmaxMillis) {
             this.exchange = exchange;
+            this.tmaxMillis = tmaxMillis;
+        }
+
+        @Override
+        public int getTmaxMillis() {
+            return tmaxMillis;
         }
 
         @Override
         public @Nullable AuctionReply prepareBids(String requestId, List<Bid> bids) {
-            return renderer.renderResponse(requestId, bids);
+            AuctionReply refusal = renderer.renderResponse(requestId, bids);
+            NoBidReason reason = refusal == null ? exchange.findNoBidReason(renderer.getResponseBytes()) : null;
+            return reason == null ? refusal : new AuctionReply.NoOffer(reason);
         }
 
         @Override

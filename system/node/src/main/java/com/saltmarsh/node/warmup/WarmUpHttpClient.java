@@ -51,7 +51,8 @@ public final class WarmUpHttpClient {
                 authorization + "Transfer-Encoding: chunked\r\n\r\n" + Integer.toHexString(body.length) + "\r\n",
                 body,
                 "\r\n0\r\n\r\n"));
-        HealthEndpoints.PATHS.forEach(path -> requests.add(("GET " + path + " HTTP/1.1\r\n\r\n").getBytes(ISO_8859_1)));
+        HealthEndpoints.PATHS.forEach(
+                path -> requests.add(("GET " + path + " HTTP/1.1\r\nHost: localhost\r\n\r\n").getBytes(ISO_8859_1)));
         lastRequest = encodeRequest(authorization + "Connection: close\r\n", body);
     }
 

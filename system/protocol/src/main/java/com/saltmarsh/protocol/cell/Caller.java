@@ -14,6 +14,11 @@ public interface Caller {
     /** A funded and recorded bid, with what is needed to render it. */
     record Bid(Receipt receipt, CatalogEntry campaign, Candidate candidate, FundingSource source) {}
 
+    /** Returns the request's {@code tmax} if it is known before a bidder replies, or else 0. */
+    default int getTmaxMillis() {
+        return 0;
+    }
+
     /**
      * Does the part of {@link #sendBids} that can fail or take long, while the bids can still be voided. No other
      * caller's response is prepared between the two calls.

@@ -119,10 +119,17 @@ final class RequestPipeline {
         if (tryDispatch(request, nowNanos)) {
             hedger.addRequest(request);
             cutoffQueue.add(request);
+            applyTmax(request, request.getCaller().getTmaxMillis());
         } else if (router.countRoutableStreams() > 0) {
             shedQueue.addRequest(finishRequest(request), request.cutoffNanos, nowNanos);
         } else {
             sendNoBid(request, NoBidReason.UNAVAILABLE);
+        }
+    }
+
+    private void applyTmax(PendingRequest request, int tmaxMillis) {
+        if (tmaxMillis > 0 && request.tryShortenTimeout(tmaxMillis * 1_000_000L)) {
+            earlyCutoffQueue.add(request);
         }
     }
 
@@ -153,9 +160,7 @@ final class RequestPipeline {
 
     private void onOffers(BidderStream stream, PendingRequest request, Offers reply, long nowNanos) {
         stream.chain.current.witnesses.onOffers(reply.offers().getLast().sequence() + 1, nowNanos);
-        if (reply.tmaxMillis() > 0 && request.tryShortenTimeout(reply.tmaxMillis() * 1_000_000L)) {
-            earlyCutoffQueue.add(request);
-        }
+        applyTmax(request, reply.tmaxMillis());
         if (!request.isWaitingForBidder() || nowNanos - request.cutoffNanos >= 0) {
             for (Offer offer : reply.offers()) {
                 PendingOffer pending = stream.addOffer(offer);

@@ -1,6 +1,7 @@
 package com.saltmarsh.node.gateway.http;
 
 import com.saltmarsh.protocol.model.NoBidReason;
+import org.jspecify.annotations.Nullable;
 
 /** The response to one request. It is sent exactly once, on the connection's event loop, and never calls back. */
 public abstract class BidExchange {
@@ -16,6 +17,11 @@ public abstract class BidExchange {
     /** Returns the {@link System#nanoTime} at which the request's first byte reached this machine. */
     public final long getArrivalNanos() {
         return arrivalNanos;
+    }
+
+    /** Returns why bids of {@code responseBytes} cannot be delivered now, and so must not be charged, or null. */
+    public @Nullable NoBidReason findNoBidReason(int responseBytes) {
+        return null;
     }
 
     /** Sends status 200 with a copy of the first {@code length} bytes of {@code json}. */

@@ -55,6 +55,9 @@ public final class BidServer {
     /** Shared by all connections, and empty between calls. */
     final WireWriter outputBuffer = new WireWriter(MAX_WRITE_BYTES);
 
+    /** The sum over the {@link UnsentResponses} of all connections. */
+    long unsentByteCount;
+
     private volatile boolean isKeepAliveEnabled = true;
 
     public BidServer(EventLoop loop, TokenStore tokens, HealthEndpoints health, Timeouts timeouts, BidHandler handler) {

@@ -18,7 +18,7 @@ final class Http1Connection extends HttpConnection implements Http1Decoder.Liste
 
     Http1Connection(BidServer server, DuplexSocket socket) {
         super(server, socket);
-        responses = new ResponseQueue(server, socket);
+        responses = new ResponseQueue(this);
     }
 
     @Override

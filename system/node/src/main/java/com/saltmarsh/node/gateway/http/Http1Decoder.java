@@ -186,9 +186,9 @@ final class Http1Decoder {
         }
     }
 
-    private void finishHead(Http1HeadParser parser, byte[] line) {
-        head = null;
+    private void finishHead(Http1HeadParser parser, byte[] line) throws RequestRefusal {
         RequestHead requestHead = parser.createHead();
+        head = null;
         if (parser.isChunked()) {
             enterState(State.CHUNK_LINE, MAX_CHUNK_LINE_BYTES);
         } else {

@@ -29,6 +29,7 @@ final class Http1HeadParser {
         CONTENT_LENGTH,
         CONTENT_TYPE,
         EXPECT,
+        HOST,
         TRANSFER_ENCODING;
 
         private static final Header[] ALL = values();
@@ -57,6 +58,7 @@ final class Http1HeadParser {
     private @Nullable String contentType;
     private @Nullable String contentEncoding;
     private long contentLength = -1;
+    private int hostCount;
     private boolean isChunked;
     private boolean expectsContinue;
     private boolean hasCloseOption;
@@ -102,6 +104,7 @@ final class Http1HeadParser {
             case AUTHORIZATION -> authorization = authorization == null ? value : authorization;
             case CONTENT_TYPE -> contentType = contentType == null ? value : contentType;
             case CONTENT_ENCODING -> contentEncoding = contentEncoding == null ? value : contentEncoding;
+            case HOST -> hostCount++;
             case EXPECT -> expectsContinue |= !isHttp10 && value.equalsIgnoreCase("100-continue");
             case CONTENT_LENGTH -> {
                 requireSyntax(
@@ -125,7 +128,10 @@ final class Http1HeadParser {
         }
     }
 
-    RequestHead createHead() {
+    RequestHead createHead() throws RequestRefusal {
+        if (hostCount > 1 || (hostCount == 0 && !isHttp10)) {
+            throw new RequestRefusal(400, "the request must have one Host header, not " + hostCount);
+        }
         return new RequestHead(
                 method,
                 target,

@@ -1,6 +1,7 @@
 package com.saltmarsh.node.gateway.http;
 
 import com.saltmarsh.http.Http2Codecs;
+import com.saltmarsh.protocol.model.NoBidReason;
 import com.saltmarsh.socket.DuplexSocket;
 import com.saltmarsh.transport.EventLoops;
 import io.netty.buffer.ByteBuf;
@@ -12,23 +13,22 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http2.Http2Connection.PropertyKey;
 import io.netty.handler.codec.http2.Http2ConnectionAdapter;
-import io.netty.handler.codec.http2.Http2ConnectionHandler;
 import io.netty.handler.codec.http2.Http2Error;
-import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2FrameAdapter;
 import io.netty.handler.codec.http2.Http2Headers;
-import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.Http2Stream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A connection that speaks HTTP/2, through Netty's codec. The responses of one loop iteration share a write. */
 final class Http2Connection extends HttpConnection {
     private static final byte[] NO_BYTES = {};
 
-    private final Http2ConnectionHandler codec;
+    private final Http2ServerCodec codec;
     private final PropertyKey exchangeKey;
     private final SocketChannelAdapter channel;
     private final ChannelHandlerContext context;
@@ -39,27 +39,21 @@ final class Http2Connection extends HttpConnection {
     private int openExchangeCount;
 
     private boolean isFlushScheduled;
+    private boolean hasUnflushedResponse;
+    private boolean hasInputEnded;
     private boolean isEnding;
 
     Http2Connection(BidServer server, DuplexSocket socket) {
         super(server, socket);
-        codec = Http2Codecs.createBuilder(/* isServer= */ true)
-                .frameListener(new FrameListener())
-                .initialSettings(new Http2Settings()
-                        .maxConcurrentStreams(BidServer.MAX_REQUESTS_PER_CONNECTION)
-                        .maxHeaderListSize(BidServer.MAX_HEADER_BYTES)
-                        .initialWindowSize(Http2Codecs.WINDOW_BYTES))
-                // A load balancer resets every stream whose caller gives up. openExchangeCount bounds their work.
-                .decoderEnforceMaxRstFramesPerWindow(0, 0)
-                .build();
+        codec = new Http2ServerCodec(this::scheduleFlush);
+        codec.decoder().frameListener(new FrameListener());
         exchangeKey = codec.connection().newKey();
         codec.connection().addListener(new Http2ConnectionAdapter() {
             @Override
             public void onStreamClosed(Http2Stream stream) {
                 Exchange exchange = stream.getProperty(exchangeKey);
-                if (exchange != null && exchange.reader.isAwaitingBody()) {
-                    exchange.reader.discardBody();
-                    closeExchange();
+                if (exchange != null) {
+                    exchange.onStreamClosed();
                 }
             }
         });
@@ -70,6 +64,9 @@ final class Http2Connection extends HttpConnection {
 
     @Override
     public void onInput(byte[] bytes, int offset, int length, long arrivalNanos) {
+        if (codec.hasFailed()) {
+            return;
+        }
         inputArrivalNanos = arrivalNanos;
         channel.readInput(bytes, offset, length);
         startedExchanges.forEach(exchange -> exchange.reader.startDeadlineTimer());
@@ -79,6 +76,7 @@ final class Http2Connection extends HttpConnection {
 
     @Override
     public void onInputEnd() {
+        hasInputEnded = true;
         stopReading();
     }
 
@@ -87,10 +85,10 @@ final class Http2Connection extends HttpConnection {
         updateBackpressure();
     }
 
-    /** Short records carry flow control, and must not wait. */
+    /** Short records carry flow control, and must not wait for an auction. */
     @Override
     public boolean isOutputDue() {
-        return false;
+        return hasUnflushedResponse;
     }
 
     @Override
@@ -123,24 +121,29 @@ final class Http2Connection extends HttpConnection {
     }
 
     private void flushOutput() {
+        if (hasInputEnded || codec.hasFailed()) {
+            codec.disableFlowControl();
+        }
         channel.flush();
         isFlushScheduled = false;
-        if (isEnding && openExchangeCount == 0) {
+        hasUnflushedResponse = false;
+        // Even an empty write makes a TLS socket read the record that it held back.
+        server.flushOutput(socket);
+        if ((isEnding || codec.hasFailed()) && openExchangeCount == 0 && channel.isOpen()) {
+            codec.reportFailure();
+            channel.flush();
             channel.close();
         }
         updateBackpressure();
     }
 
     private void updateBackpressure() {
+        unsentResponses.releaseWrittenBytes();
         socket.setReading(!channel.isOpen()
                 || (openExchangeCount <= BidServer.MAX_REQUESTS_PER_CONNECTION && socket.isWritable()));
     }
 
-    private void startExchange(Http2Stream stream, Http2Headers headers) throws Http2Exception {
-        // The codec enforces the limit only after the caller has acknowledged it.
-        if (codec.connection().numActiveStreams() > BidServer.MAX_REQUESTS_PER_CONNECTION) {
-            throw Http2Exception.streamError(stream.id(), Http2Error.REFUSED_STREAM, "too many streams");
-        }
+    private void startExchange(Http2Stream stream, Http2Headers headers) {
         recordRequest();
         if (!server.isKeepAliveEnabled() && !codec.connection().goAwaySent()) {
             // This refuses no stream, because the caller may have sent more already.
@@ -164,6 +167,7 @@ final class Http2Connection extends HttpConnection {
                 exchange.writeHeaders(ResponseHead.CONTINUE.http2Headers, false);
             }
         } catch (RequestRefusal refusal) {
+            exchange.expectsBody = !head.expectsContinue();
             exchange.reader.refuseRequest(refusal);
         }
     }
@@ -184,8 +188,7 @@ final class Http2Connection extends HttpConnection {
                 short weight,
                 boolean isExclusive,
                 int padding,
-                boolean isLast)
-                throws Http2Exception {
+                boolean isLast) {
             Http2Stream stream = codec.connection().stream(streamId);
             if (stream.getProperty(exchangeKey) == null) {
                 startExchange(stream, headers);
@@ -206,14 +209,19 @@ final class Http2Connection extends HttpConnection {
             Exchange exchange = stream.getProperty(exchangeKey);
             if (exchange != null) {
                 exchange.reader.readContent(bytes, 0, bytes.length, isLast);
+                if (exchange.uploadTimer != null) {
+                    exchange.restartUploadTimer();
+                }
             }
         }
     }
 
     private final class Exchange extends BidExchange {
-        final RequestReader reader = new RequestReader(server, this);
+        final RequestReader reader = new RequestReader(Http2Connection.this, this);
 
         private final Http2Stream stream;
+        private boolean expectsBody = true;
+        private @Nullable Future<?> uploadTimer;
 
         Exchange(Http2Stream stream) {
             super(inputArrivalNanos);
@@ -221,8 +229,20 @@ final class Http2Connection extends HttpConnection {
         }
 
         @Override
+        public @Nullable NoBidReason findNoBidReason(int responseBytes) {
+            // A caller that gets an error frame may drop the responses that it has not consumed yet.
+            return isReset() || codec.hasFailed()
+                    ? NoBidReason.UNAVAILABLE
+                    : unsentResponses.findNoBidReason(responseBytes);
+        }
+
+        private boolean isReset() {
+            return stream.state() == Http2Stream.State.CLOSED || stream.isResetSent();
+        }
+
+        @Override
         protected void writeResponse(ResponseHead head, int contentLength, byte[] body, int sentLength) {
-            if (stream.state() == Http2Stream.State.CLOSED || stream.isResetSent()) {
+            if (isReset()) {
                 closeExchange();
                 return;
             }
@@ -231,7 +251,41 @@ final class Http2Connection extends HttpConnection {
                 ByteBuf data = Unpooled.copiedBuffer(body, 0, sentLength);
                 write = codec.encoder().writeData(context, stream.id(), data, 0, true, context.newPromise());
             }
-            write.addListener(_ -> closeExchange());
+            hasUnflushedResponse |= sentLength > 0;
+            unsentResponses.addBytes(sentLength);
+            write.addListener(_ -> {
+                unsentResponses.markWritten(sentLength);
+                restartUploadTimer();
+                closeExchange();
+            });
+        }
+
+        /** A stream that is answered before its request ends counts toward the limit on streams until it is reset. */
+        void restartUploadTimer() {
+            cancelUploadTimer();
+            if (stream.state().remoteSideOpen()) {
+                long delayNanos = expectsBody ? server.timeouts.upload().toNanos() : 0;
+                uploadTimer = server.loop.schedule(this::resetStream, delayNanos, TimeUnit.NANOSECONDS);
+            }
+        }
+
+        private void cancelUploadTimer() {
+            if (uploadTimer != null) {
+                uploadTimer.cancel(false);
+            }
+        }
+
+        private void resetStream() {
+            codec.resetStream(context, stream.id(), Http2Error.NO_ERROR.code(), context.newPromise());
+            scheduleFlush();
+        }
+
+        void onStreamClosed() {
+            cancelUploadTimer();
+            if (reader.isAwaitingBody()) {
+                reader.discardBody();
+                closeExchange();
+            }
         }
 
         ChannelFuture writeHeaders(Http2Headers headers, boolean isLast) {

@@ -9,6 +9,8 @@ import java.util.concurrent.TimeUnit;
 abstract class HttpConnection implements SocketListener {
     final BidServer server;
     final DuplexSocket socket;
+    final UnsentResponses unsentResponses;
+    final DecompressionQueue decompressionQueue;
 
     private final Future<?> idleCheck;
 
@@ -18,6 +20,8 @@ abstract class HttpConnection implements SocketListener {
     HttpConnection(BidServer server, DuplexSocket socket) {
         this.server = server;
         this.socket = socket;
+        unsentResponses = new UnsentResponses(server, socket);
+        decompressionQueue = new DecompressionQueue(server.loop);
         long idleNanos = server.timeouts.idle().toNanos();
         idleCheck = server.loop.scheduleWithFixedDelay(this::closeIfIdle, idleNanos, idleNanos, TimeUnit.NANOSECONDS);
         server.connections.add(this);
@@ -34,6 +38,7 @@ abstract class HttpConnection implements SocketListener {
     /** Leaves the socket to another connection, or to nobody. */
     final void detachSocket() {
         idleCheck.cancel(false);
+        unsentResponses.close();
         server.connections.remove(this);
     }
 

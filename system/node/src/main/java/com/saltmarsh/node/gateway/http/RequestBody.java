@@ -26,7 +26,7 @@ final class RequestBody {
     private final BodyMemory memory;
     private final BodyMemory.Holder holder;
     private @Nullable ByteArrayOutputStream earlierParts;
-    private final boolean isGzip;
+    final boolean isGzip;
 
     RequestBody(RequestHead head, BodyMemory memory, BodyMemory.Holder holder) throws RequestRefusal {
         this.holder = holder;
@@ -43,19 +43,19 @@ final class RequestBody {
             case "gzip", "x-gzip" -> true;
             default -> throw new RequestRefusal(415, "Content-Encoding=" + encoding + " must be gzip or absent");
         };
-        checkLength(head.contentLength(), "body");
+        checkEncodedLength(head.contentLength());
     }
 
     void appendPart(byte[] bytes, int offset, int length) throws RequestRefusal {
         if (earlierParts == null) {
             earlierParts = new ByteArrayOutputStream();
         }
-        checkLength((long) earlierParts.size() + length, "body");
+        checkEncodedLength((long) earlierParts.size() + length);
         earlierParts.write(bytes, offset, length);
         memory.addBytes(holder, length);
     }
 
-    /** Returns the whole body, decompressed. */
+    /** Returns the whole body, which needs {@link #decompressBody} if {@link #isGzip}. */
     byte[] finishBody(byte[] bytes, int offset, int length) throws RequestRefusal {
         byte[] body = Arrays.copyOfRange(bytes, offset, offset + length);
         ByteArrayOutputStream parts = earlierParts;
@@ -64,11 +64,8 @@ final class RequestBody {
             parts.writeBytes(body);
             body = parts.toByteArray();
         }
-        checkLength(body.length, "body");
-        if (isGzip) {
-            return decompressBody(body);
-        }
-        if (body.length >= 2 && body[0] == 0x1f && body[1] == (byte) 0x8b) {
+        checkEncodedLength(body.length);
+        if (!isGzip && body.length >= 2 && body[0] == 0x1f && body[1] == (byte) 0x8b) {
             throw new RequestRefusal(400, "the body is gzip data, but the header Content-Encoding: gzip is missing");
         }
         return body;
@@ -81,11 +78,11 @@ final class RequestBody {
         }
     }
 
-    private static byte[] decompressBody(byte[] compressed) throws RequestRefusal {
+    static byte[] decompressBody(byte[] compressed) throws RequestRefusal {
         var source = new CompressedInput(compressed);
         try (var input = new BoundedGzipInputStream(source)) {
             byte[] body = input.readNBytes(MAX_BODY_BYTES + 1);
-            checkLength(body.length, "decompressed body");
+            checkLength(body.length, MAX_BODY_BYTES, "decompressed body");
             if (input.memberCount > MAX_GZIP_MEMBERS) {
                 throw new RequestRefusal(413, "the body exceeds the limit of " + MAX_GZIP_MEMBERS + " gzip members");
             }
@@ -97,21 +94,25 @@ final class RequestBody {
         }
     }
 
-    private static void checkLength(long byteCount, String subject) throws RequestRefusal {
-        if (byteCount > MAX_BODY_BYTES) {
-            throw new RequestRefusal(413, "the " + subject + " exceeds the limit of " + MAX_BODY_BYTES + " bytes");
+    private void checkEncodedLength(long byteCount) throws RequestRefusal {
+        // Content that does not compress grows a little.
+        checkLength(byteCount, MAX_BODY_BYTES + (isGzip ? MAX_GZIP_OVERHEAD_BYTES : 0), "body");
+    }
+
+    private static void checkLength(long byteCount, int maxBytes, String subject) throws RequestRefusal {
+        if (byteCount > maxBytes) {
+            throw new RequestRefusal(413, "the " + subject + " exceeds the limit of " + maxBytes + " bytes");
         }
     }
 
-    /** Ends early once it is {@link #MAX_GZIP_OVERHEAD_BYTES} ahead of what the output accounts for. */
+    /** Ends early after {@link #MAX_GZIP_OVERHEAD_BYTES} without output. */
     private static final class CompressedInput extends ByteArrayInputStream {
         CompressedInput(byte[] compressed) {
             super(compressed, 0, MAX_GZIP_OVERHEAD_BYTES);
         }
 
-        /** A deflate code has at most 15 bits, so each byte of output accounts for two of input. */
-        void extendForOutput(int byteCount) {
-            count = Math.min(buf.length, Math.min(count + 2 * byteCount, pos + MAX_GZIP_OVERHEAD_BYTES));
+        void extendAfterOutput() {
+            count = Math.min(buf.length, pos + MAX_GZIP_OVERHEAD_BYTES);
         }
 
         void checkOverhead() throws RequestRefusal {
@@ -140,7 +141,9 @@ final class RequestBody {
                 memberCount++;
             }
             int byteCount = memberCount > MAX_GZIP_MEMBERS ? -1 : super.read(bytes, offset, length);
-            source.extendForOutput(Math.max(0, byteCount));
+            if (byteCount > 0) {
+                source.extendAfterOutput();
+            }
             return byteCount;
         }
     }

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RequestReader implements BodyMemory.Holder {
     private final BidServer server;
+    private final DecompressionQueue decompressionQueue;
     private final BidExchange exchange;
 
     /** Present while an unanswered bid request lacks part of its body. */
@@ -23,8 +24,9 @@ final class RequestReader implements BodyMemory.Holder {
 
     private @Nullable Future<?> deadlineTimer;
 
-    RequestReader(BidServer server, BidExchange exchange) {
-        this.server = server;
+    RequestReader(HttpConnection connection, BidExchange exchange) {
+        server = connection.server;
+        decompressionQueue = connection.decompressionQueue;
         this.exchange = exchange;
     }
 
@@ -47,15 +49,40 @@ final class RequestReader implements BodyMemory.Holder {
     void readContent(byte[] bytes, int offset, int length, boolean isLast) {
         try {
             if (body != null && isLast) {
-                byte[] json = body.finishBody(bytes, offset, length);
+                byte[] content = body.finishBody(bytes, offset, length);
+                boolean isGzip = body.isGzip;
                 discardBody();
-                server.handler.onBidRequest(json, exchange);
+                if (isGzip) {
+                    decompressionQueue.submitTask(() -> submitCompressedBody(content));
+                } else {
+                    server.handler.onBidRequest(content, exchange);
+                }
             } else if (body != null) {
                 body.appendPart(bytes, offset, length);
             }
         } catch (RequestRefusal refusal) {
             refuseRequest(refusal);
         }
+    }
+
+    /** Returns the number of bytes that it has processed. */
+    private int submitCompressedBody(byte[] compressed) {
+        if (getRemainingNanos() <= 0) {
+            server.handler.onBodyTimeout(exchange);
+            return 0;
+        }
+        try {
+            byte[] json = RequestBody.decompressBody(compressed);
+            server.handler.onBidRequest(json, exchange);
+            return compressed.length + json.length;
+        } catch (RequestRefusal refusal) {
+            refuseRequest(refusal);
+            return BidServer.MAX_BODY_BYTES;
+        }
+    }
+
+    private long getRemainingNanos() {
+        return exchange.getArrivalNanos() + server.timeouts.deadline().toNanos() - System.nanoTime();
     }
 
     boolean isAwaitingBody() {
@@ -65,9 +92,7 @@ final class RequestReader implements BodyMemory.Holder {
     /** Call this when the available input is used up. A body that is incomplete at its deadline cannot get a bid. */
     void startDeadlineTimer() {
         if (body != null && deadlineTimer == null) {
-            long remainingNanos =
-                    exchange.getArrivalNanos() + server.timeouts.deadline().toNanos() - System.nanoTime();
-            deadlineTimer = server.loop.schedule(this::expireBody, remainingNanos, TimeUnit.NANOSECONDS);
+            deadlineTimer = server.loop.schedule(this::expireBody, getRemainingNanos(), TimeUnit.NANOSECONDS);
         }
     }
 

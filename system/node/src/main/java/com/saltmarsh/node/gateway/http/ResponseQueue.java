@@ -1,5 +1,6 @@
 package com.saltmarsh.node.gateway.http;
 
+import com.saltmarsh.protocol.model.NoBidReason;
 import com.saltmarsh.socket.DuplexSocket;
 import com.saltmarsh.transport.EventLoops;
 import com.saltmarsh.wire.WireWriter;
@@ -11,15 +12,17 @@ import org.jspecify.annotations.Nullable;
 final class ResponseQueue {
     private static final byte[] NO_BYTES = {};
 
+    private final HttpConnection connection;
     private final BidServer server;
     private final DuplexSocket socket;
     private final ArrayDeque<Exchange> exchanges = new ArrayDeque<>(2);
     private boolean isWriteScheduled;
     private boolean isEnding;
 
-    ResponseQueue(BidServer server, DuplexSocket socket) {
-        this.server = server;
-        this.socket = socket;
+    ResponseQueue(HttpConnection connection) {
+        this.connection = connection;
+        server = connection.server;
+        socket = connection.socket;
     }
 
     Exchange addExchange(Persistence persistence, long arrivalNanos) {
@@ -52,6 +55,7 @@ final class ResponseQueue {
     }
 
     void updateBackpressure() {
+        connection.unsentResponses.releaseWrittenBytes();
         socket.setReading(canRead());
     }
 
@@ -68,6 +72,7 @@ final class ResponseQueue {
         WireWriter output = server.outputBuffer;
         while (!exchanges.isEmpty() && exchanges.element().response != null) {
             byte[] response = exchanges.element().response;
+            connection.unsentResponses.markWritten(exchanges.element().bodyBytes);
             isEnding |= exchanges.remove().persistence == Persistence.CLOSE;
             output.writeRaw(response, 0, response.length);
             if (output.size() >= BidServer.MAX_WRITE_BYTES) {
@@ -83,10 +88,11 @@ final class ResponseQueue {
 
     /** One request and its position among the responses. */
     final class Exchange extends BidExchange {
-        final RequestReader reader = new RequestReader(server, this);
+        final RequestReader reader = new RequestReader(connection, this);
 
         private Persistence persistence;
         private byte @Nullable [] response;
+        private int bodyBytes;
 
         private Exchange(Persistence persistence, long arrivalNanos) {
             super(arrivalNanos);
@@ -102,7 +108,14 @@ final class ResponseQueue {
         }
 
         @Override
+        public @Nullable NoBidReason findNoBidReason(int responseBytes) {
+            return connection.unsentResponses.findNoBidReason(responseBytes);
+        }
+
+        @Override
         protected void writeResponse(ResponseHead head, int contentLength, byte[] body, int sentLength) {
+            bodyBytes = sentLength;
+            connection.unsentResponses.addBytes(sentLength);
             WireWriter output = server.outputBuffer;
             output.writeRaw(head.http1Prefix, 0, head.http1Prefix.length);
             if (head.hasContentLength()) {

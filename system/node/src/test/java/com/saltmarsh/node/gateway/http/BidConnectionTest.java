@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.saltmarsh.http.HealthEndpoints;
 import com.saltmarsh.http.HttpBinding;
 import com.saltmarsh.http.RawHttpClient;
+import com.saltmarsh.protocol.model.NoBidReason;
 import com.saltmarsh.security.Scope;
 import com.saltmarsh.security.Token;
 import com.saltmarsh.security.TokenStore;
@@ -26,6 +27,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -44,7 +46,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @ParameterizedClass
 @ValueSource(booleans = {false, true})
 class BidConnectionTest {
-    private static final String HEAD = "POST /openrtb2/bid HTTP/1.1\r\nAuthorization: Bearer secret\r\n";
+    private static final String HEAD = "POST /openrtb2/bid HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer secret\r\n";
     private static final Duration LONG = Duration.ofMinutes(5);
     private static final Duration SHORT = Duration.ofMillis(100);
     private static final int LARGE_BYTES = 30_000;
@@ -54,6 +56,8 @@ class BidConnectionTest {
     private final Semaphore auctions = new Semaphore(0);
     private final List<Socket> sockets = new ArrayList<>();
     private final SSLContext clientContext = SSLContext.getInstance("TLS");
+    private final ArrayDeque<BidExchange> heldExchanges = new ArrayDeque<>();
+    private volatile int checkedResponseBytes = LARGE_BYTES;
     private BidServer server;
     private TcpListener serverSocket;
 
@@ -232,13 +236,57 @@ class BidConnectionTest {
         sockets.getFirst().setSoLinger(true, 0);
         sockets.getFirst().close();
 
+        waitUntilConnectionsAreClosed();
+        assertThat(connect().sendRequest(formatRequest("time")).status()).isEqualTo(200);
+    }
+
+    @Test
+    void keepsHalfClosedSocketUntilTheCallerHasItsResponses() throws Exception {
+        RawHttpClient client = startServer(LONG, LONG, LONG);
+        sockets.getFirst().setReceiveBufferSize(65_536);
+        client.write(formatRequest("checked").repeat(10));
+        sockets.getFirst().shutdownOutput();
+        auctions.acquire(10);
+        waitForTick();
+
+        assertThat(serverSocket.getConnectionCount()).isOne();
+        assertThat(sockets.getFirst().getInputStream().readAllBytes().length).isGreaterThan(10 * LARGE_BYTES);
+        waitUntilConnectionsAreClosed();
+    }
+
+    @Test
+    void refusesBidsAboveTheLimitOfUnsentBytesAndReleasesThem() throws Exception {
+        RawHttpClient client = startServer(LONG, LONG, LONG);
+        checkedResponseBytes = UnsentResponses.MAX_CONNECTION_BYTES / 2;
+        client.write(formatRequest("hold") + formatRequest("checked").repeat(3));
+        auctions.acquire(4);
+        loop.execute(() -> heldExchanges.remove().sendNoBid(NoBidReason.TIMEOUT));
+
+        assertThat(client.readResponse().status()).isEqualTo(204);
+        assertThat(client.readResponse().status()).isEqualTo(200);
+        assertThat(client.readResponse().status()).isEqualTo(200);
+        assertThat(client.readResponse().headers().get("X-No-Bid-Reason")).isEqualTo("overload");
+        assertThat(client.sendRequest(formatRequest("checked")).status()).isEqualTo(200);
+        assertThat(loop.submit(() -> server.unsentByteCount).get()).isZero();
+    }
+
+    @Test
+    void servesOnlySmallResponsesWhileOtherConnectionsHoldAllMemory() throws Exception {
+        RawHttpClient client = startServer(LONG, LONG, LONG);
+        loop.submit(() -> server.unsentByteCount = UnsentResponses.MAX_SERVER_BYTES)
+                .get();
+
+        assertThat(client.sendRequest(formatRequest("checked")).status()).isEqualTo(200);
+        checkedResponseBytes = UnsentResponses.MIN_CONNECTION_BYTES + 1;
+        assertThat(client.sendRequest(formatRequest("checked")).status()).isEqualTo(204);
+    }
+
+    private void waitUntilConnectionsAreClosed() {
         long startNanos = System.nanoTime();
         while (serverSocket.getConnectionCount() > 0 && System.nanoTime() - startNanos < 30_000_000_000L) {
             waitForTick();
         }
-
         assertThat(serverSocket.getConnectionCount()).isZero();
-        assertThat(connect().sendRequest(formatRequest("time")).status()).isEqualTo(200);
     }
 
     private RawHttpClient startServer(Duration deadline, Duration uploadTimeout, Duration idleTimeout)
@@ -283,6 +331,15 @@ class BidConnectionTest {
         if (new String(body, ISO_8859_1).equals("large")) {
             loop.schedule(
                     () -> exchange.sendBidResponse(new byte[LARGE_BYTES], LARGE_BYTES), 20, TimeUnit.MILLISECONDS);
+        } else if (new String(body, ISO_8859_1).equals("hold")) {
+            heldExchanges.add(exchange);
+        } else if (new String(body, ISO_8859_1).equals("checked")) {
+            NoBidReason reason = exchange.findNoBidReason(checkedResponseBytes);
+            if (reason == null) {
+                exchange.sendBidResponse(new byte[checkedResponseBytes], checkedResponseBytes);
+            } else {
+                exchange.sendNoBid(reason);
+            }
         } else {
             byte[] time = Long.toString(exchange.getArrivalNanos()).getBytes(ISO_8859_1);
             exchange.sendBidResponse(time, time.length);

@@ -27,9 +27,11 @@ import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BidServerTest {
-    private static final String HEAD = "POST /openrtb2/bid HTTP/1.1\r\nAuthorization: Bearer bid-secret\r\n";
+    private static final String HEAD = "POST /openrtb2/bid HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer bid-secret\r\n";
     private static final String GZIP = "Content-Encoding: gzip\r\n";
     private static final String CHUNKED = HEAD + "Transfer-Encoding: chunked\r\n\r\n";
     private static final String LARGEST_BODY = "x".repeat(BidServer.MAX_BODY_BYTES);
@@ -43,6 +45,7 @@ class BidServerTest {
             new HealthEndpoints(new PrometheusRegistry(), () -> true),
             BidServer.Timeouts.of(Duration.ofMinutes(1)),
             this::answerRequest);
+    private int finishedTaskCount;
     private RawHttpClient client;
 
     @BeforeEach
@@ -90,6 +93,45 @@ class BidServerTest {
     }
 
     @Test
+    void acceptsGzipInStoredBlocksAndWithFrequentFlushes() throws IOException {
+        byte[] bytes = new byte[BidServer.MAX_BODY_BYTES];
+        new Random(1).nextBytes(bytes);
+        assertThat(client.sendRequest(formatRequest(GZIP, compressText(new String(bytes, ISO_8859_1))))
+                        .status())
+                .isEqualTo(200);
+
+        var compressed = new ByteArrayOutputStream();
+        try (var output = new GZIPOutputStream(compressed, /* syncFlush= */ true)) {
+            for (int offset = 0; offset < 8000; offset += 2) {
+                output.write(bytes, offset, 2);
+                output.flush();
+            }
+        }
+        assertThat(client.sendRequest(formatRequest(GZIP, compressed.toString(ISO_8859_1)))
+                        .body())
+                .hasSize(8000);
+    }
+
+    @Test
+    void runsOtherTasksBetweenLargeGzipBodiesOfOneRead() throws IOException {
+        client.write(
+                formatRequest(GZIP, compressText("count" + " ".repeat(100_000))).repeat(10));
+
+        for (int index = 0; index < 10; index++) {
+            assertThat(client.readResponse().headers().get("X-Error")).isEqualTo("finishedTaskCount=" + index);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void requiresOneHostHeader(int hostCount) throws IOException {
+        assertThat(client.sendRequest("GET /readyz HTTP/1.0\r\nConnection: keep-alive\r\n\r\n")
+                        .status())
+                .isEqualTo(200);
+        assertRefused("GET /readyz HTTP/1.1\r\n" + "Host: a\r\n".repeat(hostCount) + "\r\n", 400, "one Host header");
+    }
+
+    @Test
     void namesCauseOfEachRefusalAndKeepsConnection() throws IOException {
         String request = formatRequest("", "{}");
         assertRefused(request.replace("bid-secret", "bad-secret"), 401, "Authorization");
@@ -122,15 +164,15 @@ class BidServerTest {
 
     @Test
     void servesMetricsOnlyWithReadOnlyOrAdminToken() throws IOException {
-        String request = "GET /metrics HTTP/1.1\r\nAuthorization: Bearer admin-secret\r\n\r\n";
-        assertRefused("GET /metrics HTTP/1.1\r\n\r\n", 401, "read-only");
+        String request = "GET /metrics HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer admin-secret\r\n\r\n";
+        assertRefused("GET /metrics HTTP/1.1\r\nHost: a\r\n\r\n", 401, "read-only");
         assertRefused(request.replace("admin-", "bid-"), 401, "read-only");
         assertThat(client.sendRequest(request).status()).isEqualTo(200);
     }
 
     @Test
     void answersPipelinedRequestsInOrder() throws IOException {
-        client.write(formatRequest("", "delay") + "GET /readyz HTTP/1.1\r\n\r\n"
+        client.write(formatRequest("", "delay") + "GET /readyz HTTP/1.1\r\nHost: a\r\n\r\n"
                 + formatRequest("", "{}").repeat(600));
         assertThat(client.readResponse().headers().get("X-No-Bid-Reason")).isEqualTo("timeout");
         assertThat(client.readResponse().body()).isEqualTo("ready\n");
@@ -172,7 +214,11 @@ class BidServerTest {
 
     private void answerRequest(byte[] body, BidExchange exchange) {
         auctionCount.incrementAndGet();
-        switch (new String(body, ISO_8859_1)) {
+        switch (new String(body, ISO_8859_1).strip()) {
+            case "count" -> {
+                exchange.sendError(400, "finishedTaskCount=" + finishedTaskCount);
+                loop.execute(() -> finishedTaskCount++);
+            }
             case "delay" -> loop.schedule(() -> exchange.sendNoBid(NoBidReason.TIMEOUT), 50, TimeUnit.MILLISECONDS);
             case "reject" -> exchange.sendError(400, "a\r\nInjected: b");
             default -> exchange.sendBidResponse(body, body.length);

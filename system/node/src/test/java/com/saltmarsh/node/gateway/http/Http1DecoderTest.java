@@ -23,9 +23,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class Http1DecoderTest {
     private static final int INPUT_COUNT = Integer.getInteger("fuzzCount", 20_000);
     private static final String REFUSAL = "refusal";
-    private static final String LINE = "POST /openrtb2/bid HTTP/1.1\r\n";
+    private static final String LINE = "POST /openrtb2/bid HTTP/1.1\r\nHost: a\r\n";
     private static final List<String> HEADERS = List.of(
-            "Host: a.example",
             "Authorization: Bearer secret",
             "authorization:\tother \t",
             "Content-Type:application/json",
@@ -139,7 +138,7 @@ class Http1DecoderTest {
 
     private static String createRequest(Random random) {
         boolean isHttp10 = random.nextInt(4) == 0;
-        List<String> headers = new ArrayList<>();
+        List<String> headers = new ArrayList<>(List.of("Host: a.example\r\n"));
         for (int count = random.nextInt(5); count > 0; count--) {
             headers.add(selectFrom(HEADERS, random) + "\r\n");
         }

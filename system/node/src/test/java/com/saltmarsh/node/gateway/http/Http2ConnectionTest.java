@@ -52,6 +52,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** HTTP/2 with the JDK's client over TLS, with single frames over TCP, and with the load generator. */
@@ -61,11 +62,16 @@ class Http2ConnectionTest {
     private static final int RST_STREAM = 3;
     private static final int SETTINGS = 4;
     private static final int GOAWAY = 7;
+    private static final int WINDOW_UPDATE = 8;
+    private static final int CONTINUATION = 9;
     private static final int END_STREAM = 1;
     private static final int END_HEADERS = 4;
 
     /** In HPACK: POST, http, a literal authority and path, and a literal authorization. */
     private static final String BID_HEADERS = "\203\206\1\1a\4\15/openrtb2/bid\17\10\15Bearer secret";
+
+    /** The setting of an initial stream window of 0. */
+    private static final String ZERO_WINDOW = "\0\4\0\0\0\0";
 
     /** In HPACK: status 204. */
     private static final String NO_CONTENT = "\211";
@@ -106,6 +112,10 @@ class Http2ConnectionTest {
         context.init(null, new TrustManager[] {certificate.toTrustManager()}, null);
         client = HttpClient.newBuilder().sslContext(context).build();
         socket = new Socket(InetAddress.getLoopbackAddress(), plainPort.getPort());
+        writePreface();
+    }
+
+    private void writePreface() throws IOException {
         socket.setSoTimeout(30_000);
         socket.getOutputStream().write("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".getBytes(ISO_8859_1));
         writeFrame(SETTINGS, 0, 0, "");
@@ -151,11 +161,12 @@ class Http2ConnectionTest {
     }
 
     @Test
-    void answersStalledBodyAtDeadline() throws Exception {
+    void answersStalledBodyAtDeadlineAndThenResetsItsStream() throws Exception {
         writeFrame(HEADERS, END_HEADERS, 1, BID_HEADERS);
         writeFrame(DATA, 0, 1, "ec");
 
         assertThat(readFrame(HEADERS).payload()).startsWith(NO_CONTENT).contains("timeout");
+        assertThat(readFrame(RST_STREAM)).isEqualTo(new Frame(1, "\0\0\0\0"));
     }
 
     @Test
@@ -180,6 +191,10 @@ class Http2ConnectionTest {
         }
 
         assertThat(readFrame(RST_STREAM).streamId()).isEqualTo(firstRefusedId);
+        releaseExchange();
+        assertThat(readFrame(HEADERS).streamId()).isOne();
+        writeRequest(firstRefusedId + 2, "echo", true);
+        assertThat(readFrame(DATA).payload()).isEqualTo("echo");
     }
 
     @Test
@@ -213,6 +228,69 @@ class Http2ConnectionTest {
         assertThat(socket.getInputStream().read()).isEqualTo(-1);
     }
 
+    /** The header is a name and a value length, which HPACK encodes without compression. */
+    @ParameterizedTest
+    @CsvSource({"connection, 200", "Upper-Case, 200", "cookie, 30000"})
+    void refusesOnlyTheStreamsWithAnInvalidHeader(String name, int valueLength) throws Exception {
+        int lengthRest = valueLength - 127;
+        String headers = BID_HEADERS + "\0" + (char) name.length() + name
+                + "\177%c%c%c".formatted(128 | (lengthRest & 127), 128 | ((lengthRest >> 7) & 127), lengthRest >> 14)
+                + "a".repeat(valueLength);
+        for (int streamId = 1; streamId < 600; streamId += 2) {
+            writeFrame(HEADERS, 0, streamId, headers.substring(0, headers.length() / 2));
+            writeFrame(CONTINUATION, END_HEADERS, streamId, headers.substring(headers.length() / 2));
+            writeFrame(DATA, END_STREAM, streamId, "echo");
+        }
+        writeRequest(601, "echo", true);
+
+        assertThat(readFrame(DATA)).isEqualTo(new Frame(601, "echo"));
+    }
+
+    @Test
+    void deliversChargedResponseBeforeConnectionErrorAndAcceptsNoFurtherBid() throws Exception {
+        writeFrame(SETTINGS, 0, 0, ZERO_WINDOW);
+        writeRequest(1, "echo", true);
+        writeRequest(3, "echo-hold", true);
+        writeFrame(HEADERS, END_HEADERS, 5, "\377\377\377\377");
+
+        assertThat(readFrame(DATA)).isEqualTo(new Frame(1, "echo"));
+        assertThat(findNoBidReason(1)).isEqualTo(NoBidReason.UNAVAILABLE);
+        releaseExchange();
+        assertThat(readFrame(HEADERS).streamId()).isEqualTo(3);
+        assertThat(readFrame(GOAWAY).payload().charAt(7)).isNotEqualTo('\0');
+    }
+
+    @Test
+    void countsResponsesBehindTheWindowUntilItOpens() throws Exception {
+        writeFrame(SETTINGS, 0, 0, ZERO_WINDOW);
+        writeRequest(1, "echo-hold", true);
+        writeRequest(3, "echo", true);
+        readFrame(HEADERS);
+        assertThat(findNoBidReason(UnsentResponses.MAX_CONNECTION_BYTES)).isEqualTo(NoBidReason.OVERLOAD);
+
+        writeFrame(WINDOW_UPDATE, 0, 3, "\0\0\0\4");
+        writeRequest(5, "other", true);
+        readFrame(HEADERS);
+        assertThat(findNoBidReason(UnsentResponses.MAX_CONNECTION_BYTES)).isNull();
+    }
+
+    @Test
+    void acceptsNoBidAfterTlsHalfCloseAndDeliversEarlierOnes() throws Exception {
+        socket.close();
+        socket = client.sslContext()
+                .getSocketFactory()
+                .createSocket(
+                        InetAddress.getLoopbackAddress(), URI.create(httpsUrl).getPort());
+        writePreface();
+        writeRequest(1, "echo-hold", true);
+        writeRequest(3, "echo", true);
+        socket.shutdownOutput();
+
+        assertThat(readFrame(DATA)).isEqualTo(new Frame(3, "echo"));
+        socket.getInputStream().readAllBytes();
+        assertThat(findNoBidReason(1)).isEqualTo(NoBidReason.UNAVAILABLE);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void generatorGetsEveryAnswer(boolean usesTls) throws Exception {
@@ -238,6 +316,11 @@ class Http2ConnectionTest {
         } else {
             exchange.sendNoBid(NoBidReason.NO_MATCH);
         }
+    }
+
+    private NoBidReason findNoBidReason(int responseBytes) throws Exception {
+        return loop.submit(() -> heldExchanges.element().findNoBidReason(responseBytes))
+                .get();
     }
 
     private void releaseExchange() throws InterruptedException {
