@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.saltmarsh.campaign.Targeting;
 import com.saltmarsh.protocol.ledger.LedgerSnapshot;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -50,6 +51,24 @@ class RemainderTest {
         cluster.putCampaign("deals", 5000, 5000, 6000, targetDeals("high", "low"));
         cluster.runMillis(500);
         assertThat(sendImpression(deals)).isEqualTo("deals at 4000");
+    }
+
+    @Test
+    void lastBidsOfThreeCampaignsLeaveNoImpressionWithoutABid() {
+        for (int index = 0; index < 3; index++) {
+            cluster.putCampaign("last-" + index, 2000, 2000, 2000, targetDeals());
+        }
+        cluster.putCampaign("funded", 1000, 1000, 1_000_000_000, targetDeals());
+        cluster.runMillis(2000);
+        List<String> impressions = IntStream.range(0, 6)
+                .mapToObj("{\"id\":\"%d\",\"banner\":{\"w\":300,\"h\":250}}"::formatted)
+                .toList();
+
+        cluster.sendBody("{\"id\":\"r\",\"imp\":%s}".formatted(impressions));
+        cluster.runMillis(500);
+
+        assertThat(cluster.wallet.getLedger().getSpendReport(3, 0).spentMicros())
+                .isEqualTo(3000);
     }
 
     private static Targeting targetDeals(String... dealIds) {

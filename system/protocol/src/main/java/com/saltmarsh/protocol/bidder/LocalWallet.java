@@ -110,6 +110,7 @@ final class LocalWallet {
     /** Adds to {@code matches}, and returns whether an impression lacks a match only for lack of budget. */
     private boolean matchImpressions(BidRequest request, int candidateLimit, long epochMillis, List<Match> matches) {
         boolean exhaustedMatch = false;
+        int unfundedCount = 0; // Each unfunded offer can take the last bid of one campaign on the later lists.
         for (int index = 0; index < request.impressions().size(); index++) {
             matcher.startMatch(request, index, epochMillis);
             Candidate winner = matcher.nextCandidate();
@@ -120,10 +121,12 @@ final class LocalWallet {
             boolean funded = slices.get(winner.campaignIndex()) >= winner.priceMicros();
             List<Candidate> candidates = funded && !recalledCampaigns.get(winner.campaignIndex())
                     ? List.of(winner)
-                    : listCandidates(winner, candidateLimit);
+                    : listCandidates(winner, candidateLimit + unfundedCount);
             matches.add(new Match(request.impressions().get(index).id(), funded, candidates));
             if (funded) {
                 slices.add(winner.campaignIndex(), -winner.priceMicros());
+            } else {
+                unfundedCount++;
             }
         }
         return exhaustedMatch;

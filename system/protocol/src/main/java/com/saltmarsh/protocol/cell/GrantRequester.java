@@ -273,7 +273,10 @@ final class GrantRequester {
             int localIndex = selector.findLocalCandidate(pending);
             boolean canBid = awaited.request.cutoffNanos - nowNanos > 0
                     || (pending.receipt != null && !selector.hasBetterGrantableCandidate(pending, localIndex));
-            if (localIndex < pending.offer.candidates().size() && canBid) {
+            // An offer without a fallback becomes void, if it would otherwise hold back another impression's bid.
+            boolean yieldsBid = localIndex < pending.offer.candidates().size()
+                    || awaited.request.hasOffer(other -> other.funding != null || other.fallbackIndex >= 0);
+            if (yieldsBid && canBid) {
                 funder.fundLocally(pending, localIndex, FundingSource.CELL);
                 pending.awaitingGrant = false;
                 continueIfFunded(awaited.request, continuation);

@@ -18,7 +18,7 @@ public sealed interface StreamMessage extends Message {
      * Gateway to bidder: unparsed requests. The bidder applies {@code update}, and answers with one {@link ReplyBatch}.
      * A batch without requests and its reply are the heartbeats, and measure the round trip.
      *
-     * @param candidateLimit the most candidates that an unfunded offer may list
+     * @param candidateLimit the most candidates of a request's first unfunded offer; each later one may list one more
      * @param grantTimeoutNanos permits one grant batch with this timeout; 0 if the bidder must not ask the wallet
      * @param bodies valid only while the message is being handled, because they are ranges of the received frame
      */

@@ -2,8 +2,11 @@ package com.saltmarsh.protocol.cell;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.saltmarsh.protocol.message.AuctionReply.Offers;
 import com.saltmarsh.protocol.message.CellMessage.GrantBatch;
+import com.saltmarsh.protocol.message.StreamMessage.ReplyBatch;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** An offer's grant and the sync of its receipt overlap. */
@@ -19,6 +22,21 @@ class PredictedReceiptTest extends PipelineFixture {
 
         assertThat(answers).containsExactly("bid 0");
         assertThat(leader.takeMessages(GrantBatch.class)).hasSize(1);
+    }
+
+    @Test
+    void sendsTheFundedBidWhenTheGrantOfAnotherImpressionIsLate() {
+        wallet.creditAccount(wallet.getAccount(WINNER), PRICE);
+        pipeline.onRequest(new byte[0], clock.getNanos(), this);
+        stream.sendBatch(clock.getNanos());
+        pipeline.onReplies(
+                stream, new ReplyBatch(0, List.of(new Offers("request", 0, List.of(createOffer(), createOffer())))));
+        finishSync();
+
+        clock.advanceTime(Duration.ofNanos(8_600_000));
+        advanceMillis(0);
+
+        assertThat(answers).containsExactly("bid 0");
     }
 
     @Test
