@@ -69,7 +69,8 @@ paths:
                       properties:
                         state: {enum: [active, not_started, exhausted, paused, ended]}
                         spent_micros: {type: integer}
-                        spend_micros_per_second: {type: integer, description: Over the last 10 s. Absent just after a start.}
+                        spend_micros_per_second: {type: integer, description: Over the last 10 s. Absent if stale and just after a start.}
+                        stale: {const: true, description: Present if spent_micros is more than 2 s old}
                   next_page_token: {type: string}
         default: {$ref: "#/components/responses/Problem"}
   /v1/campaigns/{id}:
@@ -657,7 +658,7 @@ components:
         bid_price_micros: {$ref: "#/components/schemas/Price"}
         max_bid_price_micros:
           $ref: "#/components/schemas/Price"
-          description: Defaults to bid_price_micros. Responses omit it while the two are equal, so it follows the price.
+          description: Defaults to bid_price_micros. Responses omit it until it is set above the price, so it follows the price.
         seat: {$ref: "#/components/schemas/Id", description: The buyer seat}
         version: {type: string, description: "Only in exports. Sent back, it protects the changes made since the export."}
         start_time: {$ref: "#/components/schemas/Time"}

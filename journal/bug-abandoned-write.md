@@ -18,15 +18,19 @@ partition. It also repeated a superseded write for 5 s. Both relied on an open s
   supersede its next one, and so could any concurrent writer.
 - The command line reads the count first and sends it as `X-Write-Count`, which needs no clock and has no window. It repeats
   a superseded write, since it knows that it is still waiting.
+- A change of replicas had the same gap while it searched for the leader. It now commits an empty write first.
 - Absent campaigns, nodes, tokens and leases shared one target. Each name now has its own, up to a hash collision.
 
 **Not chosen.** `If-Match` in the command line: a later write that changes nothing keeps the entity tag.
 
 **Limit.** No server can order a request by a delay before its arrival. Without `X-Write-Count`, a write can still follow a
-later one that was committed before it reached the replica's machine, or within the window.
+later one that was committed before it reached the replica's machine, or within the window. A request that is pipelined in a later
+packet than its predecessor counts from that one's response.
 
-**Tests.** `AbandonedWriteTest` and `AdminClientTest`.
+**Tests.** `AbandonedWriteTest` and `AdminClientTest`. On processes, 8 requests waited in the sockets of replicas that were paused for
+0.5 to 3 s, and a proxy held 2 of the command line. All 10 undid a later write in 0.2.0, and none does now (one run each).
 
 **Cost.** A write that loses races for its target for the whole window, or that waits through a fault while its target is
-written, gets 503 and must be repeated. The command line makes one more call per write. A wallet's HTTP loop wakes 40 times a
+written, gets 503 and must be repeated. With 16 closed loops on one campaign and the cluster on 4 CPUs, 176 of 1,600 writes did
+(0.2.0: none); of 1,000 sequential writes over three replicas, none. The command line makes one more call per write. A wallet's HTTP loop wakes 40 times a
 second. The ledger's format changes.

@@ -31,7 +31,7 @@ public final class AdminApi {
         var ledgerClient = new LedgerClient(wallet);
         var campaignWriter = new CampaignWriter(ledgerClient, clock);
         delivery = new DeliveryMonitor(ledgerClient, clock);
-        campaigns = new CampaignEndpoints(ledgerClient, campaignWriter, delivery);
+        campaigns = new CampaignEndpoints(ledgerClient, campaignWriter, delivery, clock);
         imports = new ImportEndpoints(ledgerClient, campaignWriter);
         audit = new AuditEndpoints(ledgerClient);
         spend = new SpendEndpoints(wallet, clock);

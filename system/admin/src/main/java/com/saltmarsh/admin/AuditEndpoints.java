@@ -1,6 +1,5 @@
 package com.saltmarsh.admin;
 
-import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
@@ -31,16 +30,15 @@ final class AuditEndpoints {
         long latestVersion = campaignId == null
                 ? auditLog.getLastVersion()
                 : campaigns.getAccounts().get(campaignIndex, Field.VERSION);
-        long version = Exchanges.getPageToken(
-                exchange, Math.toIntExact(latestVersion), Math.toIntExact(auditLog.getLastVersion()));
+        long version = Exchanges.getPageToken(exchange, latestVersion, auditLog.getLastVersion());
         ObjectNode body = JsonNodeFactory.instance.objectNode();
-        ArrayNode page = body.putArray("entries");
-        while (version > 0 && page.size() < pageSize) {
+        var page = new JsonPage(body.putArray("entries"), pageSize);
+        while (version > 0 && !page.isFull()) {
             AuditArchive.Row entry = rowReader.apply(version);
             if (campaignId != null && entry.campaignIndex() != campaignIndex) {
                 throw new HttpProblem(400, "page_token=%d is not from campaign_id=%s".formatted(version, campaignId));
             }
-            page.addObject()
+            page.addEntry(body.objectNode()
                     .put("version", version)
                     .put("time", Instant.ofEpochMilli(entry.timeMillis()).toString())
                     .put("token_name", entry.tokenName())
@@ -48,7 +46,7 @@ final class AuditEndpoints {
                             "campaign_id",
                             campaigns.getDefinition(entry.campaignIndex()).id())
                     .put("action", entry.previousVersion() == 0 ? "create" : "update")
-                    .putRawValue("changes", new RawValue(entry.changesJson()));
+                    .putRawValue("changes", new RawValue(entry.changesJson())));
             version = campaignId == null ? version - 1 : entry.previousVersion();
         }
         if (version > 0) {

@@ -1,6 +1,5 @@
 package com.saltmarsh.admin;
 
-import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.saltmarsh.admin.format.SubmissionParser;
@@ -10,23 +9,28 @@ import com.saltmarsh.campaign.CampaignJson;
 import com.saltmarsh.campaign.InvalidCampaignException;
 import com.saltmarsh.http.HttpExchange;
 import com.saltmarsh.http.HttpProblem;
+import com.saltmarsh.protocol.Clock;
 import com.saltmarsh.protocol.ledger.AdminCommand.CampaignChange;
 import com.saltmarsh.protocol.ledger.CampaignState;
 import com.saltmarsh.protocol.ledger.CampaignTable;
 import com.saltmarsh.protocol.ledger.CommandResult.CampaignsPut;
+import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.WriteOrder.TargetKind;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The endpoints of single campaigns and their list. A campaign's entity tag is its version in the audit log. */
 final class CampaignEndpoints {
     private final LedgerClient ledgerClient;
     private final CampaignWriter writer;
     private final DeliveryMonitor delivery;
+    private final Clock clock;
 
-    CampaignEndpoints(LedgerClient ledgerClient, CampaignWriter writer, DeliveryMonitor delivery) {
+    CampaignEndpoints(LedgerClient ledgerClient, CampaignWriter writer, DeliveryMonitor delivery, Clock clock) {
+        this.clock = clock;
         this.delivery = delivery;
         this.ledgerClient = ledgerClient;
         this.writer = writer;
@@ -43,19 +47,23 @@ final class CampaignEndpoints {
     void listCampaigns(HttpExchange exchange) {
         Predicate<Campaign> filter = parseFilter(exchange);
         int pageSize = Exchanges.getPageSize(exchange);
-        CampaignTable campaigns = ledgerClient.copyLedger().getCampaigns();
+        long readStartMillis = clock.getEpochMillis();
+        Ledger ledger = ledgerClient.copyLedger();
+        CampaignTable campaigns = ledger.getCampaigns();
         ObjectNode body = JsonNodeFactory.instance.objectNode();
-        ArrayNode page = body.putArray("campaigns");
+        var page = new JsonPage(body.putArray("campaigns"), pageSize);
         ObjectNode deliveries = body.putObject("delivery");
-        var describer = delivery.createDescriber(campaigns.getAccounts());
-        for (int index = Exchanges.getPageToken(exchange, 0, campaigns.size()); index < campaigns.size(); index++) {
+        var describer = delivery.createDescriber(ledger, readStartMillis);
+        for (int index = (int) Exchanges.getPageToken(exchange, 0, campaigns.size());
+                index < campaigns.size();
+                index++) {
             Campaign campaign = campaigns.getCampaign(index);
             if (filter.test(campaign)) {
-                if (page.size() == pageSize) {
+                if (page.isFull()) {
                     body.put("next_page_token", Integer.toString(index));
                     break;
                 }
-                page.add(CampaignJson.toTree(campaign));
+                page.addEntry(CampaignJson.toTree(campaign));
                 deliveries.set(campaign.id(), describer.apply(campaign, index));
             }
         }
@@ -116,6 +124,11 @@ final class CampaignEndpoints {
         sendCampaign(exchange, isCreated ? 201 : 200, result.states().getFirst());
     }
 
+    private @Nullable Campaign findCampaign(String id) {
+        int index = ledgerClient.readLedger(ledger -> ledger.getCampaigns().findIndex(id));
+        return index < 0 ? null : readCampaign(index).decodeCampaign();
+    }
+
     private CampaignState readCampaign(String id) {
         return readCampaign(ledgerClient.requireCampaignIndex(id));
     }
@@ -149,9 +162,8 @@ final class CampaignEndpoints {
     }
 
     private SubmittedCampaign parseCampaign(HttpExchange exchange) {
-        var submissions = new SubmissionParser(
-                id -> ImportEndpoints.findCampaign(ledgerClient.copyLedger().getCampaigns(), id),
-                Exchanges.getBoolean(exchange, "confirm_high_price"));
+        var submissions =
+                new SubmissionParser(this::findCampaign, Exchanges.getBoolean(exchange, "confirm_high_price"));
         try {
             SubmittedCampaign campaign = submissions.parseCampaign(exchange.getBody());
             String bodyId = campaign.definition().id();

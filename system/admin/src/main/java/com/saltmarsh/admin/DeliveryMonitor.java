@@ -8,15 +8,19 @@ import com.saltmarsh.protocol.Clock;
 import com.saltmarsh.protocol.ledger.Accounts;
 import com.saltmarsh.protocol.ledger.Accounts.Field;
 import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.SpendReport;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.BiFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Says whether a campaign can bid now, and how fast it has spent in the last ten seconds. Thread-safe. */
 final class DeliveryMonitor {
     static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(2);
+    private static final Logger LOG = LoggerFactory.getLogger(DeliveryMonitor.class);
     private static final int SAMPLE_COUNT = 5;
 
     private record Sample(long timeNanos, Accounts accounts) {}
@@ -42,6 +46,10 @@ final class DeliveryMonitor {
             addSample(sample);
         } catch (HttpProblem _) {
             clearSamples();
+        } catch (RuntimeException exception) {
+            // An exception would cancel all later runs of the scheduled task.
+            LOG.error("Sampling spend failed", exception);
+            clearSamples();
         }
     }
 
@@ -56,18 +64,21 @@ final class DeliveryMonitor {
         samples.clear();
     }
 
-    /** Returns a function from a campaign and its index in {@code accounts}, which are current, to its description. */
-    synchronized BiFunction<Campaign, Integer, ObjectNode> createDescriber(Accounts accounts) {
+    /** Returns a function from a campaign and its index to its description. {@code ledger} was read from {@code readStartMillis} on. */
+    synchronized BiFunction<Campaign, Integer, ObjectNode> createDescriber(Ledger ledger, long readStartMillis) {
         long nowMillis = clock.getEpochMillis();
         long nowNanos = clock.getNanos();
         Sample oldest = samples.peekFirst();
         return (campaign, index) -> {
-            long spentMicros = accounts.get(index, Field.SPENT);
+            SpendReport report = ledger.getSpendReport(index, readStartMillis);
+            long spentMicros = report.spentMicros();
             ObjectNode description = JsonNodeFactory.instance
                     .objectNode()
                     .put("state", getState(campaign, spentMicros, Instant.ofEpochMilli(nowMillis)))
                     .put("spent_micros", spentMicros);
-            if (oldest != null && nowNanos - oldest.timeNanos() > 0) {
+            if (report.isStale(nowMillis)) {
+                description.put("stale", true);
+            } else if (oldest != null && nowNanos - oldest.timeNanos() > 0) {
                 long recentMicros = Math.max(0, spentMicros - oldest.accounts().get(index, Field.SPENT));
                 description.put(
                         "spend_micros_per_second", Math.round(recentMicros * 1e9 / (nowNanos - oldest.timeNanos())));

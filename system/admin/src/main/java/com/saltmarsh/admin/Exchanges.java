@@ -70,11 +70,9 @@ final class Exchanges {
     }
 
     /** Returns the position at which the page starts, or {@code firstPosition} for the first page. */
-    static int getPageToken(HttpExchange exchange, int firstPosition, int maxPosition) {
+    static long getPageToken(HttpExchange exchange, long firstPosition, long maxPosition) {
         String value = exchange.getQueryParameter("page_token");
-        return value == null || value.isEmpty()
-                ? firstPosition
-                : (int) parseInteger("page_token", value, 0, maxPosition);
+        return value == null || value.isEmpty() ? firstPosition : parseInteger("page_token", value, 0, maxPosition);
     }
 
     static long parseInteger(String name, String text, long min, long max) {

@@ -217,7 +217,7 @@ final class ImportEndpoints {
                 CampaignPatch.listChanges(oldCampaign, change.definition().toCampaign(change.budgetMicros())));
     }
 
-    static @Nullable Campaign findCampaign(CampaignTable campaigns, String id) {
+    private static @Nullable Campaign findCampaign(CampaignTable campaigns, String id) {
         int index = campaigns.findIndex(id);
         return index < 0 ? null : campaigns.getCampaign(index);
     }

@@ -8,6 +8,8 @@ import com.saltmarsh.http.HttpExchange;
 import com.saltmarsh.http.HttpHandler;
 import com.saltmarsh.http.HttpProblem;
 import com.saltmarsh.http.Router;
+import com.saltmarsh.protocol.ledger.AdminCommand;
+import com.saltmarsh.protocol.ledger.WriteOrder.TargetKind;
 import com.saltmarsh.raft.RaftRequestException;
 import com.saltmarsh.transport.Address;
 import java.io.IOException;
@@ -19,10 +21,15 @@ import org.slf4j.LoggerFactory;
 /** The HTTP API of the group of wallet replicas. Every call responds with the state of the group after it. */
 public final class ReplicaApi {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaApi.class);
+    /** The search for the leader can outlast the caller, so the ledger orders each change by its request's arrival. */
+    private static final AdminCommand MEMBERS_WRITE =
+            new AdminCommand.RecordWrite(TargetKind.CLUSTER, List.of("the wallet's members"));
 
     private final ReplicaAdministrator administrator;
+    private final LedgerClient ledgerClient;
 
-    public ReplicaApi(ReplicaAdministrator administrator) {
+    public ReplicaApi(WalletAccess wallet, ReplicaAdministrator administrator) {
+        this.ledgerClient = new LedgerClient(wallet);
         this.administrator = administrator;
     }
 
@@ -50,7 +57,7 @@ public final class ReplicaApi {
         administrator.changeReplicas(
                 Exchanges.parseInput(
                         () -> new MemberChange(parseAddresses(exchange, "add"), parseAddresses(exchange, "remove"))),
-                () -> Exchanges.requireCaller(exchange));
+                () -> ledgerClient.proposeCommand(exchange, MEMBERS_WRITE));
     }
 
     private void transferLeadership(HttpExchange exchange) throws InterruptedException {

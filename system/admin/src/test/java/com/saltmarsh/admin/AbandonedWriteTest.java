@@ -147,11 +147,7 @@ class AbandonedWriteTest extends AdminApiFixture {
             String request = "POST /v1/campaigns/sale:resume HTTP/1.0\r\nAuthorization: Bearer %s\r\n\r\n"
                     .formatted(admin.token());
             socket.getOutputStream().write(request.getBytes(UTF_8));
-            // The write is after the window of the request's arrival, and within that of its reading.
-            wallet.writeDelay = LedgerClient.ARRIVAL_WINDOW;
-            var pause = CampaignChange.ofStatus("sale", Campaign.Status.PAUSED);
-            wallet.applyCommand(
-                    new AdminCommand.Conditional(1, new AdminCommand.PutCampaigns(0, 0, List.of(pause), "other", 0)));
+            pauseThroughAnotherReplica();
             isLoopResumed.complete(true);
 
             assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
@@ -160,6 +156,41 @@ class AbandonedWriteTest extends AdminApiFixture {
             isLoopResumed.complete(true);
         }
         assertThat(getStoredText("status")).isEqualTo("paused");
+    }
+
+    @Test
+    void refusesRequestThatWaitedBehindAnotherOnItsConnection() throws Exception {
+        wallet.ledgerListener = _ -> {
+            wallet.ledgerListener = _ -> {};
+            pauseThroughAnotherReplica();
+        };
+        URI server = URI.create(admin.baseUrl());
+        try (var socket = new Socket(server.getHost(), server.getPort())) {
+            String headers = "\r\nAuthorization: Bearer %s\r\n\r\n".formatted(admin.token());
+            String requests =
+                    "GET /v1/campaigns/sale HTTP/1.1" + headers + "POST /v1/campaigns/sale:resume HTTP/1.0" + headers;
+            socket.getOutputStream().write(requests.getBytes(UTF_8));
+
+            assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+                    .contains("\"superseded\":true");
+        }
+    }
+
+    @Test
+    void answersLoserOfConditionalEditsWithStatus412() {
+        var winner = sendBefore(AdminCommand.Conditional.class, () -> putBudget(2_000_000, "If-Match", "\"1\""));
+
+        putBudget(3_000_000, "If-Match", "\"1\"").expectStatus(412);
+
+        winner.join().expectStatus(200);
+    }
+
+    /** The write is after the window of a request that has arrived, and within that of one that counts from its reading. */
+    private void pauseThroughAnotherReplica() {
+        wallet.writeDelay = LedgerClient.ARRIVAL_WINDOW;
+        var pause = CampaignChange.ofStatus("sale", Campaign.Status.PAUSED);
+        wallet.applyCommand(
+                new AdminCommand.Conditional(1, new AdminCommand.PutCampaigns(0, 0, List.of(pause), "other", 0)));
     }
 
     private Reply sendLargeImport() {

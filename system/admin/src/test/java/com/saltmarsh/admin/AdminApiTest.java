@@ -86,6 +86,7 @@ class AdminApiTest {
         for (int count = 0; count < 5; count++) {
             api.sampleSpend();
             wallet.advanceClock(2000);
+            wallet.applyReport(0, 0, 0);
         }
         assertThat(getDelivery())
                 .hasToString("{\"state\":\"exhausted\",\"spent_micros\":999999,\"spend_micros_per_second\":0}");
@@ -98,6 +99,15 @@ class AdminApiTest {
         assertThat(getDelivery().path("state").asText()).isEqualTo("not_started");
         wallet.epochMillis = Instant.parse("2099-01-02T00:00:00Z").toEpochMilli();
         assertThat(getDelivery().path("state").asText()).isEqualTo("ended");
+    }
+
+    @Test
+    void marksStaleSpendInCampaignList() {
+        wallet.openCell(40_000);
+        api.sampleSpend();
+        wallet.advanceClock(2_001);
+
+        assertThat(getDelivery()).hasToString("{\"state\":\"active\",\"spent_micros\":0,\"stale\":true}");
     }
 
     private JsonNode getDelivery() {

@@ -132,6 +132,27 @@ class CampaignEditApiTest {
     }
 
     @Test
+    void keepsMaximumThatThePriceHasReached() {
+        importFile("csv", "", "id,max_bid_cpm_usd\nsale,20").expectStatus(200);
+        importFile("csv", "", "id,bid_cpm_usd\nsale,20").expectStatus(200);
+        admin.sendRequest("POST", "/v1/campaigns/sale:pause", "").expectStatus(200);
+        for (String format : List.of("csv", "ndjson")) {
+            assertThat(importFile(format, "", exportFile(format))
+                            .expectStatus(200)
+                            .path("updated")
+                            .asInt())
+                    .isZero();
+        }
+
+        importFile("csv", "", "id,bid_cpm_usd\nsale,5").expectStatus(200);
+        assertThat(getCampaign("sale").maxBidPriceMicros()).isEqualTo(20_000);
+
+        importFile("csv", "", "id,max_bid_cpm_usd\nsale,").expectStatus(200);
+        importFile("csv", "", "id,bid_cpm_usd\nsale,3").expectStatus(200);
+        assertThat(getCampaign("sale").maxBidPriceMicros()).isEqualTo(3_000);
+    }
+
+    @Test
     void requiresConfirmationOfEachNewHighPrice() {
         admin.putCampaign("sale", DOMAIN, 8_000_000_000L, 1_000_000).expectStatus(200);
         assertThat(admin.putCampaign("sale", DOMAIN, 9_000_000_000L, 1_000_001)

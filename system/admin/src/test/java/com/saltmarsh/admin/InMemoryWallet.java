@@ -27,8 +27,8 @@ final class InMemoryWallet implements WalletAccess, Clock {
     volatile long epochMillis = 1_800_000_000_000L;
     volatile boolean hasQuorum = true;
     volatile long lastQuorumMillis;
-    /** How much later than in reality a write counts as applied. */
-    volatile Duration writeDelay = Duration.ZERO;
+    /** How much later than in reality a write counts as applied. By default it precedes every request in progress. */
+    volatile Duration writeDelay = Duration.ofHours(-1);
     /** Runs at each read barrier and after each admin command. */
     volatile Consumer<Ledger> ledgerListener = _ -> {};
     /** Runs once, after the next admin command is applied. */
@@ -69,7 +69,8 @@ final class InMemoryWallet implements WalletAccess, Clock {
 
     synchronized void restoreSnapshot(LedgerSnapshot snapshot) {
         ledger = new Ledger(snapshot);
-        writeCounts.recordCount(System.nanoTime(), ledger.getWriteOrder().getWriteCount());
+        writeCounts.recordCount(
+                System.nanoTime() + writeDelay.toNanos(), ledger.getWriteOrder().getWriteCount());
     }
 
     synchronized long openCell(long sliceMicros) {

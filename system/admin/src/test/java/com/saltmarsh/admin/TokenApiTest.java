@@ -29,6 +29,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -82,7 +83,7 @@ class TokenApiTest {
     @Test
     void describesTokenAndReplicaRoutesInOpenApi() throws IOException {
         try (var raftTransport = new RaftTransport(ClusterTls.load(directory))) {
-            new ReplicaApi(new ReplicaAdministrator(raftTransport, List.of())).addRoutes(router);
+            new ReplicaApi(wallet, new ReplicaAdministrator(raftTransport, List.of())).addRoutes(router);
             OpenApiDescription.INSTANCE.checkRoutes(router, "tokens|replicas");
         }
     }
@@ -117,6 +118,19 @@ class TokenApiTest {
                             "Bearer " + reply.expectStatus(201).path("secret").asText())
                     .allMatch(header -> stores.stream().allMatch(store -> store.authenticate(header) != null));
         }
+    }
+
+    @Test
+    void refusesDelayedAdditionAfterRevocationGotStatus404() {
+        wallet.beforeProposal = _ -> {
+            wallet.beforeProposal = _ -> {};
+            wallet.writeDelay = Duration.ofHours(1);
+            revokeToken("late", 404);
+        };
+
+        addToken("name=late&scope=bid", 503);
+
+        assertThat(listNames()).doesNotContain("late");
     }
 
     @Test

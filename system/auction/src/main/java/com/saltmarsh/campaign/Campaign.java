@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param maxBidPriceMicros equal to {@code bidPriceMicros} if no maximum is set
  * @param seat the buyer seat on whose behalf the campaign bids; empty if it has none
+ * @param isPriceAtMaximum whether a maximum is set although {@code bidPriceMicros} equals it
  */
 public record Campaign(
         String id,
@@ -21,7 +22,8 @@ public record Campaign(
         @Nullable Instant endTime,
         Targeting targeting,
         List<Creative> creatives,
-        String seat) {
+        String seat,
+        boolean isPriceAtMaximum) {
 
     /** Whether the advertiser allows the campaign to bid. */
     public enum Status {
@@ -55,6 +57,56 @@ public record Campaign(
                 "");
     }
 
+    /** Creates a campaign whose maximum is set only if it is above the price. */
+    public Campaign(
+            String id,
+            String advertiserId,
+            Status status,
+            long budgetMicros,
+            long bidPriceMicros,
+            long maxBidPriceMicros,
+            @Nullable Instant startTime,
+            @Nullable Instant endTime,
+            Targeting targeting,
+            List<Creative> creatives,
+            String seat) {
+        this(
+                id,
+                advertiserId,
+                status,
+                budgetMicros,
+                bidPriceMicros,
+                maxBidPriceMicros,
+                startTime,
+                endTime,
+                targeting,
+                creatives,
+                seat,
+                false);
+    }
+
+    /** Returns false if the maximum follows the price. */
+    public boolean isMaximumSet() {
+        return isPriceAtMaximum || maxBidPriceMicros != bidPriceMicros;
+    }
+
+    /** Returns this campaign with a maximum that does not follow the price. */
+    public Campaign withMaximumSet() {
+        return new Campaign(
+                id,
+                advertiserId,
+                status,
+                budgetMicros,
+                bidPriceMicros,
+                maxBidPriceMicros,
+                startTime,
+                endTime,
+                targeting,
+                creatives,
+                seat,
+                maxBidPriceMicros == bidPriceMicros);
+    }
+
     public Campaign withCreatives(List<Creative> newCreatives) {
         return new Campaign(
                 id,
@@ -67,7 +119,8 @@ public record Campaign(
                 endTime,
                 targeting,
                 newCreatives,
-                seat);
+                seat,
+                isPriceAtMaximum);
     }
 
     public Campaign withBudgetMicros(long newBudgetMicros) {
@@ -82,7 +135,8 @@ public record Campaign(
                 endTime,
                 targeting,
                 creatives,
-                seat);
+                seat,
+                isPriceAtMaximum);
     }
 
     public Campaign withStatus(Status newStatus) {
@@ -97,6 +151,7 @@ public record Campaign(
                 endTime,
                 targeting,
                 creatives,
-                seat);
+                seat,
+                isPriceAtMaximum);
     }
 }

@@ -21,6 +21,9 @@ public final class CampaignCodec {
     /** The status, the budget and two prices. */
     private static final int HEAD_NUMBER_COUNT = 4;
 
+    /** Stands for a set maximum that equals the price. No valid maximum has this value. */
+    private static final long PRICE_AT_MAXIMUM = -1;
+
     private CampaignCodec() {}
 
     public static byte[] encode(Campaign campaign) {
@@ -31,7 +34,7 @@ public final class CampaignCodec {
         writer.writeEnum(campaign.status());
         writer.writeLong(campaign.budgetMicros());
         writer.writeLong(campaign.bidPriceMicros());
-        writer.writeLong(campaign.maxBidPriceMicros());
+        writer.writeLong(campaign.isPriceAtMaximum() ? PRICE_AT_MAXIMUM : campaign.maxBidPriceMicros());
         writeTime(campaign.startTime(), writer);
         writeTime(campaign.endTime(), writer);
         writer.writeBytes(encodeTargeting(campaign.targeting()));
@@ -67,18 +70,25 @@ public final class CampaignCodec {
             throw new WireFormatException(
                     "campaign format version=%d must be between %d and %d".formatted(version, FIRST_VERSION, VERSION));
         }
+        String id = reader.readString();
+        String advertiserId = reader.readString();
+        Campaign.Status status = reader.readEnum(Campaign.Status.values());
+        long budgetMicros = reader.readLong();
+        long bidPriceMicros = reader.readLong();
+        long maxBidPriceMicros = reader.readLong();
         return new Campaign(
-                reader.readString(),
-                reader.readString(),
-                reader.readEnum(Campaign.Status.values()),
-                reader.readLong(),
-                reader.readLong(),
-                reader.readLong(),
+                id,
+                advertiserId,
+                status,
+                budgetMicros,
+                bidPriceMicros,
+                maxBidPriceMicros == PRICE_AT_MAXIMUM ? bidPriceMicros : maxBidPriceMicros,
                 readTime(reader),
                 readTime(reader),
                 readTargeting(reader, version, skippedParts.contains(CampaignPart.TARGETING)),
                 skipsCreatives ? List.of() : reader.readList(input -> readCreative(input, version)),
-                skipsCreatives || version == FIRST_VERSION ? "" : reader.readString());
+                skipsCreatives || version == FIRST_VERSION ? "" : reader.readString(),
+                maxBidPriceMicros == PRICE_AT_MAXIMUM);
     }
 
     /** Moves {@code reader} to the targeting's length. */

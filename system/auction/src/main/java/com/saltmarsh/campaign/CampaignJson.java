@@ -67,7 +67,7 @@ public final class CampaignJson {
                 .put("budget_micros", campaign.budgetMicros())
                 .put("bid_price_micros", campaign.bidPriceMicros());
         // A default that was written out would stay behind when the reader edits the price and sends the campaign back.
-        if (campaign.maxBidPriceMicros() != campaign.bidPriceMicros()) {
+        if (campaign.isMaximumSet()) {
             tree.put("max_bid_price_micros", campaign.maxBidPriceMicros());
         }
         putOptionalString(tree, "seat", campaign.seat());

@@ -72,7 +72,8 @@ final class CampaignQueryCommands {
                         campaign.path("advertiser_id").asText(),
                         delivery.path("state").asText(),
                         formatDollars(campaign.path("budget_micros")),
-                        formatDollars(delivery.path("spent_micros")),
+                        formatDollars(delivery.path("spent_micros"))
+                                + (delivery.path("stale").asBoolean() ? " (stale)" : ""),
                         rate.isMissingNode() ? "-" : formatDollars(rate) + "/s",
                         formatCpm(campaign.path("bid_price_micros")));
             });

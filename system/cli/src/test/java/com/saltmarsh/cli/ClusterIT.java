@@ -267,6 +267,9 @@ class ClusterIT {
         admin.sendRequest("POST", "/v1/replicas:change", "").expectStatus(400);
         admin.sendRequest("POST", "/v1/replicas:change?remove=" + String.join(",", addresses), "")
                 .expectStatus(409);
+        // This change was sent before the previous one.
+        admin.sendRequest("POST", "/v1/replicas:change?remove=" + addresses.get(2), "", "X-Write-Count", "0")
+                .expectStatus(503);
 
         assertThat(runCommand("wallet change-replicas --remove", addresses.get(2))
                         .expectSuccess())

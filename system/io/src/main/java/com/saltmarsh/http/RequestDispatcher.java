@@ -38,6 +38,12 @@ final class RequestDispatcher extends SimpleChannelInboundHandler<HttpObject> {
     /** Sends the refusal of the current request once its body has ended. */
     private @Nullable Runnable pendingRefusal;
 
+    private long lastArrivalNanos;
+    /** Whether the request being read was received before the previous one was answered. */
+    private boolean isReadingPipelinedRequest;
+    /** A time before the caller could have the last response. */
+    private volatile long lastResponseNanos = Long.MIN_VALUE;
+
     RequestDispatcher(Router router, TokenStore tokens, LongSupplier arrivalClock) {
         super(HttpObject.class);
         this.router = router;
@@ -70,7 +76,10 @@ final class RequestDispatcher extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     private void readHeaders(ChannelHandlerContext context, HttpRequest request) {
-        var exchange = new HttpExchange(context.channel(), request, arrivalClock.getAsLong());
+        if (!isReadingPipelinedRequest) {
+            lastArrivalNanos = Math.max(arrivalClock.getAsLong(), lastResponseNanos);
+        }
+        var exchange = new HttpExchange(context.channel(), request, lastArrivalNanos);
         boolean isContinueExpected = HttpUtil.is100ContinueExpected(request);
         try {
             acceptedRequest =
@@ -143,6 +152,7 @@ final class RequestDispatcher extends SimpleChannelInboundHandler<HttpObject> {
             return ScopedValue.where(CallerAuthorization.CHECK, () -> router.selectRoute(exchange, tokens))
                     .call(() -> {
                         request.route().handler().handle(exchange);
+                        lastResponseNanos = System.nanoTime();
                         return exchange.finishResponse();
                     });
         } catch (HttpProblem problem) {
@@ -155,9 +165,12 @@ final class RequestDispatcher extends SimpleChannelInboundHandler<HttpObject> {
         }
     }
 
-    private static void resumeReadingAfter(ChannelHandlerContext context, ChannelFuture response) {
-        response.addListener(
-                _ -> context.executor().execute(() -> context.channel().config().setAutoRead(true)));
+    private void resumeReadingAfter(ChannelHandlerContext context, ChannelFuture response) {
+        response.addListener(_ -> context.executor().execute(() -> {
+            isReadingPipelinedRequest = true;
+            context.channel().config().setAutoRead(true);
+            isReadingPipelinedRequest = false;
+        }));
     }
 
     private static HttpProblem createTooLargeProblem(Route route) {

@@ -53,6 +53,13 @@ public final class SubmissionParser {
             }
             return errors;
         });
+        if (!campaign.isMaximumSet() && tree.hasNonNull("max_bid_price_micros")) {
+            // Exports of 0.1.0 state the default as a value, so this sets no maximum, and only keeps one.
+            Campaign storedCampaign = findCampaign(campaign.id());
+            if (storedCampaign != null && storedCampaign.isMaximumSet()) {
+                campaign = campaign.withMaximumSet();
+            }
+        }
         return new SubmittedCampaign(line, CampaignDefinition.of(campaign), campaign.budgetMicros(), version);
     }
 

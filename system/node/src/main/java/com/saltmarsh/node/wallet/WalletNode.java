@@ -117,7 +117,7 @@ public final class WalletNode {
         receiptApi.addRoutes(router);
         receiptApi.startLeaderTasks(wallet.getLog()::isLeading, process.getRegistry());
         new TokenApi(wallet, transport, tokens).addRoutes(router);
-        new ReplicaApi(new ReplicaAdministrator(raftTransport, raftConfig.replicas())).addRoutes(router);
+        new ReplicaApi(wallet, new ReplicaAdministrator(raftTransport, raftConfig.replicas())).addRoutes(router);
         HttpServer.startWithArrivalClock(
                 EventLoops.createGroup("http", 1).next(), process.getHttpBinding(), router, process.getTokens());
 

@@ -60,6 +60,7 @@ public enum CampaignField {
                         source.apply(DEVICE_TYPES).targeting().deviceTypes(),
                         source.apply(SEGMENTS).targeting().segments()),
                 source.apply(CREATIVES).creatives(),
-                source.apply(SEAT).seat()));
+                source.apply(SEAT).seat(),
+                source.apply(PRICES).isPriceAtMaximum()));
     }
 }

@@ -1,5 +1,6 @@
 package com.saltmarsh.protocol.ledger;
 
+import com.saltmarsh.auction.CampaignIndex;
 import com.saltmarsh.campaign.Campaign;
 import com.saltmarsh.campaign.Dollars;
 import com.saltmarsh.protocol.ledger.Accounts.Field;
@@ -184,6 +185,11 @@ public final class CampaignTable {
                 return refusal;
             }
         }
+        if (formatVersion >= 3 && exceedsCampaignLimit(changes)) {
+            return new Refused(
+                    Reason.WRONG_STATE,
+                    "a cluster has at most %d campaigns".formatted(CampaignIndex.MAX_CAMPAIGN_COUNT));
+        }
         long firstVersion = auditLog.getLastVersion() + 1;
         List<CampaignState> states = new ArrayList<>(changes.size());
         changes.forEach(change -> states.add(getState(putCampaign(change, command, formatVersion))));
@@ -191,6 +197,15 @@ public final class CampaignTable {
                 .mapToObj(auditLog::getEntry)
                 .toList();
         return new CommandResult.CampaignsPut(entries, states);
+    }
+
+    private boolean exceedsCampaignLimit(List<CampaignChange> changes) {
+        int freeCount = Math.max(0, CampaignIndex.MAX_CAMPAIGN_COUNT - size());
+        return changes.size() > freeCount
+                && changes.stream()
+                                .filter(change -> findIndex(change.definition().id()) < 0)
+                                .count()
+                        > freeCount;
     }
 
     /** Returns the campaign's index. */

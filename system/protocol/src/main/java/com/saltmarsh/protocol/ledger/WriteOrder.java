@@ -78,6 +78,15 @@ public final class WriteOrder {
         }
         for (String name : targets.names()) {
             if (findSlot(targets.kind(), name, formatVersion).getWriteNumber() > write.readWriteCount()) {
+                // The loser of a race between conditional edits gains nothing from repeating its own.
+                if (formatVersion >= 3
+                        && write.command() instanceof AdminCommand.PutCampaigns put
+                        && put.stagedCount() == 0) {
+                    Refused refusal = campaigns.checkChange(put.changes().getFirst());
+                    if (refusal != null && refusal.reason() == Reason.VERSION_MISMATCH) {
+                        return refusal;
+                    }
+                }
                 return new Refused(
                         Reason.SUPERSEDED,
                         "another write to %s followed this request's writeCount=%d, so the change is not in effect; repeat it"

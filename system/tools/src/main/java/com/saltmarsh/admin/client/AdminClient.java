@@ -118,8 +118,11 @@ public final class AdminClient implements AutoCloseable {
      */
     public HttpResponse<InputStream> sendRequest(
             String method, String target, Map<String, String> headers, BodyPublisher body) throws IOException {
-        // The calls on replicas must work without a quorum, which reading the count needs.
-        if (!ordersWrites || method.equals("GET") || target.startsWith("/v1/replicas")) {
+        // These calls on replicas write nothing to the ledger, and must work while it cannot be read.
+        if (!ordersWrites
+                || method.equals("GET")
+                || target.startsWith("/v1/replicas:override-vote-filter")
+                || target.startsWith("/v1/replicas:transfer-leadership")) {
             return sendOnce(method, target, headers, body);
         }
         Map<String, String> orderedHeaders = new HashMap<>(headers);
