@@ -23,7 +23,7 @@ record ContentClass(
         implements CreativeClass {
 
     static ContentClass of(Creative creative, Terms terms) {
-        List<LongList> termsByCategory = creative.categories().stream()
+        List<LongList> termsByCategory = creative.listCategoryCodes().stream()
                 .map(category -> hashPrefixes(category, terms))
                 .toList();
         var categoryTerms = new LongArrayList();

@@ -76,7 +76,7 @@ final class Pods {
         if (!creative.advertiserDomain().isEmpty()) {
             keys.add(createKey(AdCom.DEDUPLICATE_DOMAIN, terms.hashDomain(creative.advertiserDomain())));
         }
-        for (String category : creative.categories()) {
+        for (String category : creative.listCategoryCodes()) {
             long term = terms.hashIgnoringCase(creative.metadata().categoryTaxonomy() + ":" + category);
             keys.add(createKey(AdCom.DEDUPLICATE_CATEGORY, term));
         }

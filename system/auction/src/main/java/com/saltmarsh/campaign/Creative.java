@@ -1,6 +1,7 @@
 package com.saltmarsh.campaign;
 
 import java.util.List;
+import java.util.regex.Pattern;
 
 /**
  * One ad of a campaign. A banner has {@code width} and {@code height}; a video has {@code durationSeconds} and
@@ -18,6 +19,8 @@ public record Creative(
         List<String> categories,
         CreativeMetadata metadata,
         MarkupFacts facts) {
+
+    private static final Pattern CATEGORY_SEPARATOR = Pattern.compile("[,;|]");
 
     /** The kind of impression that a creative fits. */
     public enum Format {
@@ -78,6 +81,15 @@ public record Creative(
     /** Returns the host of {@code advertiserDomain}, which may be a URL. */
     public String getAdvertiserHost() {
         return Domains.getHost(advertiserDomain);
+    }
+
+    /** Returns the codes in {@code categories}, whose values may have spaces around them or be lists, as in a CSV cell. */
+    public List<String> listCategoryCodes() {
+        return categories.stream()
+                .flatMap(CATEGORY_SEPARATOR::splitAsStream)
+                .map(String::strip)
+                .filter(code -> !code.isEmpty())
+                .toList();
     }
 
     /** Returns the creative with facts that are derived from its markup again. */

@@ -1,6 +1,10 @@
 package com.saltmarsh.campaign;
 
+import java.nio.charset.StandardCharsets;
+import java.util.Base64;
+import java.util.Locale;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jsoup.Jsoup;
 import org.jsoup.nodes.Attribute;
@@ -28,6 +32,15 @@ final class HtmlScanner {
     private static final Pattern INSECURE_URL = compilePattern("[\\x00-\\x20]*+http:");
     /** A URL that does not take the scheme of a base element. */
     private static final Pattern INDEPENDENT_URL = compilePattern("\\s*+(#|[a-z][a-z\\d+.-]*+:)");
+
+    private static final String RELATIVE_URL = "(?!" + INDEPENDENT_URL.pattern() + ")";
+    private static final Pattern RELATIVE_CANDIDATE = compilePattern("(^|,\\s|\\s[\\d.]*+[wx]?,)" + RELATIVE_URL);
+    private static final Pattern RELATIVE_STYLE =
+            compilePattern("(url\\(\\s*+['\"]?+|(@import|image-set\\()\\s*+['\"])" + RELATIVE_URL);
+    private static final Pattern DOCUMENT_URL_PREFIX =
+            compilePattern("\\s*+data:(text/html|application/xhtml|image/svg)[^,]*+,");
+    private static final Pattern PERCENT_ESCAPE = compilePattern("%(\\p{XDigit}{2})");
+    private static final Set<String> FRAME_ELEMENTS = Set.of("iframe", "frame", "object", "embed");
 
     private static final Pattern INSECURE_CANDIDATE = compilePattern("(^|\\s|\\s[\\d.]*+[wx]?,)http:");
     private static final Pattern INSECURE_REFRESH = compilePattern("[;,=][\\s'\"]*+http:");
@@ -60,16 +73,45 @@ final class HtmlScanner {
         scanDocument(html, 0);
     }
 
-    private void scanDocument(String html, int srcdocDepth) {
+    /** Scans one element of XHTML that another parser has read, without its children. */
+    void scanXhtmlElement(Element element) {
+        scanWithAttributes(element, 0);
+    }
+
+    private void scanDocument(String html, int frameDepth) {
         for (Element element : Jsoup.parse(renameFormattingTags(html)).getAllElements()) {
-            scanElement(element);
-            for (Attribute attribute : element.attributes()) {
-                scanAttribute(element, attribute.getKey(), attribute.getValue());
-            }
-            if (element.hasAttr("srcdoc") && srcdocDepth < MAX_SRCDOC_DEPTH) {
-                scanDocument(element.attr("srcdoc"), srcdocDepth + 1);
-            }
+            scanWithAttributes(element, frameDepth);
         }
+    }
+
+    private void scanWithAttributes(Element element, int frameDepth) {
+        scanElement(element);
+        for (Attribute attribute : element.attributes()) {
+            scanAttribute(element, attribute.getKey().toLowerCase(Locale.ROOT), attribute.getValue());
+        }
+        String innerDocument = frameDepth < MAX_SRCDOC_DEPTH ? findInnerDocument(element) : "";
+        if (!innerDocument.isEmpty()) {
+            scanDocument(innerDocument, frameDepth + 1);
+        }
+    }
+
+    /** Returns the document in a frame's {@code srcdoc} or {@code data:} URL, or an empty string. */
+    private static String findInnerDocument(Element element) {
+        if (element.hasAttr("srcdoc") || !FRAME_ELEMENTS.contains(element.normalName())) {
+            return element.attr("srcdoc");
+        }
+        String url = element.attr(element.nameIs("object") ? "data" : "src");
+        Matcher prefix = DOCUMENT_URL_PREFIX.matcher(url);
+        if (!prefix.lookingAt()) {
+            return "";
+        }
+        String content = PERCENT_ESCAPE
+                .matcher(url.substring(prefix.end()))
+                .replaceAll(
+                        escape -> Matcher.quoteReplacement(Character.toString(Integer.parseInt(escape.group(1), 16))));
+        return prefix.group().toLowerCase(Locale.ROOT).endsWith("base64,")
+                ? new String(Base64.getMimeDecoder().decode(content), StandardCharsets.UTF_8)
+                : content;
     }
 
     /**
@@ -85,7 +127,7 @@ final class HtmlScanner {
     private void scanElement(Element element) {
         switch (element.normalName()) {
             case "script" -> {
-                scanScript(element.data());
+                scanScript(element.data() + element.ownText());
                 usesMraid |= MRAID_URL.matcher(element.attr("src").strip()).find();
             }
             case "style" -> scanStyle(element.data() + element.ownText());
@@ -112,7 +154,8 @@ final class HtmlScanner {
         } else if (name.equals("style")) {
             scanStyle(value);
         } else if (name.equals("srcset") || name.equals("imagesrcset")) {
-            hasInsecureResource |= INSECURE_CANDIDATE.matcher(value).find();
+            hasInsecureResource |= INSECURE_CANDIDATE.matcher(value).find()
+                    || (hasInsecureBase && RELATIVE_CANDIDATE.matcher(value).find());
         } else if (URL_ATTRIBUTES.contains(name) && !isHyperlink(element)) {
             hasImage |= IMAGE_ATTRIBUTES.contains(name) && !value.isBlank();
             // Resolving each URL instead would cost the length of the base for each.
@@ -129,7 +172,8 @@ final class HtmlScanner {
     private void scanStyle(String style) {
         String rules = STYLE_COMMENT.matcher(style).replaceAll("");
         hasImage |= STYLE_IMAGE.matcher(rules).find();
-        hasInsecureResource |= INSECURE_STYLE.matcher(rules).find();
+        hasInsecureResource |= INSECURE_STYLE.matcher(rules).find()
+                || (hasInsecureBase && RELATIVE_STYLE.matcher(rules).find());
     }
 
     private static boolean isHyperlink(Element element) {

@@ -59,6 +59,7 @@ final class MarkupAnalyzer {
     private final Set<Long> mediaUrlHashes = new LinkedHashSet<>();
     private final Set<String> nonLinearApiFrameworks = new LinkedHashSet<>();
     private final Set<Element> extensionElements = Collections.newSetFromMap(new IdentityHashMap<>());
+    private final Set<Element> xhtmlElements = Collections.newSetFromMap(new IdentityHashMap<>());
     private int linearDurationMillis;
     private String vastVersion = "";
     private boolean hasInsecureUrl;
@@ -100,7 +101,11 @@ final class MarkupAnalyzer {
         } else if (parent != null) {
             scanStructure(element, name, getLocalName(parent));
         }
-        if (name.equals("htmlresource")) {
+        if (xhtmlElements.contains(parent)) {
+            xhtmlElements.add(element);
+            html.scanXhtmlElement(element);
+        } else if (name.equals("htmlresource")) {
+            xhtmlElements.add(element);
             html.scanHtml(element.wholeOwnText());
         }
         hasInsecureUrl |= HtmlScanner.isInsecureUrl(element.wholeOwnText()) && isFetched(element);

@@ -65,6 +65,8 @@ class RequestRestrictionsTest {
             cur: ['EUR']                         |                                                  | cur
             bcat: 'IAB1,IAB7'                    | categories: ['IAB7']                             | bcat
             bcat: 'IAB1 IAB7'                    | categories: ['IAB7']                             | bcat
+            bcat: ['IAB7']                       | categories: ['IAB7 ']                            | bcat
+            bcat: ['IAB7']                       | categories: ['IAB8;IAB7']                        | bcat
             bcat: '["IAB1","IAB7"]'              | categories: ['IAB7']                             | bcat
             bcat: ['IAB1, IAB7']                 | categories: ['IAB7']                             | bcat
             bcat: ['Real Estate', 'IAB1,IAB70']  | categories: ['Real', 'IAB7']                     | 2500
@@ -110,6 +112,7 @@ class RequestRestrictionsTest {
             regs: {coppa: 'yes'}                                                  | privacy
             regs: {us_privacy: '1YYN'}                                            | privacy
             regs: {gpp_sid: [2]}                                                  | privacy
+            regs: {gpp_sid: {a: 2}}                                               | privacy
             regs: {gpp_sid: '2_6'}                                                | privacy
             regs: {ext: {gpp_sid: ['7,8']}}                                       | privacy
             regs: {ext: '{"gdpr":1}'}                                             | privacy

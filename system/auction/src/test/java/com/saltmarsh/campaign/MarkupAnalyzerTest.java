@@ -26,6 +26,10 @@ class MarkupAnalyzerTest {
                 "<img src=https://a.example/1.png srcset='https://a.example/1.png 1x,http://a.example/2.png 2x'>",
                 "<noscript><img src=http://a.example/pixel></noscript>",
                 "<td background=http://a.example/i.png></td><table background=http://a.example/i.png></table>",
+                "<base href=http://a.example/><p style='background: url(\"i.png\")'>",
+                "<base href=http://a.example/><img srcset='https://a.example/1.png 1x, 2.png 2x'>",
+                "<iframe src='data:text/html,%3Cimg src=http://a.example/i.png>'></iframe>",
+                "<object data='data:text/html;base64,PGltZyBzcmM9aHR0cDovL2E+'></object>",
                 "<video poster=http://a.example/i.png></video>",
                 "<object><param name=movie value=http://a.example/m></object>",
                 "<svg><image xlink:href='http://a.example/i.png'/></svg>",
@@ -51,6 +55,7 @@ class MarkupAnalyzerTest {
                 "<img srcset='https://a.example/fetch/w_1,http://b.example/i.png 2x'>",
                 "<!DOCTYPE html PUBLIC '-//W3C//DTD XHTML 1.0//EN' 'http://www.w3.org/x.dtd'><html xmlns='http://www.w3.org/1999/xhtml'>",
                 "<!-- <img src=http://a.example/i.png> -->",
+                "<base href=http://a.example/><img srcset='https://a.example/1 1x, https://a.example/2 2x' style='mask: url(\"https://a.example/3\")'>",
                 "<link rel=canonical href=http://a.example>",
                 "<style>/* url(http://a.example) */ b { background: url(\"data:image/svg+xml,<svg xmlns='http://www.w3.org/2000/svg'/>\") }</style>",
                 "<style>a[href^='http://'] { color: red } b::after { content: 'http://a.example' }</style>",
@@ -122,6 +127,7 @@ class MarkupAnalyzerTest {
             <MediaFile>http://a.example/v.mp4</MediaFile>                       | true
             <VASTAdTagURI>http://a.example</VASTAdTagURI>                       | true
             <HTMLResource><![CDATA[<img src=http://a.example>]]></HTMLResource> | true
+            <HTMLResource><p><img src="http://a.example"/></p></HTMLResource>   | true
             <ClickThrough>http://a.example</ClickThrough>                       | false
             <ClickThrough><URL>http://a.example</URL></ClickThrough>            | false
             <CompanionClickThrough>http://a.example</CompanionClickThrough>     | false
