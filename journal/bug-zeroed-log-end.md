@@ -4,10 +4,12 @@
 
 **Cause.** Zeros from a sector boundary counted as proof of a torn write. Lost sectors have the same bytes.
 
-**Fix.** Only the previous end marker is proof. Otherwise the file is quarantined, and its valid blocks become a copy, which needs
-`lease confirm-log`. Telling the two cases apart would need a second sync for each bid.
+**Fix.** After each sync the gateway writes its position to a file that it never syncs. A log that ends before that position is damaged.
 
-**Test.** `LogRecoveryTest.needsConfirmationAfterSyncedBlocksBecameZeros`.
+The first fix required `lease confirm-log` for every end without a marker. That made an ordinary power loss wait for an operator, who
+knows no more than the gateway does. What remains is a power loss together with a disk that loses synced sectors, which are newer
+than that file's last writeback and on no other node. Only a second sync for each bid could tell that from a torn write.
 
-**Cost.** Availability: if a power loss tears a write after its first sector and also takes a bidder and its witnesses, the lease stays in doubt until an
-operator confirms the log or writes the lease off. A restore cannot prove such a log whole. Logs of release 0.1.0 have no marker, and are judged as before.
+**Test.** `LogRecoveryTest.refusesLogWhoseSyncedBlocksBecameZeros` and `refusesFileThatWasRolledBackInPlace`.
+
+**Cost.** One write of 24 bytes to the page cache for each sync, on the bid path. It was not timed.

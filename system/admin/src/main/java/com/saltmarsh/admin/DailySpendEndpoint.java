@@ -1,10 +1,8 @@
 package com.saltmarsh.admin;
 
 import com.saltmarsh.admin.format.DailyRowWriter;
-import com.saltmarsh.campaign.CampaignCodec;
 import com.saltmarsh.http.HttpExchange;
 import com.saltmarsh.http.HttpProblem;
-import com.saltmarsh.protocol.ledger.CampaignTable;
 import com.saltmarsh.protocol.ledger.DailySpend;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.model.DailyRow;
@@ -15,14 +13,12 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Serves the rows of invoices: the ledger's {@link DailySpend}, plus the receipts since its last rollup. */
 final class DailySpendEndpoint {
@@ -55,7 +51,11 @@ final class DailySpendEndpoint {
                     "release 0.1.0 pruned the receipts before %s and kept no daily rows; start at a later date, or set allow_incomplete"
                             .formatted(Instant.ofEpochMilli(rollup.completeFromMillis())));
         }
-        String[] advertiserIds = selectCampaigns(ledger.getCampaigns(), exchange.getQueryParameter("advertiser_id"));
+        var advertisers = new CampaignAdvertisers(ledger);
+        String advertiserId = exchange.getQueryParameter("advertiser_id");
+        if (advertiserId != null && !advertisers.hasAdvertiser(advertiserId)) {
+            throw new HttpProblem(404, "no campaign has advertiser_id=" + advertiserId);
+        }
         UncoveredSpend uncovered = scans.runScan(_ -> {}, context -> new UncoveredSpend(ledger, context));
         if (!allowIncomplete) {
             SpendRollup.requireComplete(uncovered, "set allow_incomplete");
@@ -81,33 +81,17 @@ final class DailySpendEndpoint {
                             Stream.of(unstoredTotals.listRows(day.getKey().intValue())),
                             day.getValue().stream().map(ledgerClient.getHistory()::readDaySegment))
                     .flatMap(List::stream)
-                    .filter(row ->
-                            row.campaignIndex() < advertiserIds.length && advertiserIds[row.campaignIndex()] != null)
+                    .filter(row -> row.campaignIndex() < ledger.getCampaigns().size()
+                            && (advertiserId == null || advertiserId.equals(advertisers.getAdvertiserId(row))))
                     .forEach(totals::addRow);
             for (DailyRow row : totals.listRows()) {
                 writer.writeRow(
                         row,
-                        advertiserIds[row.campaignIndex()],
+                        advertisers.getAdvertiserId(row),
                         ledger.getCampaigns().getDefinition(row.campaignIndex()).id());
             }
         }
         writer.flush();
-    }
-
-    /** Returns the advertiser id of each selected campaign by index, and null for the others. */
-    private static String[] selectCampaigns(CampaignTable campaigns, @Nullable String expectedId) {
-        var advertiserIds = new String[campaigns.size()];
-        for (int index = 0; index < campaigns.size(); index++) {
-            String advertiserId = CampaignCodec.decodeAdvertiserId(
-                    campaigns.getDefinition(index).matchingBytes());
-            if (expectedId == null || expectedId.equals(advertiserId)) {
-                advertiserIds[index] = advertiserId;
-            }
-        }
-        if (expectedId != null && Arrays.stream(advertiserIds).allMatch(Objects::isNull)) {
-            throw new HttpProblem(404, "no campaign has advertiser_id=" + expectedId);
-        }
-        return advertiserIds;
     }
 
     private static LocalDate requireDate(HttpExchange exchange, String name) {

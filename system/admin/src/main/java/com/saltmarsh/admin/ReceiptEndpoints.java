@@ -7,6 +7,7 @@ import com.saltmarsh.http.ApiJson;
 import com.saltmarsh.http.HttpExchange;
 import com.saltmarsh.http.HttpProblem;
 import com.saltmarsh.protocol.Clock;
+import com.saltmarsh.protocol.ledger.CellLease;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.PrunedReceipts;
 import com.saltmarsh.protocol.model.Extent;
@@ -20,9 +21,11 @@ import com.saltmarsh.receipt.replication.ReplicationStatus;
 import com.saltmarsh.receipt.storage.ReceiptFilter;
 import com.saltmarsh.receipt.storage.TimeRange;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -31,6 +34,8 @@ import org.slf4j.LoggerFactory;
 /** Exports, reconciles and prunes receipts. */
 final class ReceiptEndpoints {
     private static final Logger LOG = LoggerFactory.getLogger(ReceiptEndpoints.class);
+    private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
     private final LedgerClient ledgerClient;
     private final CompleteLedgerReader ledgerReader;
@@ -66,6 +71,9 @@ final class ReceiptEndpoints {
         String campaignId = exchange.getQueryParameter("campaign_id");
         int campaignIndex =
                 campaignId == null ? ReceiptFilter.ANY_CAMPAIGN : ledgerClient.requireCampaignIndex(campaignId);
+        if (!allowIncomplete && timeRange.toMillis() <= clock.getEpochMillis()) {
+            awaitReports(timeRange.toMillis());
+        }
         Ledger ledger = scans.runScan(_ -> {}, ledgerReader::copyLedger);
         if (!allowIncomplete) {
             requireUnpruned(timeRange, ledger.getPrunedReceipts());
@@ -105,6 +113,28 @@ final class ReceiptEndpoints {
                     return writer;
                 })
                 .flush();
+    }
+
+    /** An export of a past period has all of its bids, because a prune of that period deletes them all. */
+    private void awaitReports(long toMillis) {
+        long deadlineNanos = System.nanoTime() + REPORT_TIMEOUT.toNanos();
+        while (true) {
+            List<Long> leaseIds = ledgerClient.readLedger(ledger -> ledger.getLeaseTable().getLeases().stream()
+                    .filter(lease -> lease.getProgress().asOfMillis() < toMillis
+                            && !lease.getStreams().isEmpty())
+                    .map(CellLease::getId)
+                    .toList());
+            if (leaseIds.isEmpty()) {
+                return;
+            }
+            if (System.nanoTime() - deadlineNanos > 0) {
+                throw new HttpProblem(
+                        503,
+                        "leases %s can have bids before to=%s that are not charged yet; start their nodes or write them off, or set allow_incomplete"
+                                .formatted(leaseIds, Instant.ofEpochMilli(toMillis)));
+            }
+            LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+        }
     }
 
     /** A range without a start begins at the first receipt that is kept. */

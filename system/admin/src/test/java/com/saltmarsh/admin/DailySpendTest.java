@@ -5,6 +5,7 @@ import static com.saltmarsh.admin.DailySpendAssertions.fetchRows;
 import static com.saltmarsh.receipt.TestNode.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.saltmarsh.admin.DailySpendAssertions.Totals;
 import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.CommandResult;
@@ -175,5 +176,34 @@ class DailySpendTest extends ReceiptApiFixture {
         node.log.openLog(leaseId);
         node.appendBids(leaseId + 1, 0, 3);
         return node;
+    }
+
+    private void setAdvertiser(String advertiserId) {
+        var campaign = (ObjectNode) admin.getJson("/v1/campaigns/sale");
+        admin.sendRequest(
+                        "PUT",
+                        "/v1/campaigns/sale",
+                        campaign.put("advertiser_id", advertiserId).toString())
+                .expectStatus(200);
+    }
+
+    @Test
+    void keepsRowsOfFinalDaysWithFormerAdvertiser() {
+        appendBid(10, MIDNIGHT_MILLIS, true);
+        reportRange(11, 20);
+        recoverStream(List.of());
+        wallet.epochMillis = MIDNIGHT_MILLIS + 5000;
+        String finalRows =
+                admin.sendGet("/v1/spend/daily?from=2027-01-15&to=2027-01-16").getBody();
+
+        setAdvertiser("typo");
+        setAdvertiser("globex");
+        runRollup();
+
+        String target = "/v1/spend/daily?from=2027-01-15&to=2027-01-17&advertiser_id=";
+        assertThat(admin.sendGet(target + "acme").getBody())
+                .isEqualTo(finalRows)
+                .contains("acme");
+        assertThat(admin.sendGet(target + "globex").getBody()).hasLineCount(1).contains("2027-01-16", "globex");
     }
 }

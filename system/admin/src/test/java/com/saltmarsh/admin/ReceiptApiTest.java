@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.saltmarsh.http.Router;
 import com.saltmarsh.protocol.ledger.CommandResult;
+import com.saltmarsh.protocol.ledger.LeaderCommand;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.Receipt;
@@ -65,7 +66,7 @@ class ReceiptApiTest extends ReceiptApiFixture {
                 List.of(new RecoveredReceipt(Kind.PRESUMED, new Receipt(STREAM_ID, 10, 0, 1000, 0, "=1+1", "@x"))));
         assertThat(admin.sendGet("/v1/receipts?format=csv").getBody())
                 .contains(
-                        "\"bid-2-10\",\"sale\",\"'=1+1\",\"'@x\",\"0.001\",\"1970-01-01T00:00:00Z\",\"presumed\"\r\n");
+                        "\"bid-2-10\",\"sale\",\"'=1+1\",\"'@x\",\"0.001\",\"2027-01-15T08:00:00.500Z\",\"presumed\"\r\n");
     }
 
     @Test
@@ -371,5 +372,17 @@ class ReceiptApiTest extends ReceiptApiFixture {
                             .asLong())
                     .isEqualTo(19_000);
         }
+    }
+
+    @Test
+    void refusesExportOfPastPeriodUntilItsBidsAreCharged() throws IOException {
+        wallet.applyCommand(new LeaderCommand.FenceLease(LEASE_ID));
+        String query = "to=" + getBidTime(900);
+        assertThat(admin.sendGet("/v1/receipts?" + query).expectStatus(503).toString())
+                .contains("leases [1]");
+        assertThat(exportBids(query + "&allow_incomplete=true")).hasSize(10);
+
+        recoverStream(List.of(new RecoveredReceipt(Kind.CONFIRMED, createReceipt(STREAM_ID, 800))));
+        assertThat(exportBids(query)).hasSize(11);
     }
 }

@@ -63,6 +63,12 @@ class SystemdUnitTest {
         assertThat(result.hasMatchedOption("--https-key")).isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"wallet", "gateway"})
+    void mayWriteToArchiveDirectoryOfTheManual(String role) throws IOException {
+        assertThat(readUnit(role)).containsPattern("(?m)^ReadWritePaths=.*-/mnt( |$)");
+    }
+
     private static String readUnit(String role) throws IOException {
         return Files.readString(UNIT_DIRECTORY.resolve("saltmarsh-" + role + ".service"));
     }

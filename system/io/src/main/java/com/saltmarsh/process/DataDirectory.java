@@ -3,6 +3,7 @@ package com.saltmarsh.process;
 import com.saltmarsh.security.PrivateFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -42,10 +43,20 @@ public final class DataDirectory implements AutoCloseable {
             }
             LockSupport.parkNanos(RETRY_INTERVAL_NANOS);
         }
-        Path temporaryFile = Files.writeString(
-                directory.resolve(PID_FILE + ".tmp"), ProcessHandle.current().pid() + "\n");
-        Files.move(temporaryFile, directory.resolve(PID_FILE), StandardCopyOption.ATOMIC_MOVE);
+        writePid(directory);
         return new DataDirectory(channel);
+    }
+
+    /** Overwriting needs no free space. A node must start on a full disk, because only it deletes its pruned receipts. */
+    private static void writePid(Path directory) throws IOException {
+        String line = ProcessHandle.current().pid() + "\n";
+        try (FileChannel channel = FileChannel.open(directory.resolve(PID_FILE), StandardOpenOption.WRITE)) {
+            channel.write(StandardCharsets.US_ASCII.encode(line));
+            channel.truncate(line.length());
+        } catch (NoSuchFileException _) {
+            Path temporaryFile = Files.writeString(directory.resolve(PID_FILE + ".tmp"), line);
+            Files.move(temporaryFile, directory.resolve(PID_FILE), StandardCopyOption.ATOMIC_MOVE);
+        }
     }
 
     /** Returns the pid of the other process that has locked {@code directory}, if there is one. */
@@ -64,6 +75,9 @@ public final class DataDirectory implements AutoCloseable {
     }
 
     private static long readPid(Path directory) throws IOException {
-        return Long.parseLong(Files.readString(directory.resolve(PID_FILE)).strip());
+        return Long.parseLong(Files.readString(directory.resolve(PID_FILE))
+                .lines()
+                .findFirst()
+                .orElse(""));
     }
 }

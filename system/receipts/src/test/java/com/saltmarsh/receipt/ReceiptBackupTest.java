@@ -214,6 +214,7 @@ class ReceiptBackupTest {
                         .toPath(),
                 openFile);
         Files.write(openFile, oldContent);
+        Files.delete(root.resolve("gateway/receipts/synced-position"));
         gateway = new TestNode(root, "gateway", NodeInfo.Role.GATEWAY);
         gateway.assignBackups(List.of(second.info));
 

@@ -16,6 +16,7 @@ import java.util.List;
  * @param recentRows the rows that are not yet in a segment, which are mostly those of the current day
  * @param lastSegmentId counts the stored segments, including those of rollups that were never committed
  * @param acceptedLoss what is still missing of the loss that an operator accepted
+ * @param formerAdvertisers in the order of the changes
  */
 public record DailySpend(
         long revision,
@@ -26,10 +27,14 @@ public record DailySpend(
         List<DailyRow> recentRows,
         List<DaySegment> segments,
         long lastSegmentId,
-        @Since(3) ReceiptLoss acceptedLoss) {
+        @Since(3) ReceiptLoss acceptedLoss,
+        @Since(3) List<FormerAdvertiser> formerAdvertisers) {
+    /** A campaign's advertiser until a change on {@code endEpochDay}, who keeps its rows before that day. */
+    public record FormerAdvertiser(int campaignIndex, long endEpochDay, String advertiserId) {}
+
     /** A file with rows of one day. A day can have several, whose rows add up. */
     public record DaySegment(long epochDay, long segmentId) {}
 
     static final DailySpend EMPTY =
-            new DailySpend(0, 0, 0, List.of(), List.of(), List.of(), List.of(), 0, ReceiptLoss.NONE);
+            new DailySpend(0, 0, 0, List.of(), List.of(), List.of(), List.of(), 0, ReceiptLoss.NONE, List.of());
 }

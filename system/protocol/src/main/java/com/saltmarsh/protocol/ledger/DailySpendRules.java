@@ -1,7 +1,12 @@
 package com.saltmarsh.protocol.ledger;
 
+import com.saltmarsh.campaign.CampaignCodec;
+import com.saltmarsh.protocol.model.CampaignDefinition;
+import com.saltmarsh.protocol.model.DailyRow;
 import com.saltmarsh.protocol.model.DailyTotals;
+import com.saltmarsh.wire.WireFormatException;
 import java.util.List;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Advances the {@link DailySpend}. It moves no money. */
@@ -32,7 +37,8 @@ final class DailySpendRules {
                 List.of(),
                 List.of(),
                 state.lastSegmentId(),
-                state.acceptedLoss());
+                state.acceptedLoss(),
+                state.formerAdvertisers());
     }
 
     /** Returns the id under which the caller must store the segment. */
@@ -46,7 +52,8 @@ final class DailySpendRules {
                 state.recentRows(),
                 state.segments(),
                 state.lastSegmentId() + 1,
-                state.acceptedLoss());
+                state.acceptedLoss(),
+                state.formerAdvertisers());
         return new CommandResult.Opened(state.lastSegmentId());
     }
 
@@ -68,7 +75,8 @@ final class DailySpendRules {
                 Stream.concat(previous.segments().stream(), command.segments().stream())
                         .toList(),
                 previous.lastSegmentId(),
-                command.acceptedLoss());
+                command.acceptedLoss(),
+                previous.formerAdvertisers());
         return new CommandResult.Applied();
     }
 
@@ -85,6 +93,58 @@ final class DailySpendRules {
                         .toList(),
                 previous.segments(),
                 previous.lastSegmentId(),
-                previous.acceptedLoss());
+                previous.acceptedLoss(),
+                previous.formerAdvertisers());
+    }
+
+    /** Keeps the advertisers that the entries of {@code auditLog} after {@code afterVersion} replace. */
+    void recordAdvertiserChanges(AuditLog auditLog, long afterVersion, LeaseTable leases) {
+        // The write's time can precede reports that have made its day final.
+        long reportedMillis = leases.getLeases().stream()
+                .mapToLong(lease -> lease.progress.asOfMillis())
+                .max()
+                .orElse(0);
+        List<DailySpend.FormerAdvertiser> changes = LongStream.rangeClosed(afterVersion + 1, auditLog.getLastVersion())
+                .mapToObj(auditLog::getEntry)
+                .filter(DailySpendRules::replacesAdvertiser)
+                .map(entry -> new DailySpend.FormerAdvertiser(
+                        entry.campaignIndex(),
+                        DailyRow.toEpochDay(Math.max(entry.timeMillis(), reportedMillis)),
+                        decodeAdvertiserId(entry.definitions().getFirst())))
+                .toList();
+        if (!changes.isEmpty()) {
+            state = new DailySpend(
+                    state.revision(),
+                    state.completeFromMillis(),
+                    state.coveredMicros(),
+                    state.streams(),
+                    state.logs(),
+                    state.recentRows(),
+                    state.segments(),
+                    state.lastSegmentId(),
+                    state.acceptedLoss(),
+                    Stream.concat(state.formerAdvertisers().stream(), changes.stream())
+                            .toList());
+        }
+    }
+
+    private static boolean replacesAdvertiser(AuditEntry entry) {
+        if (entry.definitions().size() < 2) {
+            return false;
+        }
+        CampaignDefinition previous = entry.definitions().getFirst();
+        CampaignDefinition next = entry.definitions().getLast();
+        try {
+            String previousId = decodeAdvertiserId(previous);
+            // The rows of a restore's placeholder belong to the advertiser that the operator names.
+            boolean isPlaceholder = previous.id().startsWith("lost-campaign-") && previousId.equals("unknown");
+            return !isPlaceholder && !previousId.equals(decodeAdvertiserId(next));
+        } catch (WireFormatException _) {
+            return false; // An unreadable campaign does not bid, and must not halt the replicas.
+        }
+    }
+
+    private static String decodeAdvertiserId(CampaignDefinition definition) {
+        return CampaignCodec.decodeAdvertiserId(definition.matchingBytes());
     }
 }

@@ -78,6 +78,15 @@ public final class Ledger {
      * release that wrote it, so a rule that changes takes the version as a parameter.
      */
     public CommandResult applyCommand(long index, long term, int formatVersion, Command command) {
+        long auditVersion = campaigns.getAuditLog().getLastVersion();
+        CommandResult result = dispatchCommand(index, term, formatVersion, command);
+        if (formatVersion >= 3 && campaigns.getAuditLog().getLastVersion() > auditVersion) {
+            dailySpendRules.recordAdvertiserChanges(campaigns.getAuditLog(), auditVersion, leases);
+        }
+        return result;
+    }
+
+    private CommandResult dispatchCommand(long index, long term, int formatVersion, Command command) {
         appliedIndex = index;
         // The leader has checked the report too, but without the entries that were uncommitted then.
         Refused invalid = formatVersion >= 2 ? validator.checkCommand(command) : null;
@@ -119,7 +128,7 @@ public final class Ledger {
             case LeaderCommand.LowerBudgets lower -> campaigns.lowerBudgets(lower, formatVersion);
             case AdminCommand.Conditional write ->
                 writeOrder.applyWrite(
-                        write, formatVersion, () -> applyCommand(index, term, formatVersion, write.command()));
+                        write, formatVersion, () -> dispatchCommand(index, term, formatVersion, write.command()));
             case AdminCommand.RecordWrite write -> writeOrder.recordWrite(write);
             case AdminCommand.OpenImport open -> writeOrder.openImport(open);
             case AdminCommand.DropImport(long importId) -> writeOrder.dropImport(importId);

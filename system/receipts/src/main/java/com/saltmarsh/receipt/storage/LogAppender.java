@@ -33,6 +33,7 @@ public final class LogAppender implements AutoCloseable {
     private final ReceiptStore store;
     private final long leaseId;
     private final ExecutorService background;
+    private final SyncWatermark watermark;
     private PreparedFile file;
     private Segment segment;
     private @Nullable Future<PreparedFile> nextFile;
@@ -44,7 +45,13 @@ public final class LogAppender implements AutoCloseable {
         this.leaseId = leaseId;
         this.background = background;
         try {
-            file = prepareFile(FIRST_SEGMENT_BYTES);
+            watermark = new SyncWatermark(store.getDirectory(), leaseId);
+            try {
+                file = prepareFile(FIRST_SEGMENT_BYTES);
+            } catch (IOException exception) {
+                watermark.close();
+                throw exception;
+            }
         } catch (IOException exception) {
             // A restore takes an empty directory for a log whose records were deleted.
             var _ = store.getDirectory().getLeaseDirectory(leaseId).toFile().delete();
@@ -67,6 +74,7 @@ public final class LogAppender implements AutoCloseable {
             FileAccess.writeBytes(file.channel(), segment.getByteCount(), LogEnd.appendMarker(block.bytes()));
             file.channel().force(false);
         }
+        watermark.writePosition(lastPosition);
         segment.publishBlock(block);
         if (block.firstPosition() == segment.firstPosition) {
             store.addSegment(segment);
@@ -138,6 +146,7 @@ public final class LogAppender implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
+        watermark.close();
         file.channel().close();
         if (segment.getLastPosition() >= segment.firstPosition) {
             sealSegment(segment);

@@ -1,12 +1,13 @@
 package com.saltmarsh.receipt.storage;
 
 import java.nio.ByteBuffer;
+import java.util.stream.IntStream;
 
 /**
  * Distinguishes a torn write from a damaged block at the end of a gateway's open segment. Each write ends with a marker
  * and overwrites the previous marker, and zeros follow. A power loss leaves each sector either old or new, so the old
- * marker proves that the write was never synced and that none of its bids was sent. Zeros instead of the new one prove
- * nothing: synced sectors that a disk has lost look the same.
+ * marker, or zeros instead of a sector of the last write, show that it was never synced and that none of its bids was
+ * sent. A disk that loses synced sectors can leave the same bytes, which only a known later position reveals.
  */
 public final class LogEnd {
     static final int MARKER_BYTES = Long.BYTES;
@@ -26,12 +27,9 @@ public final class LogEnd {
 
     /** Returns whether {@code file} proves that no synced block starts at {@code offset}, where no valid one does. */
     public static boolean isProven(ByteBuffer file, int offset, long nextPosition, boolean hasEndMarker) {
-        // A file of version 1 never has better evidence.
-        return hasEndMarker ? isMarkerAt(file, offset) : mayBeTorn(file, offset, nextPosition, false);
-    }
-
-    /** Returns whether the bytes from {@code offset} on look like a write that lacks its last sectors. */
-    static boolean mayBeTorn(ByteBuffer file, int offset, long nextPosition, boolean hasEndMarker) {
+        if (isMarkerAt(file, offset)) {
+            return true;
+        }
         if (file.limit() - offset <= Block.HEADER_BYTES) {
             return false; // The file is truncated.
         }
@@ -47,8 +45,14 @@ public final class LogEnd {
         return hasEndMarker
                 && Block.peekFirstPosition(file, offset) == nextPosition
                 && writeEnd <= file.limit()
-                && paddingOffset <= (writeEnd - 1) / SECTOR_BYTES * SECTOR_BYTES
-                && !isMarkerAt(file, paddingOffset - MARKER_BYTES);
+                && (isMarkerAt(file, paddingOffset - MARKER_BYTES)
+                        ? paddingOffset == writeEnd && hasZeroSector(file, offset, paddingOffset)
+                        : paddingOffset <= (writeEnd - 1) / SECTOR_BYTES * SECTOR_BYTES);
+    }
+
+    private static boolean hasZeroSector(ByteBuffer file, int fromOffset, int toOffset) {
+        return IntStream.range(Math.ceilDiv(fromOffset + MARKER_BYTES, SECTOR_BYTES), toOffset / SECTOR_BYTES)
+                .anyMatch(sector -> findPaddingOffset(file.slice(sector * SECTOR_BYTES, SECTOR_BYTES)) == 0);
     }
 
     /** Returns the offset from which {@code file} has only zeros. */

@@ -32,6 +32,11 @@ public final class LogRecovery implements LogRecord.Visitor {
                 throw new IOException("the opening record is missing or damaged");
             }
             Segment last = requireLastSegment(store, leaseId);
+            // Re-replication can give a gateway a backup's part of its own log, which no operator can know to be whole.
+            if (!last.readHeader().isLastOriginal() && !hasClosingRecord(store, last)) {
+                throw new IOException(
+                        "it ends in a backup's copy, and not in a file that this gateway wrote or a copy of that file");
+            }
             LogOrigin origin = last.isOriginal() ? LogOrigin.ORIGINAL : LogOrigin.COPY;
             long lastPosition = last.getLastPosition();
             var recovery = new LogRecovery();
@@ -59,14 +64,19 @@ public final class LogRecovery implements LogRecord.Visitor {
         try {
             Segment last = requireLastSegment(store, leaseId);
             long lastPosition = last.getLastPosition();
-            var recovery = new LogRecovery();
-            LogRecord.visitRecords(store.readBlocks(last, lastPosition).getFirst(), lastPosition, recovery);
-            return recovery.isClosed || last.isOriginal()
+            return hasClosingRecord(store, last) || last.isOriginal()
                     ? Optional.of(new Extent(leaseId, 1, lastPosition))
                     : Optional.empty();
         } catch (IOException | WireFormatException _) {
             return Optional.empty();
         }
+    }
+
+    private static boolean hasClosingRecord(ReceiptStore store, Segment last) throws IOException {
+        var recovery = new LogRecovery();
+        LogRecord.visitRecords(
+                store.readBlocks(last, last.getLastPosition()).getFirst(), last.getLastPosition(), recovery);
+        return recovery.isClosed;
     }
 
     /** Throws if the log is known to be longer. Earlier segments may be copies, because a block never changes. */

@@ -67,6 +67,7 @@ public final class ReceiptStore implements LogSource {
     }
 
     private void loadLog(long leaseId) throws IOException {
+        long syncedPosition = SyncWatermark.readPosition(directory, leaseId);
         Map<Path, IOException> failures = new LinkedHashMap<>();
         List<Path> quarantinedFiles = new ArrayList<>();
         for (Path file : FileAccess.listFiles(directory.getLeaseDirectory(leaseId))) {
@@ -75,7 +76,7 @@ public final class ReceiptStore implements LogSource {
                 quarantinedFiles.add(file);
             });
             try {
-                Segment segment = Segment.load(file, leaseId);
+                Segment segment = Segment.load(file, leaseId, syncedPosition);
                 if (segment != null) {
                     addSegment(segment);
                 }
@@ -86,7 +87,7 @@ public final class ReceiptStore implements LogSource {
         // A crash or a full disk can have interrupted the first attempt.
         quarantinedFiles.forEach(file -> copyValidBlocks(file, leaseId));
         for (Map.Entry<Path, IOException> failure : failures.entrySet()) {
-            SegmentContents contents = SegmentContents.read(failure.getKey(), leaseId);
+            SegmentContents contents = SegmentContents.read(failure.getKey(), leaseId, syncedPosition);
             Map.Entry<Long, Segment> last = getSegments(leaseId).lastEntry();
             long position = last == null ? 0 : last.getValue().getLastPosition();
             if (!contents.blocks().isEmpty()) {

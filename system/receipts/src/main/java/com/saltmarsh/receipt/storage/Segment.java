@@ -56,7 +56,7 @@ final class Segment {
     }
 
     /** Returns the sealed segment that {@code file} holds, or null if it holds none. An open file is recovered. */
-    static @Nullable Segment load(Path file, long leaseId) throws IOException {
+    static @Nullable Segment load(Path file, long leaseId, long syncedPosition) throws IOException {
         Optional<SegmentName> name =
                 SegmentName.parseFileName(file.getFileName().toString());
         if (name.isPresent()) {
@@ -65,7 +65,7 @@ final class Segment {
         if (!file.toString().endsWith(OPEN_SUFFIX)) {
             return null;
         }
-        SegmentContents contents = SegmentContents.read(file, leaseId);
+        SegmentContents contents = SegmentContents.read(file, leaseId, syncedPosition);
         if (!contents.isIntact()) {
             throw new CorruptSegmentException(file, "it is truncated, or has invalid bytes that may have been synced");
         }

@@ -77,11 +77,8 @@ public final class SegmentCompressor implements AutoCloseable {
         try {
             try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
                 // Recovery trusts a log only in the file that the gateway wrote, so the new file inherits that trust.
-                segment.readHeader()
-                        .toCompressed(
-                                segment.isOriginal()
-                                        ? SegmentHeader.FileIdentity.read(file)
-                                        : SegmentHeader.FileIdentity.NONE)
+                SegmentHeader header = segment.readHeader();
+                header.toCompressed(segment.isOriginal() ? SegmentHeader.FileIdentity.read(file) : header.identity())
                         .write(channel);
                 long offset = SegmentHeader.BYTE_COUNT;
                 long position = segment.firstPosition;

@@ -23,11 +23,16 @@ record SegmentContents(List<Block> blocks, boolean isIntact, boolean isEndKnown,
 
     /** Throws if the file has an unknown format version. */
     static SegmentContents read(Path file, long leaseId) throws IOException {
+        return read(file, leaseId, 0);
+    }
+
+    /** The gateway's last file is damaged if it ends before {@code syncedPosition}. */
+    static SegmentContents read(Path file, long leaseId, long syncedPosition) throws IOException {
         ByteBuffer bytes = readPages(file);
         try {
-            return scanBlocks(bytes, leaseId, SegmentHeader.decode(bytes.duplicate(), file, leaseId));
+            return scanBlocks(bytes, leaseId, syncedPosition, SegmentHeader.decode(bytes.duplicate(), file, leaseId));
         } catch (CorruptSegmentException _) {
-            return scanBlocks(bytes, leaseId, null);
+            return scanBlocks(bytes, leaseId, syncedPosition, null);
         }
     }
 
@@ -50,8 +55,8 @@ record SegmentContents(List<Block> blocks, boolean isIntact, boolean isEndKnown,
         }
     }
 
-    private static SegmentContents scanBlocks(ByteBuffer bytes, long leaseId, @Nullable SegmentHeader header)
-            throws IOException {
+    private static SegmentContents scanBlocks(
+            ByteBuffer bytes, long leaseId, long syncedPosition, @Nullable SegmentHeader header) throws IOException {
         int paddingOffset = LogEnd.findPaddingOffset(bytes);
         if (paddingOffset == 0) {
             return new SegmentContents(List.of(), true, true, false);
@@ -86,11 +91,12 @@ record SegmentContents(List<Block> blocks, boolean isIntact, boolean isEndKnown,
             // A copy ends with its last block.
             return new SegmentContents(blocks, false, false, !isEndProven && endOffset != bytes.limit());
         }
-        boolean mayBeTorn = LogEnd.mayBeTorn(bytes, endOffset, nextPosition, hasEndMarker);
         boolean canEndLog = header.isLastOriginal();
-        boolean isTailIntact = isEndProven || (!canEndLog && (mayBeTorn || paddingOffset <= endOffset));
-        // The valid blocks of a file that is not intact become a copy, which settles a lease only once it is confirmed.
-        boolean isEndKnown = isEndProven || mayBeTorn || !canEndLog;
+        boolean isTailIntact = isEndProven || (!canEndLog && paddingOffset <= endOffset);
+        boolean isEndKnown = isEndProven || !canEndLog;
+        if (canEndLog && !blocks.isEmpty() && blocks.getLast().lastPosition() < syncedPosition) {
+            return new SegmentContents(blocks, false, false, true);
+        }
         return new SegmentContents(blocks, !hasGap && isTailIntact, isEndKnown, !isEndKnown);
     }
 }

@@ -112,11 +112,13 @@ class LogRecoveryTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {0b001, 0b010, 0b011, 0b100, 0b110})
-    void dropsTornWriteAndNeedsConfirmationUnlessOldMarkerRemains(int writtenSectorMask) throws IOException {
+    @ValueSource(ints = {0b001, 0b010, 0b011, 0b100, 0b101, 0b110})
+    void toleratesUnsyncedWriteThatLacksAnySectors(int writtenSectorMask) throws IOException {
         Path file = getLastSegment().getFile();
         byte[] bytes = Files.readAllBytes(file);
+        byte[] watermark = Files.readAllBytes(directory.resolve("synced-position"));
         appendBlock(output -> LogRecord.writeReceipt(new Receipt(6, 3, 0, 1, 1, "x".repeat(1000), "1"), output));
+        Files.write(directory.resolve("synced-position"), watermark);
         byte[] newBytes = Files.readAllBytes(file);
         for (int offset = 0; offset < 3 * LogEnd.SECTOR_BYTES; offset += LogEnd.SECTOR_BYTES) {
             if (((writtenSectorMask >> (offset / LogEnd.SECTOR_BYTES)) & 1) == 1) {
@@ -125,7 +127,7 @@ class LogRecoveryTest {
         }
         Files.write(file, bytes);
         LogReport report = recoverLog();
-        assertThat(report.origin()).isEqualTo((writtenSectorMask & 1) == 0 ? LogOrigin.ORIGINAL : LogOrigin.COPY);
+        assertThat(report.origin()).isEqualTo(LogOrigin.ORIGINAL);
         assertThat(report.logPosition()).isEqualTo(6);
         assertThat(report.receipts()).extracting(RecoveredReceipt::kind).containsExactly(Kind.CONFIRMED, Kind.PRESUMED);
     }
@@ -144,6 +146,9 @@ class LogRecoveryTest {
         Path file = getLastSegment().getFile();
         Path copy = Files.copy(file, directory.resolve("copy"), StandardCopyOption.COPY_ATTRIBUTES);
         Files.move(copy, file, StandardCopyOption.REPLACE_EXISTING);
+        assertThat(recoverLog().origin()).isEqualTo(LogOrigin.COPY);
+        assertThat(new SegmentCompressor(ReceiptStore.open(directory)).compressSegments())
+                .isTrue();
         assertThat(recoverLog().origin()).isEqualTo(LogOrigin.COPY);
     }
 
@@ -182,14 +187,33 @@ class LogRecoveryTest {
 
     @ParameterizedTest
     @ValueSource(ints = {512, 1024, 4096})
-    void needsConfirmationAfterSyncedBlocksBecameZeros(int firstZeroOffset) throws IOException {
+    void refusesLogWhoseSyncedBlocksBecameZeros(int firstZeroOffset) throws IOException {
         while (getLastSegment().getByteCount() < 5000) {
             appendBlock(output -> LogRecord.writeReceipt(createReceipt(6, position), output));
         }
         byte[] bytes = Files.readAllBytes(getLastSegment().getFile());
         Arrays.fill(bytes, firstZeroOffset, bytes.length, (byte) 0);
         Files.write(getLastSegment().getFile(), bytes);
-        assertThat(recoverLog().origin()).isEqualTo(LogOrigin.COPY);
-        assertThat(recoverLog().origin()).isEqualTo(LogOrigin.COPY);
+        assertThat(recoverLog().origin()).isEqualTo(LogOrigin.UNUSABLE);
+        assertThat(recoverLog().origin()).isEqualTo(LogOrigin.UNUSABLE);
+    }
+
+    @Test
+    void refusesFileThatWasRolledBackInPlace() throws IOException {
+        byte[] bytes = Files.readAllBytes(getLastSegment().getFile());
+        appendBlock(output -> LogRecord.writeReceipt(createReceipt(6, 3), output));
+        Files.write(getLastSegment().getFile(), bytes);
+        assertThat(recoverLog().origin()).isEqualTo(LogOrigin.UNUSABLE);
+    }
+
+    @Test
+    void refusesBackupCopyWithoutClosingRecord(@TempDir Path emptyDisk) throws IOException {
+        var copy = ReceiptStore.open(emptyDisk);
+        copy.storeBlocks(LEASE_ID, store.readBlocks(LEASE_ID, 1));
+        assertThat(LogRecovery.createReport(copy, LEASE_ID, 0, 0).origin()).isEqualTo(LogOrigin.UNUSABLE);
+
+        appendBlock(LogRecord::writeClosing);
+        copy.storeBlocks(LEASE_ID, store.readBlocks(LEASE_ID, position));
+        assertThat(LogRecovery.createReport(copy, LEASE_ID, 0, 0).origin()).isEqualTo(LogOrigin.COPY);
     }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.saltmarsh.protocol.message.CellMessage.LogOrigin;
+import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.security.PrivateFiles;
 import com.saltmarsh.wire.WireWriter;
@@ -58,6 +59,13 @@ class PowerLossTest {
         }
     }
 
+    private void assertCopyDurable() throws IOException {
+        for (boolean keepsUnsyncedEntries : List.of(false, true)) {
+            assertThat(ReceiptStore.open(createImage(keepsUnsyncedEntries)).listExtents())
+                    .containsExactly(new Extent(LEASE_ID, 1, position));
+        }
+    }
+
     private WireWriter createNextRecord() {
         var output = new WireWriter();
         LogRecord.writeReceipt(new Receipt(6, ++position, 0, 1, 1, "x".repeat(600_000), "1"), output);
@@ -108,7 +116,7 @@ class PowerLossTest {
         while (position < 2) {
             WireWriter payload = createNextRecord();
             store.storeBlocks(LEASE_ID, List.of(Block.encode(LEASE_ID, position, position, payload)));
-            assertDurable();
+            assertCopyDurable();
         }
     }
 
@@ -133,7 +141,7 @@ class PowerLossTest {
         Files.createDirectory(store.getDirectory().getLeaseDirectory(LEASE_ID));
         WireWriter payload = createNextRecord();
         store.storeBlocks(LEASE_ID, List.of(Block.encode(LEASE_ID, position, position, payload)));
-        assertDurable();
+        assertCopyDurable();
     }
 
     @Test

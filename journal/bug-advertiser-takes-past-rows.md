@@ -1,0 +1,13 @@
+# A new advertiser took over final invoice rows
+
+**Found** as a documented limit that contradicts "a day is final", and shown by a unit test.
+
+**Cause.** Rows were labelled with the campaign's current advertiser.
+
+**Fix.** The ledger keeps each replaced advertiser with the day of the change, and a row gets the advertiser at the end of its day.
+Reading that from the audit log was rejected, because each invoice would read every edit since its first day. The rows of a restore's placeholder still move.
+
+**Test.** `DailySpendTest.keepsRowsOfFinalDaysWithFormerAdvertiser`.
+
+**Cost.** One entry in the ledger for each change. Correcting a wrong advertiser no longer moves earlier days. Changes made by earlier
+releases stay applied to all rows.
