@@ -5,7 +5,7 @@
 **Cause.** The 200 response started before the first read.
 
 **Fix.** An export first checks that every archived record has an object, and starts its response with the first rows. A later failure
-still cuts the response off, and is logged.
+still cuts the response off, and is logged. Daily rows start their response in the same way.
 
 **Test.** `ReceiptArchiveTest.answersExportThatNeedsFailingArchiveWithCause`.
 

@@ -72,7 +72,7 @@ final class DailySpendEndpoint {
                         .computeIfAbsent(segment.epochDay(), _ -> new ArrayList<>())
                         .add(segment.segmentId()));
         DailyRowWriter writer = DailyRowWriter.open(
-                exchange.openResponseStream(200, isCsv ? "text/csv; charset=utf-8" : Exchanges.NDJSON), isCsv);
+                new LazyResponseStream(exchange, isCsv ? "text/csv; charset=utf-8" : Exchanges.NDJSON), isCsv);
         for (Map.Entry<Long, List<Long>> day : segmentIdsByDay
                 .subMap(fromDate.toEpochDay(), toDate.toEpochDay())
                 .entrySet()) {

@@ -152,7 +152,11 @@ final class ReceiptEndpoints {
     void getReplicationStatus(HttpExchange exchange) throws IOException {
         Ledger ledger = ledgerClient.getHistory().addArchivedStreams(ledgerClient.copyLedger());
         scans.sendResult(
-                exchange, context -> ApiJson.MAPPER.valueToTree(ReplicationStatus.fetchStatus(ledger, context)));
+                exchange,
+                context -> ApiJson.MAPPER.valueToTree(ReplicationStatus.fetchStatus(
+                        ledger,
+                        context.clients(),
+                        inventory -> MissingReceipts.findUnreachableExtents(ledger, context, inventory))));
     }
 
     void reconcileReceipts(HttpExchange exchange) throws IOException {

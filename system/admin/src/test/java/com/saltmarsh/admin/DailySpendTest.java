@@ -18,6 +18,7 @@ import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;
 import com.saltmarsh.receipt.TestNode;
+import java.nio.file.Files;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -205,5 +206,15 @@ class DailySpendTest extends ReceiptApiFixture {
                 .isEqualTo(finalRows)
                 .contains("acme");
         assertThat(admin.sendGet(target + "globex").getBody()).hasLineCount(1).contains("2027-01-16", "globex");
+    }
+
+    @Test
+    void answersWithProblemWhenStoredDayIsDamaged() throws Exception {
+        wallet.advanceClock(2 * DailyRow.DAY_MILLIS);
+        runRollup();
+        Files.write(root.resolve("wallet/spend").toFile().listFiles()[0].toPath(), new byte[64]);
+        assertThat(admin.sendGet("/v1/spend/daily?from=2027-01-01&to=2027-02-01")
+                        .getBody())
+                .contains("\"status\":5");
     }
 }

@@ -4,6 +4,7 @@ import com.saltmarsh.protocol.ledger.DailySpend;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.PrunedReceipts;
 import com.saltmarsh.protocol.model.Extent;
+import com.saltmarsh.receipt.replication.Inventory;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -35,5 +36,15 @@ public final class MissingReceipts {
                         == 0
                 : Reconciliation.reconcileReceipts(ledger, receipts).isReconciled();
         return isComplete ? List.of() : unreadable;
+    }
+
+    /** Like {@link #findExtents}, but reads receipts only if stopped nodes can hold every copy of the end of a log. */
+    public static List<Extent> findUnreachableExtents(Ledger ledger, ScanContext context, Inventory inventory)
+            throws IOException {
+        var receipts = new ChargedReceipts(ledger, context, inventory);
+        return inventory.reachesBackupOfEveryRecord(ledger)
+                        || ledger.getPendingRestore().isPending()
+                ? receipts.listMissingExtents()
+                : findExtents(ledger, context, receipts);
     }
 }

@@ -129,7 +129,7 @@ public record Inventory(Map<NodeInfo, StoreMessage.Extents> extentsByStore) {
     }
 
     /** The ledger's backupPosition lags, so the backups can hold later records that bidders have released. */
-    boolean reachesBackupOfEveryRecord(Ledger ledger) {
+    public boolean reachesBackupOfEveryRecord(Ledger ledger) {
         List<NodeInfo> unreachableStores = ledger.getNodes().stream()
                 .filter(store -> !extentsByStore.containsKey(store))
                 .toList();

@@ -3,15 +3,13 @@ package com.saltmarsh.receipt.replication;
 import com.saltmarsh.protocol.ledger.CellLease;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.model.Extent;
-import com.saltmarsh.receipt.finance.ChargedReceipts;
-import com.saltmarsh.receipt.finance.MissingReceipts;
-import com.saltmarsh.receipt.finance.ScanContext;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
+import org.apache.commons.io.function.IOFunction;
 
 /** The number of receipt records that have too few copies on the reachable stores, and the archiving errors by node name. */
 public record ReplicationStatus(
@@ -25,8 +23,9 @@ public record ReplicationStatus(
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
     /** Asks the stores about the records that exist at the call, and waits briefly for the backups to get the newest. */
-    public static ReplicationStatus fetchStatus(Ledger ledger, ScanContext context) throws IOException {
-        StoreClients clients = context.clients();
+    public static ReplicationStatus fetchStatus(
+            Ledger ledger, StoreClients clients, IOFunction<Inventory, List<Extent>> missingExtentFinder)
+            throws IOException {
         Inventory inventory = clients.fetchInventory(ledger.getNodes(), REQUEST_TIMEOUT);
         Map<Long, Long> lastPositions = inventory.findLastPositions();
         long deadlineNanos = System.nanoTime() + BACKUP_TIMEOUT.toNanos();
@@ -39,14 +38,9 @@ public record ReplicationStatus(
         }
         long underReplicatedCount =
                 underReplicated.stream().mapToLong(Extent::countRecords).sum();
-        var receipts = new ChargedReceipts(ledger, context, inventory);
-        // Only the totals show whether stopped nodes hold the only copies of the end of a log.
-        boolean needsTotals = !inventory.reachesBackupOfEveryRecord(ledger)
-                && !ledger.getPendingRestore().isPending();
-        long unreachableCount = (needsTotals
-                        ? MissingReceipts.findExtents(ledger, context, receipts)
-                        : receipts.listMissingExtents())
-                .stream().mapToLong(Extent::countRecords).sum();
+        long unreachableCount = missingExtentFinder.apply(inventory).stream()
+                .mapToLong(Extent::countRecords)
+                .sum();
         Map<String, String> archiveFailures = new TreeMap<>();
         inventory
                 .extentsByStore()
