@@ -4,6 +4,7 @@ import static com.saltmarsh.security.Scope.ADMIN;
 import static com.saltmarsh.security.Scope.READ_ONLY;
 
 import com.saltmarsh.admin.ReplicaAdministrator.MemberChange;
+import com.saltmarsh.http.CallerAuthorization;
 import com.saltmarsh.http.HttpExchange;
 import com.saltmarsh.http.HttpHandler;
 import com.saltmarsh.http.HttpProblem;
@@ -13,6 +14,7 @@ import com.saltmarsh.protocol.ledger.WriteOrder.TargetKind;
 import com.saltmarsh.raft.RaftRequestException;
 import com.saltmarsh.transport.Address;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -21,15 +23,18 @@ import org.slf4j.LoggerFactory;
 /** The HTTP API of the group of wallet replicas. Every call responds with the state of the group after it. */
 public final class ReplicaApi {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaApi.class);
+    private static final Duration BARRIER_TIMEOUT = Duration.ofSeconds(5);
     /** The search for the leader can outlast the caller, so the ledger orders each change by its request's arrival. */
     private static final AdminCommand MEMBERS_WRITE =
             new AdminCommand.RecordWrite(TargetKind.CLUSTER, List.of("the wallet's members"));
 
     private final ReplicaAdministrator administrator;
     private final LedgerClient ledgerClient;
+    private final RevocationFetcher revocationFetcher;
 
-    public ReplicaApi(WalletAccess wallet, ReplicaAdministrator administrator) {
+    public ReplicaApi(ReplicaAdministrator administrator, WalletAccess wallet, RevocationFetcher revocationFetcher) {
         this.ledgerClient = new LedgerClient(wallet);
+        this.revocationFetcher = revocationFetcher;
         this.administrator = administrator;
     }
 
@@ -54,19 +59,30 @@ public final class ReplicaApi {
     }
 
     private void changeReplicas(HttpExchange exchange) throws InterruptedException {
-        administrator.changeReplicas(
-                Exchanges.parseInput(
-                        () -> new MemberChange(parseAddresses(exchange, "add"), parseAddresses(exchange, "remove"))),
-                () -> ledgerClient.proposeCommand(exchange, MEMBERS_WRITE));
+        MemberChange change = Exchanges.parseInput(
+                () -> new MemberChange(parseAddresses(exchange, "add"), parseAddresses(exchange, "remove")));
+        confirmAuthorization();
+        administrator.changeReplicas(change, () -> ledgerClient.proposeCommand(exchange, MEMBERS_WRITE));
     }
 
     private void transferLeadership(HttpExchange exchange) throws InterruptedException {
         String target = exchange.getQueryParameter("to");
-        administrator.transferLeadership(target == null ? null : parseAddress(target));
+        Address targetAddress = target == null ? null : parseAddress(target);
+        confirmAuthorization();
+        administrator.transferLeadership(targetAddress);
     }
 
     private void overrideVoteFilter(HttpExchange exchange) {
-        administrator.overrideVoteFilter(parseAddress(Exchanges.requireParameter(exchange, "replica")));
+        Address replica = parseAddress(Exchanges.requireParameter(exchange, "replica"));
+        // This call must work without a quorum.
+        revocationFetcher.fetchRevocations();
+        CallerAuthorization.repeatCheck();
+        administrator.overrideVoteFilter(replica);
+    }
+
+    /** The leader trusts this replica's certificate, even if this replica was removed and has missed a revocation. */
+    private void confirmAuthorization() {
+        ledgerClient.awaitReadBarrier(BARRIER_TIMEOUT);
     }
 
     private HttpHandler createHandler(HttpHandler change) {

@@ -28,21 +28,24 @@ public final class ReplicaTokens {
     private volatile TokenTable fileEdits;
     private volatile TokenTable ledgerTokens = TokenTable.EMPTY;
     private volatile boolean isCaughtUp;
+    private TokenTable peerRevocations = TokenTable.EMPTY;
 
     /** The additions since the start. An earlier one may have been revoked while this replica was down. */
-    private TokenTable newTokens = TokenTable.EMPTY;
+    private TokenTable newTokens;
 
     public ReplicaTokens(TokenFile file, NodeTokens nodeTokens) throws IOException {
         this.file = file;
         this.nodeTokens = nodeTokens;
         content = file.readContent();
         fileEdits = findEdits(content, content);
+        newTokens = TokenTable.of(List.of(), fileEdits.revokedDigests());
+        publishTokens();
     }
 
     public void startSyncing(WalletAccess wallet) {
         var ledgerClient = new LedgerClient(wallet);
-        startRepeating("token-file-read", this::readFile);
-        startRepeating("token-commit", () -> {
+        startRepeating("token-file-read", SYNC_INTERVAL, this::readFile);
+        startRepeating("token-commit", SYNC_INTERVAL, () -> {
             commitEdits(ledgerClient);
             recordRevocations();
         });
@@ -54,6 +57,11 @@ public final class ReplicaTokens {
             ledgerTokens = tokens;
             publishTokens();
         }
+    }
+
+    synchronized void addPeerRevocations(List<String> digests) {
+        peerRevocations = peerRevocations.mergeTable(TokenTable.of(List.of(), digests));
+        publishTokens();
     }
 
     void readFile() throws IOException {
@@ -122,7 +130,8 @@ public final class ReplicaTokens {
 
     private synchronized void publishTokens() {
         boolean isLoaded = isCaughtUp;
-        nodeTokens.setTokens(isLoaded ? ledgerTokens.mergeTable(fileEdits) : newTokens, isLoaded);
+        TokenTable tokens = isLoaded ? ledgerTokens.mergeTable(fileEdits) : newTokens;
+        nodeTokens.setTokens(tokens.mergeTable(peerRevocations), isLoaded);
     }
 
     /** Returns the marked edits of {@code newContent}, and the lines that were added or deleted by hand. */
@@ -146,12 +155,12 @@ public final class ReplicaTokens {
                 TokenTable.of(tokens.stream().map(ReplicaTokens::createEntry).toList(), revokedDigests));
     }
 
-    private static void startRepeating(String name, Step step) {
+    static void startRepeating(String name, Duration interval, Step step) {
         Thread.ofPlatform().daemon().name(name).start(() -> {
             boolean isFailureLogged = false;
             while (true) {
                 try {
-                    Thread.sleep(SYNC_INTERVAL);
+                    Thread.sleep(interval);
                     step.run();
                     isFailureLogged = false;
                 } catch (IOException | HttpProblem exception) {
@@ -166,7 +175,7 @@ public final class ReplicaTokens {
         });
     }
 
-    private interface Step {
+    interface Step {
         void run() throws IOException;
     }
 }

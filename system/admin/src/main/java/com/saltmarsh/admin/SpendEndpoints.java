@@ -4,6 +4,7 @@ import com.alibaba.fastjson2.JSON;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.saltmarsh.http.CallerAuthorization;
 import com.saltmarsh.http.HttpExchange;
 import com.saltmarsh.http.HttpProblem;
 import com.saltmarsh.protocol.Clock;
@@ -122,6 +123,8 @@ final class SpendEndpoints {
             ledgerClient.awaitReadBarrier(BARRIER_TIMEOUT);
             return new Barrier(startMillis, null);
         } catch (HttpProblem failure) {
+            // The failure can be the refusal of a token that was revoked meanwhile.
+            CallerAuthorization.repeatCheck();
             if (allowStale == AllowStale.TRUE) {
                 throw failure;
             }

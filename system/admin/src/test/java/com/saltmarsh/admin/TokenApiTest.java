@@ -7,6 +7,7 @@ import com.saltmarsh.admin.ApiCaller.Reply;
 import com.saltmarsh.http.HttpBinding;
 import com.saltmarsh.http.HttpServer;
 import com.saltmarsh.http.Router;
+import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.LedgerSnapshot;
@@ -39,6 +40,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A wallet replica and a gateway that follow one ledger. */
 class TokenApiTest {
@@ -51,6 +54,7 @@ class TokenApiTest {
     private ReplicaTokens replicaTokens;
     private ServerSocket gatewaySocket;
     private Transport transport;
+    private RaftTransport raftTransport;
     private ApiCaller admin;
 
     @TempDir
@@ -69,6 +73,12 @@ class TokenApiTest {
         startNode("wallet-0", walletTokens);
         gatewaySocket = startNode("gateway-0", gatewayTokens);
         new TokenApi(wallet, transport, replicaTokens).addRoutes(router);
+        raftTransport = new RaftTransport(ClusterTls.load(directory));
+        new ReplicaApi(
+                        new ReplicaAdministrator(raftTransport, List.of()),
+                        wallet,
+                        new RevocationFetcher(wallet, transport, replicaTokens))
+                .addRoutes(router);
         int port = HttpServer.start(
                         group, new HttpBinding(new Address("127.0.0.1", 0), null), router, stores.getFirst())
                 .getPort();
@@ -77,15 +87,13 @@ class TokenApiTest {
 
     @AfterEach
     void stopNodes() {
+        raftTransport.close();
         group.shutdownGracefully();
     }
 
     @Test
-    void describesTokenAndReplicaRoutesInOpenApi() throws IOException {
-        try (var raftTransport = new RaftTransport(ClusterTls.load(directory))) {
-            new ReplicaApi(wallet, new ReplicaAdministrator(raftTransport, List.of())).addRoutes(router);
-            OpenApiDescription.INSTANCE.checkRoutes(router, "tokens|replicas");
-        }
+    void describesTokenAndReplicaRoutesInOpenApi() {
+        OpenApiDescription.INSTANCE.checkRoutes(router, "tokens|replicas");
     }
 
     @Test
@@ -191,6 +199,42 @@ class TokenApiTest {
         addToken("name=other&scope=admin", 401);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"change?remove=127.0.0.1:1", "transfer-leadership"})
+    void changesReplicasOnlyAfterConfirmingTokenWithQuorum(String operation) {
+        wallet.applyCommand(new AdminCommand.MergeTokens(createRevocation("admin")));
+
+        wallet.hasQuorum = false;
+        assertThat(admin.sendRequest("POST", "/v1/replicas:" + operation, "")
+                        .expectStatus(503)
+                        .path("detail")
+                        .asText())
+                .contains("cannot confirm");
+        wallet.hasQuorum = true;
+        admin.sendRequest("POST", "/v1/replicas:" + operation, "").expectStatus(401);
+    }
+
+    @Test
+    void refusesVoteFilterOverrideWithTokenThatAnotherReplicaRevoked() throws IOException {
+        var peerTokens = new NodeTokens();
+        peerTokens.mergeTokens(createRevocation("admin"));
+        int peerPort = startNode("wallet-1", peerTokens).getPort();
+        wallet.hasQuorum = false;
+
+        admin.sendRequest("POST", "/v1/replicas:override-vote-filter?replica=127.0.0.1:" + peerPort, "")
+                .expectStatus(401);
+    }
+
+    @Test
+    void refusesLocalSpendToCallerWhoseRevocationArrivesWithTheReadBarrier() {
+        new AdminApi(wallet, wallet, Timeouts.DEFAULT).addRoutes(router);
+        admin.putCampaign("sale", "news.example", 1_000_000, 2_500).expectStatus(201);
+        wallet.applyCommand(new AdminCommand.MergeTokens(createRevocation("admin")));
+
+        admin.sendRequest("GET", "/v1/campaigns/sale/spend?allow_stale=local", "")
+                .expectStatus(401);
+    }
+
     @Test
     void acceptsNewFileTokenWithoutQuorum() throws IOException {
         var tokens = new NodeTokens();
@@ -246,6 +290,10 @@ class TokenApiTest {
         return tokens.getStore().authenticate("Bearer " + secret) != null;
     }
 
+    private TokenTable createRevocation(String name) {
+        return TokenTable.of(List.of(), gatewayTokens.getTable().listDigests(name));
+    }
+
     private List<String> listNames() {
         return admin.getJson("/v1/tokens").findValuesAsText("name");
     }
@@ -267,8 +315,9 @@ class TokenApiTest {
         stores.add(tokens.getStore());
         ServerSocket socket = transport.listen(
                 new Address("127.0.0.1", 0), Map.of(TokenService.SERVICE, () -> new TokenService(tokens)));
+        NodeInfo.Role role = name.startsWith("wallet") ? NodeInfo.Role.WALLET : NodeInfo.Role.GATEWAY;
         wallet.applyCommand(new AdminCommand.RegisterNode(
-                new NodeInfo(NodeInfo.Role.GATEWAY, name, 1, name, "", "127.0.0.1:" + socket.getPort(), "")));
+                new NodeInfo(role, name, 1, name, "", "127.0.0.1:" + socket.getPort(), "")));
         return socket;
     }
 

@@ -38,6 +38,7 @@ public final class HttpExchange {
     private Map<String, String> pathParameters = Map.of();
     private String tokenName = "";
     private byte[] body = new byte[0];
+    private Runnable authorizationCheck = () -> {};
     private @Nullable OutputStream responseStream;
     private boolean isResponseStarted;
     private boolean isCloseDelimited;
@@ -132,6 +133,10 @@ public final class HttpExchange {
         this.tokenName = tokenName;
     }
 
+    void setAuthorizationCheck(Runnable authorizationCheck) {
+        this.authorizationCheck = authorizationCheck;
+    }
+
     void setBody(byte[] body) {
         this.body = body;
     }
@@ -177,7 +182,7 @@ public final class HttpExchange {
         isResponseStarted = true;
         responseHeaders.set(HttpHeaderNames.CONTENT_TYPE, contentType);
         channel.write(new DefaultHttpResponse(
-                request.protocolVersion(), HttpResponseStatus.valueOf(status), responseHeaders));
+                request.protocolVersion(), HttpResponseStatus.valueOf(status), responseHeaders.copy()));
     }
 
     /** Keeps one chunk in flight while the handler produces the next. */
@@ -192,6 +197,11 @@ public final class HttpExchange {
         @Override
         public void write(byte[] bytes, int offset, int length) throws IOException {
             awaitWrite(previousWrite);
+            try {
+                authorizationCheck.run();
+            } catch (HttpProblem problem) {
+                throw new IOException("token name=%s was revoked during the response".formatted(tokenName), problem);
+            }
             previousWrite = channel.writeAndFlush(new DefaultHttpContent(Unpooled.copiedBuffer(bytes, offset, length)));
         }
     }

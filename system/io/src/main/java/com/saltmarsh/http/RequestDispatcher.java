@@ -23,7 +23,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Serves one connection, one request at a time. A request is routed and authorized from its headers alone, and the
- * body of a refused request is discarded as it arrives.
+ * body of a refused request is discarded as it arrives. The caller decides how long the body and a streamed response
+ * take, so the authorization is repeated after the body and before each chunk.
  */
 final class RequestDispatcher extends SimpleChannelInboundHandler<HttpObject> {
     private static final Logger LOG = LoggerFactory.getLogger(RequestDispatcher.class);
@@ -149,7 +150,10 @@ final class RequestDispatcher extends SimpleChannelInboundHandler<HttpObject> {
         HttpExchange exchange = request.exchange();
         try {
             exchange.setBody(request.body().toByteArray());
-            return ScopedValue.where(CallerAuthorization.CHECK, () -> router.selectRoute(exchange, tokens))
+            Runnable authorizationCheck = () -> router.selectRoute(exchange, tokens);
+            authorizationCheck.run();
+            exchange.setAuthorizationCheck(authorizationCheck);
+            return ScopedValue.where(CallerAuthorization.CHECK, authorizationCheck)
                     .call(() -> {
                         request.route().handler().handle(exchange);
                         lastResponseNanos = System.nanoTime();

@@ -1,14 +1,23 @@
 package com.saltmarsh.security;
 
 import java.io.IOException;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFileAttributeView;
+import java.nio.file.attribute.PosixFileAttributes;
+import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Creates files and directories that only their owner can access, whatever the umask. */
 public final class PrivateFiles {
@@ -30,14 +39,59 @@ public final class PrivateFiles {
 
     /** Replaces a file atomically and durably. */
     public static void writeFile(Path directory, String fileName, String content) throws IOException {
+        writeAtomically(directory, fileName, content, null);
+    }
+
+    /** Like {@link #writeFile}, but keeps the file's owner, group and permissions, so that its readers keep their access. */
+    static void rewriteFile(Path directory, String fileName, String content) throws IOException {
+        writeAtomically(
+                directory,
+                fileName,
+                content,
+                Files.readAttributes(directory.resolve(fileName), PosixFileAttributes.class));
+    }
+
+    private static void writeAtomically(
+            Path directory, String fileName, String content, @Nullable PosixFileAttributes attributes)
+            throws IOException {
         Path temporaryFile = Files.createTempFile(
                 directory,
                 fileName,
                 ".tmp",
                 PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-        Files.writeString(temporaryFile, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
-        Files.move(temporaryFile, directory.resolve(fileName), StandardCopyOption.ATOMIC_MOVE);
+        try (FileChannel channel =
+                FileChannel.open(temporaryFile, StandardOpenOption.WRITE, LinkOption.NOFOLLOW_LINKS)) {
+            Channels.newOutputStream(channel).write(content.getBytes(StandardCharsets.UTF_8));
+            if (attributes != null) {
+                copyAttributes(attributes, temporaryFile);
+            }
+            channel.force(true);
+            Files.move(temporaryFile, directory.resolve(fileName), StandardCopyOption.ATOMIC_MOVE);
+        } finally {
+            Files.deleteIfExists(temporaryFile);
+        }
         syncDirectory(directory);
+    }
+
+    private static void copyAttributes(PosixFileAttributes attributes, Path file) throws IOException {
+        PosixFileAttributeView view =
+                Files.getFileAttributeView(file, PosixFileAttributeView.class, LinkOption.NOFOLLOW_LINKS);
+        Set<PosixFilePermission> permissions = attributes.permissions();
+        try {
+            // An owner cannot set a group that it is not in, so it sets only one that grants access.
+            if (!view.getOwner().equals(attributes.owner())
+                    || (permissions.contains(PosixFilePermission.GROUP_READ)
+                            && !permissions.contains(PosixFilePermission.OTHERS_READ))) {
+                view.setGroup(attributes.group());
+            }
+            view.setPermissions(permissions);
+            view.setOwner(attributes.owner());
+        } catch (FileSystemException exception) {
+            throw new IOException(
+                    "cannot keep owner=%s and group=%s of a file in %s; run the command as root"
+                            .formatted(attributes.owner(), attributes.group(), file.getParent()),
+                    exception);
+        }
     }
 
     /** Makes the names in {@code directory} durable. */

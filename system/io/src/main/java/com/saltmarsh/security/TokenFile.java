@@ -113,17 +113,18 @@ public final class TokenFile {
     }
 
     void writeTokens(List<Token> tokens) throws IOException {
-        writeContent(new Content(tokens, Set.of(), Set.of()));
+        PrivateFiles.writeFile(
+                secretsDirectory, SecretsDirectory.TOKENS, formatContent(new Content(tokens, Set.of(), Set.of())));
     }
 
-    private void writeContent(Content content) throws IOException {
+    private static String formatContent(Content content) {
         var lines = new StringJoiner("\n", "", "\n").add(VERSION_LINE);
         content.tokens()
                 .forEach(token ->
                         lines.add(String.join(" ", token.name(), token.scope().getLabel(), token.secret())));
         content.addedDigests().forEach(digest -> lines.add("# added " + digest));
         content.revokedDigests().forEach(digest -> lines.add("# revoked " + digest));
-        PrivateFiles.writeFile(secretsDirectory, SecretsDirectory.TOKENS, lines.toString());
+        return lines.toString();
     }
 
     /** Concurrent updates lock a file that is never replaced, so that an addition cannot undo a revocation. */
@@ -133,7 +134,7 @@ public final class TokenFile {
                 FileLock _ = channel.lock()) {
             Content content = readContent();
             update.accept(content);
-            writeContent(content);
+            PrivateFiles.rewriteFile(secretsDirectory, SecretsDirectory.TOKENS, formatContent(content));
         }
     }
 }

@@ -15,6 +15,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.EOFException;
 import java.net.SocketException;
 import java.nio.file.Path;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -47,10 +48,13 @@ class HttpServerTest {
                                                 exchange.getTokenName(),
                                                 new String(exchange.getBody(), UTF_8))
                                         .getBytes(UTF_8)))
-                .addRoute("GET", "/stream{?fail}", Scope.READ_ONLY, exchange -> {
+                .addRoute("GET", "/stream{?fail,revoke}", Scope.READ_ONLY, exchange -> {
                     try (var output = exchange.openResponseStream(200, "text/plain")) {
                         for (int index = 0; index < 10_000; index++) {
                             output.write(new byte[1000]);
+                            if (index == 5_000 && exchange.getQueryParameter("revoke") != null) {
+                                tokens.setTokens(Map.of(), true);
+                            }
                         }
                         if (exchange.getQueryParameter("fail") != null) {
                             throw new HttpProblem(503, "failed");
@@ -107,6 +111,24 @@ class HttpServerTest {
                         .status())
                 .isEqualTo(100);
         assertThat(client.sendRequest("hello").body()).isEqualTo("a,admin,hello");
+    }
+
+    @Test
+    void refusesTokenThatIsRevokedBetweenHeadersAndBody() throws Exception {
+        String request = formatRequest("POST /items/a:echo", Scope.ADMIN, "hello");
+        assertThat(client.sendRequest(request.replace("\r\nhello", "Expect: 100-continue\r\n\r\n"))
+                        .status())
+                .isEqualTo(100);
+
+        tokens.setTokens(Map.of(), true);
+
+        assertThat(client.sendRequest("hello").status()).isEqualTo(401);
+    }
+
+    @Test
+    void abortsStreamWhenTokenIsRevoked() {
+        assertThatThrownBy(() -> client.sendRequest(formatRequest("GET /stream?revoke", Scope.ADMIN, "")))
+                .isInstanceOf(EOFException.class);
     }
 
     @Test

@@ -30,6 +30,23 @@ class SecretsTest {
     }
 
     @Test
+    void keepsOwnerGroupAndPermissionsOfEditedTokenFile() throws Exception {
+        Path file = directory.resolve("tokens");
+        Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("r--r-----"));
+        if (Files.getAttribute(file, "unix:uid").equals(0)) {
+            // Only root can change an owner.
+            Files.setAttribute(file, "unix:uid", 1234);
+            Files.setAttribute(file, "unix:gid", 5678);
+        }
+        var expectedAttributes = Files.readAttributes(file, "unix:uid,gid,mode");
+
+        new TokenFile(directory).revokeToken("bid");
+
+        assertThat(Files.readAttributes(file, "unix:uid,gid,mode")).isEqualTo(expectedAttributes);
+        assertThat(new TokenFile(directory).readTokens()).map(Token::name).containsExactly("read-only", "admin");
+    }
+
+    @Test
     void neverOverwritesFiles() throws Exception {
         var tokens = new TokenFile(directory).readTokens();
         assertThat(SecretsDirectory.initialize(directory)).isFalse();

@@ -5,6 +5,7 @@ import com.saltmarsh.admin.ReceiptApi;
 import com.saltmarsh.admin.ReplicaAdministrator;
 import com.saltmarsh.admin.ReplicaApi;
 import com.saltmarsh.admin.ReplicaTokens;
+import com.saltmarsh.admin.RevocationFetcher;
 import com.saltmarsh.admin.TokenApi;
 import com.saltmarsh.admin.TokenService;
 import com.saltmarsh.admin.WalletBackup;
@@ -117,7 +118,10 @@ public final class WalletNode {
         receiptApi.addRoutes(router);
         receiptApi.startLeaderTasks(wallet.getLog()::isLeading, process.getRegistry());
         new TokenApi(wallet, transport, tokens).addRoutes(router);
-        new ReplicaApi(wallet, new ReplicaAdministrator(raftTransport, raftConfig.replicas())).addRoutes(router);
+        var revocationFetcher = new RevocationFetcher(wallet, transport, tokens);
+        revocationFetcher.startFetching();
+        new ReplicaApi(new ReplicaAdministrator(raftTransport, raftConfig.replicas()), wallet, revocationFetcher)
+                .addRoutes(router);
         HttpServer.startWithArrivalClock(
                 EventLoops.createGroup("http", 1).next(), process.getHttpBinding(), router, process.getTokens());
 
