@@ -26,11 +26,11 @@ final class SharedIndex {
 
     private final IndexMatcher index;
     private final Catalog latestCatalog = new Catalog();
-    private final NavigableMap<Integer, Change> changesByRevision = new TreeMap<>();
+    private final NavigableMap<Long, Change> changesByRevision = new TreeMap<>();
     private final IdentityHashMap<byte[], BidRequest> parsedRequests = new IdentityHashMap<>();
     private final Int2LongOpenHashMap indexedPrices = new Int2LongOpenHashMap();
     private long indexedExhaustedHash;
-    private int indexedVersion;
+    private long indexedVersion;
 
     SharedIndex(long tieSeed) {
         index = new IndexMatcher(tieSeed);
@@ -58,7 +58,7 @@ final class SharedIndex {
         /** An incremental hash of {@link #refusedPrices}, which saves comparing the maps for each request. */
         private long exhaustedHash;
 
-        private int version;
+        private long version;
 
         @Override
         public void putCampaign(CatalogEntry entry) {

@@ -25,7 +25,7 @@ public final class CatalogDeltaCache {
     private static final int COPIED_BYTES_PER_SENT_BYTE = 16;
 
     /** Past {@code maxCatalogVersion}, a new delta could carry more entries. */
-    private record CachedDelta(CatalogDelta delta, int maxCatalogVersion) {}
+    private record CachedDelta(CatalogDelta delta, long maxCatalogVersion) {}
 
     private final int deltaSize;
     private final UnaryOperator<CatalogEntry> entryMapper;
@@ -69,15 +69,15 @@ public final class CatalogDeltaCache {
             }
             changes.add(change);
         }
-        int lastRevision = changes.getLast().revision();
-        int alignedRevision = lastRevision - lastRevision % deltaSize;
+        long lastRevision = changes.getLast().revision();
+        long alignedRevision = lastRevision - lastRevision % deltaSize;
         boolean isLastDelta = lastRevision == catalog.getVersion();
-        int endRevision =
+        long endRevision =
                 isLastDelta || alignedRevision < changes.getFirst().revision() ? lastRevision : alignedRevision;
         List<CatalogEntry> entries = changes.stream()
                 .filter(entry -> entry.revision() <= endRevision)
                 .toList();
         return new CachedDelta(
-                new CatalogDelta(entries, catalog.getLedgerVersion()), isLastDelta ? lastRevision : Integer.MAX_VALUE);
+                new CatalogDelta(entries, catalog.getLedgerVersion()), isLastDelta ? lastRevision : Long.MAX_VALUE);
     }
 }

@@ -15,21 +15,21 @@ public final class CatalogFollower {
     private final Consumer<CatalogEntry> entryConsumer;
     private final ArrayDeque<CatalogEntry> pendingEntries = new ArrayDeque<>();
     private @Nullable Connection deltaSource;
-    private int deltaStartRevision;
-    private int version;
-    private int ledgerVersion;
-    private int completeVersion;
+    private long deltaStartRevision;
+    private long version;
+    private long ledgerVersion;
+    private long completeVersion;
 
     public CatalogFollower(Consumer<CatalogEntry> entryConsumer) {
         this.entryConsumer = entryConsumer;
     }
 
-    public int getVersion() {
+    public long getVersion() {
         return version;
     }
 
     /** See {@link CatalogDelta#getLedgerVersion}. */
-    public int getLedgerVersion() {
+    public long getLedgerVersion() {
         return ledgerVersion;
     }
 
@@ -75,7 +75,7 @@ public final class CatalogFollower {
         return !pendingEntries.isEmpty();
     }
 
-    private int getReceivedVersion() {
+    private long getReceivedVersion() {
         return pendingEntries.isEmpty() ? version : pendingEntries.getLast().revision();
     }
 

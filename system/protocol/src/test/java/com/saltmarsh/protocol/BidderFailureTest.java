@@ -95,7 +95,7 @@ class BidderFailureTest {
     }
 
     private void putCampaign(int campaignIndex, CampaignDefinition definition) {
-        int revision = bidder.getCatalogVersion() + 1;
+        long revision = bidder.getCatalogVersion() + 1;
         bidder.onMessage(
                 gateway, new CatalogDelta(List.of(new CatalogEntry(campaignIndex, revision, definition)), revision));
         bidder.poll();

@@ -70,7 +70,7 @@ class CatalogDeltaCacheTest {
 
     private List<Integer> listRevisions(int afterVersion) {
         return cache.getDelta(catalog, new CatalogRequest(afterVersion, 0)).getEntries().stream()
-                .map(CatalogEntry::revision)
+                .map(entry -> Math.toIntExact(entry.revision()))
                 .toList();
     }
 }

@@ -13,7 +13,8 @@ import org.junit.jupiter.api.Test;
 
 class CatalogFollowerTest {
     private final List<Integer> appliedRevisions = new ArrayList<>();
-    private final CatalogFollower follower = new CatalogFollower(entry -> appliedRevisions.add(entry.revision()));
+    private final CatalogFollower follower =
+            new CatalogFollower(entry -> appliedRevisions.add(Math.toIntExact(entry.revision())));
     private final RecordingConnection source = new RecordingConnection();
 
     @Test

@@ -24,7 +24,7 @@ final class BidRenderer {
     private final BidResponseWriter writer = new BidResponseWriter();
     private final Comparator<Bid> seatOrder =
             Comparator.comparing(bid -> getTemplate(bid).getSeat());
-    private int[] revisions = {};
+    private long[] revisions = {};
 
     /** By campaign and creative, for the revision in {@link #revisions}. Null until that creative has won. */
     private CreativeTemplate[][] templates = {};

@@ -291,7 +291,7 @@ public final class Bidder implements ProtocolNode {
         return !draining && stream != null && stream.isReady();
     }
 
-    public int getCatalogVersion() {
+    public long getCatalogVersion() {
         return catalog.getVersion();
     }
 

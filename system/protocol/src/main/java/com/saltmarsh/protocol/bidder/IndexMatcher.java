@@ -72,7 +72,7 @@ public final class IndexMatcher implements Matcher {
         hasWinner = true;
         return new Candidate(
                 cursor.campaignIndex(),
-                (int) revisions.get(cursor.campaignIndex()),
+                revisions.get(cursor.campaignIndex()),
                 cursor.creativeIndex(),
                 cursor.priceMicros(),
                 cursor.dealId());

@@ -31,7 +31,7 @@ final class ActiveLease {
     private final SupersededEntries supersededEntries;
     private CellPhase phase = CellPhase.SERVING;
     /** The wallet's catalog version when the lease began. No bidder gets requests with an older catalog. */
-    private int requiredCatalogVersion = Integer.MAX_VALUE;
+    private long requiredCatalogVersion = Long.MAX_VALUE;
 
     ActiveLease(
             long id,

@@ -52,7 +52,7 @@ final class CatalogDownload {
     }
 
     void onDelta(Connection sender, CatalogDelta delta) {
-        int lastRevision = delta.getEntries().getLast().revision();
+        long lastRevision = delta.getEntries().getLast().revision();
         if (!isValidSource(sender) || lastRevision <= follower.getVersion()) {
             return;
         }

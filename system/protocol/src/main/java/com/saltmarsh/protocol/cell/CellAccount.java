@@ -16,7 +16,7 @@ final class CellAccount {
     final int campaignIndex;
     CatalogEntry entry;
     // Copies of values of the entry, which the bid path would otherwise reach through two more cache misses.
-    int revision;
+    long revision;
     long maxPriceMicros;
     boolean paused;
 

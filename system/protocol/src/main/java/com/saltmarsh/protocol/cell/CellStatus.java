@@ -12,6 +12,6 @@ public record CellStatus(
         int readyBidderCount,
         int degradedStreamCount,
         int inFlightRequestCount,
-        int catalogVersion,
+        long catalogVersion,
         long reportAgeNanos,
         long backupLagRecords) {}

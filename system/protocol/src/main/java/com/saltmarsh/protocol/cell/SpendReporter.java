@@ -114,7 +114,7 @@ final class SpendReporter {
     }
 
     /** Returns the delay until the next report is due.  */
-    long sendReportIfDue(CellPhase phase, int catalogVersion, long nowNanos) {
+    long sendReportIfDue(CellPhase phase, long catalogVersion, long nowNanos) {
         // The first report brings streams, whose recovery from the log needs its opening record.
         if (unanswered != null || log.getSyncedPosition() == 0) {
             return Long.MAX_VALUE;
@@ -169,7 +169,7 @@ final class SpendReporter {
     }
 
     /** Returns whether nothing waits for the next report. Each report costs every replica a round of Raft and a sync. */
-    private boolean isSteady(CellPhase phase, int catalogVersion) {
+    private boolean isSteady(CellPhase phase, long catalogVersion) {
         return phase == CellPhase.SERVING
                 && config.terms().durability() == LeaseTerms.Durability.LOCAL
                 && catalogVersion == progress.catalogVersion()
@@ -208,7 +208,7 @@ final class SpendReporter {
         return config.terms().grantMode() == LeaseTerms.GrantMode.MEMORY ? link.getTerm() : 0;
     }
 
-    private CellReport createReport(CellPhase phase, int catalogVersion) {
+    private CellReport createReport(CellPhase phase, long catalogVersion) {
 
         List<StreamRange> ranges = new ArrayList<>();
         List<Grant> receivedGrants = unusedGrants.cancelGrants();

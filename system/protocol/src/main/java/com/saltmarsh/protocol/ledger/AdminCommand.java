@@ -29,7 +29,7 @@ public sealed interface AdminCommand extends Command {
             CampaignDefinition definition,
             long budgetMicros,
             long expectedVersion,
-            @Since(2) int keptRevision,
+            @Since(2) long keptRevision,
             @Since(3) int keptFieldMask) {
         public static final long ANY_VERSION = -1;
 

@@ -339,7 +339,7 @@ public final class Ledger {
 
     /** Returns whether every cell that could bid has the latest definition. */
     public boolean isDefinitionBound(int campaignIndex) {
-        int revision = campaigns.getCatalog().getEntry(campaignIndex).revision();
+        long revision = campaigns.getCatalog().getEntry(campaignIndex).revision();
         for (CellLease lease : leases.getLeases()) {
             if (lease.progress.catalogVersion() < revision
                     && lease.couldHoldMoney(campaignIndex, campaigns.getAccounts())) {

@@ -71,7 +71,7 @@ public sealed interface CellMessage extends Message {
     record CellProgress(
             long reportSequence,
             long asOfMillis,
-            int catalogVersion,
+            long catalogVersion,
             long logPosition,
             long replayPosition,
             long backupPosition) {}
@@ -168,7 +168,7 @@ public sealed interface CellMessage extends Message {
             LeaseState state,
             long commitIndex,
             long leaderMillis,
-            int catalogVersion,
+            long catalogVersion,
             Amounts refills,
             Amounts limits,
             List<Long> openStreamIds,

@@ -74,7 +74,7 @@ public sealed interface Message
      *
      * @param completeVersion the latest version at which the follower had every campaign's current revision
      */
-    record CatalogRequest(int afterVersion, int completeVersion) implements Message {}
+    record CatalogRequest(long afterVersion, long completeVersion) implements Message {}
 
     /** Catalog entries in revision order. They are compressed once, however many connections send this delta. */
     final class CatalogDelta implements Message, Writable {
@@ -82,17 +82,17 @@ public sealed interface Message
         private static final int MAX_UNCOMPRESSED_BYTES = 32 << 20;
 
         private final List<CatalogEntry> entries;
-        private final int ledgerVersion;
+        private final long ledgerVersion;
         private int uncompressedSize;
         private byte @Nullable [] compressedEntries;
 
-        public CatalogDelta(List<CatalogEntry> entries, int ledgerVersion) {
+        public CatalogDelta(List<CatalogEntry> entries, long ledgerVersion) {
             this.entries = entries;
             this.ledgerVersion = ledgerVersion;
         }
 
         /** Returns the latest revision that the source knows of, which bounds those that replace omitted entries. */
-        public int getLedgerVersion() {
+        public long getLedgerVersion() {
             return ledgerVersion;
         }
 
@@ -113,7 +113,7 @@ public sealed interface Message
             }
             output.writeInt(uncompressedSize);
             output.writeBytes(compressedEntries);
-            output.writeInt(ledgerVersion);
+            output.writeLong(ledgerVersion);
         }
 
         @Override
@@ -130,7 +130,7 @@ public sealed interface Message
             try {
                 return new CatalogDelta(
                         new WireReader(Zstd.decompress(input.readBytes(), size)).readList(ENTRY_CODEC.reader()),
-                        input.readInt());
+                        input.readLong());
             } catch (ZstdException exception) {
                 throw new WireFormatException("catalog delta cannot be decompressed: " + exception.getMessage());
             }

@@ -10,18 +10,18 @@ import com.saltmarsh.wire.Writable;
  * @param revision the revision of the catalog entry that matched
  * @param dealId empty in an open auction
  */
-public record Candidate(int campaignIndex, int revision, int creativeIndex, long priceMicros, String dealId)
+public record Candidate(int campaignIndex, long revision, int creativeIndex, long priceMicros, String dealId)
         implements Writable {
     @Override
     public void write(WireWriter output) {
         output.writeInt(campaignIndex);
-        output.writeInt(revision);
+        output.writeLong(revision);
         output.writeInt(creativeIndex);
         output.writeLong(priceMicros);
         output.writeString(dealId);
     }
 
     public static Candidate read(WireReader input) {
-        return new Candidate(input.readInt(), input.readInt(), input.readInt(), input.readLong(), input.readString());
+        return new Candidate(input.readInt(), input.readLong(), input.readInt(), input.readLong(), input.readString());
     }
 }

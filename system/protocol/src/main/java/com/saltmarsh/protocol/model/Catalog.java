@@ -8,9 +8,13 @@ import com.saltmarsh.wire.WireWriter;
 import com.saltmarsh.wire.Writable;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
-import java.util.stream.IntStream;
+import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The campaign definitions, replicated from the wallet through the gateways to the bidders. A follower copies entries in
@@ -28,23 +32,24 @@ public final class Catalog implements Writable {
     private static final List<CampaignPart> PARTS = List.of(CampaignPart.values());
 
     private PagedList<CatalogEntry> entries = new PagedList<>();
-    private LongColumn campaignIndexByRevision = new LongColumn();
+    /** The current entries only. A copy of the catalog builds this index at its first use. */
+    private @Nullable NavigableMap<Long, CatalogEntry> entriesByRevision = new TreeMap<>();
     /** For each part of each campaign, a revision since which it has not changed. A snapshot does not store it. */
     private LongColumn partRevisions = new LongColumn();
 
-    private int version;
-    private int ledgerVersion;
+    private long version;
+    private long ledgerVersion;
 
-    public int getVersion() {
+    public long getVersion() {
         return version;
     }
 
     /** Returns the latest revision known to exist, which a follower may not have copied yet. */
-    public int getLedgerVersion() {
+    public long getLedgerVersion() {
         return Math.max(version, ledgerVersion);
     }
 
-    public void setLedgerVersion(int ledgerVersion) {
+    public void setLedgerVersion(long ledgerVersion) {
         this.ledgerVersion = ledgerVersion;
     }
 
@@ -90,8 +95,11 @@ public final class Catalog implements Writable {
         while (entries.size() <= entry.campaignIndex()) {
             entries.add(ABSENT);
         }
-        entries.set(entry.campaignIndex(), entry);
-        campaignIndexByRevision.set(entry.revision(), entry.campaignIndex());
+        CatalogEntry previous = entries.set(entry.campaignIndex(), entry);
+        if (entriesByRevision != null) {
+            entriesByRevision.remove(previous.revision());
+            entriesByRevision.put(entry.revision(), entry);
+        }
         version = Math.max(version, entry.revision());
     }
 
@@ -99,14 +107,12 @@ public final class Catalog implements Writable {
      * Lazily returns the entries that changed after {@code afterVersion}, in revision order. An entry omits the parts
      * that have not changed since {@code completeVersion}, at which the follower had the whole catalog.
      */
-    public Stream<CatalogEntry> streamChanges(int afterVersion, int completeVersion) {
-        return IntStream.rangeClosed(afterVersion + 1, version)
-                .filter(revision -> getEntryAt(revision).revision() == revision)
-                .mapToObj(this::getEntryAt)
+    public Stream<CatalogEntry> streamChanges(long afterVersion, long completeVersion) {
+        return Stream.iterate(findEntryAfter(afterVersion), Objects::nonNull, entry -> findEntryAfter(entry.revision()))
                 .map(entry -> omitKeptParts(entry, completeVersion));
     }
 
-    private CatalogEntry omitKeptParts(CatalogEntry entry, int completeVersion) {
+    private CatalogEntry omitKeptParts(CatalogEntry entry, long completeVersion) {
         var keptParts = EnumSet.allOf(CampaignPart.class);
         keptParts.removeIf(part -> partRevisions.get(getPartIndex(entry, part)) > completeVersion);
         return entry.withDefinition(entry.definition().withoutParts(keptParts));
@@ -116,14 +122,21 @@ public final class Catalog implements Writable {
         return entry.campaignIndex() * PARTS.size() + PARTS.indexOf(part);
     }
 
-    private CatalogEntry getEntryAt(int revision) {
-        return entries.get((int) campaignIndexByRevision.get(revision));
+    private @Nullable CatalogEntry findEntryAfter(long revision) {
+        if (entriesByRevision == null) {
+            entriesByRevision = new TreeMap<>();
+            for (CatalogEntry entry : entries) {
+                entriesByRevision.put(entry.revision(), entry);
+            }
+        }
+        Map.Entry<Long, CatalogEntry> next = entriesByRevision.higherEntry(revision);
+        return next == null ? null : next.getValue();
     }
 
     public Catalog copy() {
         var copy = new Catalog();
         copy.entries = PagedList.copyOf(entries);
-        copy.campaignIndexByRevision = campaignIndexByRevision.copy();
+        copy.entriesByRevision = null;
         copy.partRevisions = partRevisions.copy();
         copy.version = version;
         return copy;

@@ -5,7 +5,7 @@ package com.saltmarsh.protocol.model;
  *
  * @param revision the catalog version at which {@code definition} last changed
  */
-public record CatalogEntry(int campaignIndex, int revision, CampaignDefinition definition) {
+public record CatalogEntry(int campaignIndex, long revision, CampaignDefinition definition) {
     public CatalogEntry withDefinition(CampaignDefinition newDefinition) {
         return new CatalogEntry(campaignIndex, revision, newDefinition);
     }

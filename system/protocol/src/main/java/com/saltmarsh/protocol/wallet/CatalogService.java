@@ -41,7 +41,7 @@ final class CatalogService {
         var iterator = requests.entrySet().iterator();
         while (iterator.hasNext() && bulkSendNanos.size() < MAX_BULK_DELTAS_IN_FLIGHT) {
             Map.Entry<Connection, CatalogRequest> request = iterator.next();
-            int afterVersion = request.getValue().afterVersion();
+            long afterVersion = request.getValue().afterVersion();
             if (afterVersion < catalog.getVersion()) {
                 CatalogDelta delta = deltaCache.getDelta(catalog, request.getValue());
                 request.getKey().send(delta);

@@ -73,7 +73,7 @@ class CatalogDownloadTest {
 
     private static List<Integer> takeRequestedVersions(RecordingConnection replica) {
         return replica.takeMessages(CatalogRequest.class).stream()
-                .map(CatalogRequest::afterVersion)
+                .map(request -> Math.toIntExact(request.afterVersion()))
                 .toList();
     }
 }
