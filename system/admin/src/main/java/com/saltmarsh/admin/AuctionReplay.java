@@ -2,8 +2,10 @@ package com.saltmarsh.admin;
 
 import com.saltmarsh.auction.CampaignExplainer;
 import com.saltmarsh.auction.CampaignExplainer.Decision;
+import com.saltmarsh.auction.CampaignExplainer.Winner;
 import com.saltmarsh.auction.CampaignIndex;
 import com.saltmarsh.auction.MatchCursor;
+import com.saltmarsh.auction.RefusedPrices;
 import com.saltmarsh.auction.Rule;
 import com.saltmarsh.auction.WorkLimitException;
 import com.saltmarsh.campaign.Campaign;
@@ -12,9 +14,9 @@ import com.saltmarsh.openrtb.BidRequestParser;
 import com.saltmarsh.openrtb.InvalidRequestException;
 import com.saltmarsh.protocol.ledger.Accounts;
 import com.saltmarsh.protocol.ledger.CampaignTable;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +53,7 @@ final class AuctionReplay {
     private final long nowMillis;
     private final CampaignExplainer explainer;
     private final Map<Rule, Integer> exclusionCounts = new EnumMap<>(Rule.class);
+    private final Map<Integer, Campaign> decodedWinners = new HashMap<>();
     private @Nullable CampaignIndex catalogIndex;
     private int impressionCount;
     private int belowFloorCount;
@@ -95,19 +98,16 @@ final class AuctionReplay {
     }
 
     private void replayRequest(BidRequest request) {
-        List<Decision> decisions = explainer.evaluateRequest(request);
-        if (decisions.stream().anyMatch(decision -> decision.violation() == null)) {
-            getCatalogIndex().loadRequest(request, nowMillis);
-        }
         // The match can exceed its work limit, so it precedes all counting.
-        long[] winningPricesMicros = new long[decisions.size()];
-        Arrays.setAll(
-                winningPricesMicros, index -> decisions.get(index).violation() == null ? findWinningPrice(index) : 0);
+        boolean canBid = explainer.evaluateRequest(request).stream().anyMatch(decision -> decision.violation() == null);
+        Map<Integer, Winner> winners = canBid ? findWinners(request) : Map.of();
+        List<Decision> decisions = explainer.evaluateRequest(request, winners);
         impressionCount += decisions.size();
         for (int impressionIndex = 0; impressionIndex < decisions.size(); impressionIndex++) {
             Decision decision = decisions.get(impressionIndex);
             if (decision.violation() == null) {
-                countBid(decision.priceMicros(), winningPricesMicros[impressionIndex]);
+                Winner winner = winners.get(impressionIndex);
+                countBid(decision.priceMicros(), winner == null ? 0 : winner.priceMicros());
             } else if (decision.violation() == Rule.FLOOR) {
                 belowFloorCount++;
                 lowestFloorMicros = Math.min(lowestFloorMicros, decision.priceMicros());
@@ -138,24 +138,29 @@ final class AuctionReplay {
     private CampaignIndex getCatalogIndex() {
         if (catalogIndex == null) {
             catalogIndex = new CampaignIndex(0);
+            Accounts accounts = campaigns.getAccounts();
             for (int index = 0; index < campaigns.size(); index++) {
                 catalogIndex.put(index, campaigns.getCampaign(index));
+                long unspentMicros = accounts.getAvailableMicros(index) + accounts.get(index, Accounts.Field.LEASED);
+                catalogIndex.setRefusedPrice(
+                        index,
+                        RefusedPrices.computeRefusedPrice(
+                                unspentMicros, campaigns.getDefinition(index).maxPriceMicros()));
             }
         }
         return catalogIndex;
     }
 
-    /** Returns the highest price that a campaign can fund, or 0 if there is none. */
-    private long findWinningPrice(int impressionIndex) {
-        Accounts accounts = campaigns.getAccounts();
-        MatchCursor match = getCatalogIndex().match(impressionIndex);
-        while (match.next()) {
-            int index = match.campaignIndex();
-            if (accounts.getAvailableMicros(index) + accounts.get(index, Accounts.Field.LEASED)
-                    >= match.priceMicros()) {
-                return match.priceMicros();
+    private Map<Integer, Winner> findWinners(BidRequest request) {
+        Map<Integer, Winner> winnersByImpression = new HashMap<>();
+        getCatalogIndex().loadRequest(request, nowMillis);
+        for (int index = 0; index < request.impressions().size(); index++) {
+            MatchCursor match = getCatalogIndex().match(index);
+            if (match.next()) {
+                Campaign campaign = decodedWinners.computeIfAbsent(match.campaignIndex(), campaigns::getCampaign);
+                winnersByImpression.put(index, new Winner(campaign, match.creativeIndex(), match.priceMicros()));
             }
         }
-        return 0;
+        return winnersByImpression;
     }
 }

@@ -72,9 +72,17 @@ final class DeliveryMonitor {
         return (campaign, index) -> {
             SpendReport report = ledger.getSpendReport(index, readStartMillis);
             long spentMicros = report.spentMicros();
+            // A fixed-price deal can cost less than the bid price.
+            long earlierMicros =
+                    oldest == null ? spentMicros : oldest.accounts().get(index, Field.SPENT);
+            boolean spendsRemainder = !campaign.targeting().dealIds().isEmpty()
+                    && earlierMicros < spentMicros
+                    && spentMicros < campaign.budgetMicros()
+                    && lacksBidPrice(campaign, earlierMicros);
+            boolean isExhausted = lacksBidPrice(campaign, spentMicros) && !spendsRemainder;
             ObjectNode description = JsonNodeFactory.instance
                     .objectNode()
-                    .put("state", getState(campaign, spentMicros, Instant.ofEpochMilli(nowMillis)))
+                    .put("state", getState(campaign, isExhausted, Instant.ofEpochMilli(nowMillis)))
                     .put("spent_micros", spentMicros);
             if (report.isStale(nowMillis)) {
                 description.put("stale", true);
@@ -87,14 +95,18 @@ final class DeliveryMonitor {
         };
     }
 
-    private static String getState(Campaign campaign, long spentMicros, Instant now) {
+    private static boolean lacksBidPrice(Campaign campaign, long spentMicros) {
+        return campaign.budgetMicros() - spentMicros < campaign.bidPriceMicros();
+    }
+
+    private static String getState(Campaign campaign, boolean isExhausted, Instant now) {
         if (campaign.endTime() != null && !now.isBefore(campaign.endTime())) {
             return "ended";
         }
         if (campaign.status() == Campaign.Status.PAUSED) {
             return "paused";
         }
-        if (campaign.budgetMicros() - spentMicros < campaign.bidPriceMicros()) {
+        if (isExhausted) {
             return "exhausted";
         }
         return campaign.startTime() != null && now.isBefore(campaign.startTime()) ? "not_started" : "active";

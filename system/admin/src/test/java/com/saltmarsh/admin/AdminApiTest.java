@@ -110,6 +110,19 @@ class AdminApiTest {
         assertThat(getDelivery()).hasToString("{\"state\":\"active\",\"spent_micros\":0,\"stale\":true}");
     }
 
+    @Test
+    void listsDealCampaignAsActiveWhileItSpendsRemainderBelowItsBidPrice() {
+        importFile("", "id,deal_ids\nsale,fixed", "text/csv").expectStatus(200);
+        wallet.openCell(1_000_000);
+        wallet.applyReport(998_000, 0, 0);
+        api.sampleSpend();
+        assertThat(getDelivery().path("state").asText()).isEqualTo("exhausted");
+
+        wallet.applyReport(100, 0, 0);
+
+        assertThat(getDelivery().path("state").asText()).isEqualTo("active");
+    }
+
     private JsonNode getDelivery() {
         return reader.getJson("/v1/campaigns").at("/delivery/sale");
     }
@@ -436,6 +449,25 @@ class AdminApiTest {
                 .expectStatus(200);
         assertThat(explainCampaign("sale").findValuesAsText("code")).containsExactly("paused", "ended");
         assertThat(explainCampaign("cheap").findValuesAsText("code")).containsExactly("not_started");
+    }
+
+    @Test
+    void explainsThatCheaperCampaignWinsSecondSlotOfPod() {
+        String file = """
+                id,advertiser_id,budget_usd,bid_cpm_usd,creative_id,format,duration_seconds,mime_type,markup,advertiser_domain
+                first,acme,10,9,c1,video,30,video/mp4,<VAST version='4.2'/>,first.example
+                second,acme,10,5,c2,video,15,video/mp4,<VAST version='4.2'/>,second.example
+                third,acme,10,7,c3,video,15,video/mp4,<VAST version='4.2'/>,first.example
+                """;
+        importFile("", file, "text/csv").expectStatus(200);
+        wallet.requestSamples.add("""
+                {"id": "r", "imp": [{"id": "1", "video": {"mimes": ["video/mp4"], "podid": "p", "poddedupe": [1]}},
+                                    {"id": "2", "video": {"mimes": ["video/mp4"], "podid": "p", "poddedupe": [1]}}]}
+                """.getBytes(UTF_8));
+
+        assertThat(explainCampaign("second").path("reasons")).isEmpty();
+        assertThat(explainCampaign("second").at("/sample/winning").asInt()).isOne();
+        assertThat(explainCampaign("third").findValuesAsText("code")).containsExactly("outbid");
     }
 
     private Reply putBudget(long budgetMicros, String... headers) {

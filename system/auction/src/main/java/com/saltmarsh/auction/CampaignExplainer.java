@@ -3,7 +3,9 @@ package com.saltmarsh.auction;
 import com.saltmarsh.campaign.Campaign;
 import com.saltmarsh.openrtb.BidRequest;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the bidders' rules to one campaign, whatever its status, schedule and budget. */
@@ -16,6 +18,9 @@ public final class CampaignExplainer {
      */
     public record Decision(@Nullable Rule violation, long priceMicros) {}
 
+    /** The best bid that any campaign can fund on one impression. */
+    public record Winner(Campaign campaign, int creativeIndex, long priceMicros) {}
+
     private final Terms terms = new Terms(0);
     private final Query query = new Query(terms);
     private final Evaluator evaluator = new Evaluator(query);
@@ -27,13 +32,26 @@ public final class CampaignExplainer {
 
     /** Returns a decision for each impression, as if no other campaign took part. */
     public List<Decision> evaluateRequest(BidRequest request) {
+        return evaluateRequest(request, Map.of());
+    }
+
+    /** Returns a decision for each impression, in pods whose slots go to the higher bids of {@code winnersByImpression}. */
+    public List<Decision> evaluateRequest(BidRequest request, Map<Integer, Winner> winnersByImpression) {
+        Map<Integer, IndexedCreative> winningCreatives = new HashMap<>();
+        winnersByImpression.forEach((index, winner) ->
+                winningCreatives.put(index, IndexedCreative.of(winner.campaign(), winner.creativeIndex(), terms)));
         List<Decision> decisions = new ArrayList<>();
         query.loadRequest(request, WorkCounter.computeStepLimit(1));
         for (int index = 0; index < request.impressions().size(); index++) {
             query.selectImpression(index);
             Rule violation = evaluator.evaluate(campaign);
-            if (violation == null) {
+            Winner winner = winnersByImpression.get(index);
+            if (violation == null && (winner == null || winner.priceMicros() <= evaluator.priceMicros())) {
                 query.reserveCreative(campaign.creatives[evaluator.creativeIndex()]);
+            } else if (winningCreatives.containsKey(index)) {
+                query.reserveCreative(winningCreatives.get(index));
+            }
+            if (violation == null) {
                 decisions.add(new Decision(null, evaluator.priceMicros()));
             } else {
                 decisions.add(new Decision(violation, violation == Rule.FLOOR ? evaluator.lowestFloorMicros() : 0));
