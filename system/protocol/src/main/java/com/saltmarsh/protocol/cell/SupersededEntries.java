@@ -30,7 +30,7 @@ final class SupersededEntries {
                 < Math.min(account.entry.definition().activeUntilMillis(), epochMillis + MAX_CLOCK_SKEW_MILLIS)) {
             account.minFundableRevision = successor.revision();
         } else {
-            byRevision.put((long) account.revision, new Superseded(account.entry, ticker.getRunningNanos()));
+            byRevision.put(account.revision, new Superseded(account.entry, ticker.getRunningNanos()));
         }
     }
 
