@@ -1,7 +1,6 @@
 package com.saltmarsh.admin;
 
 import com.saltmarsh.protocol.model.TokenTable;
-import com.saltmarsh.transport.Address;
 import com.saltmarsh.transport.ConnectionListener;
 import com.saltmarsh.transport.FramedConnection;
 import com.saltmarsh.transport.Service;
@@ -37,7 +36,7 @@ public final class TokenService implements ConnectionListener {
     /** Asks the node at {@code peerAddress}. A failure completes the result with an error reply. */
     static CompletableFuture<Reply> requestTokens(Transport transport, String peerAddress) {
         var reply = new CompletableFuture<Reply>();
-        FramedConnection connection = transport.connect(Address.parse(peerAddress), SERVICE, new ConnectionListener() {
+        FramedConnection connection = transport.connect(peerAddress, SERVICE, new ConnectionListener() {
             @Override
             public void onFrame(FramedConnection source, byte[] bytes, int offset, int length) {
                 reply.complete(new Reply(CODEC.read(new WireReader(bytes, offset, length)), ""));

@@ -74,10 +74,15 @@ public final class Transport {
 
     /** Starts to connect. Frames may be sent at once, and a failure is reported as {@code onClose}. */
     public FramedConnection connect(Address address, Service service, ConnectionListener listener) {
+        return connect(address.toString(), service, listener);
+    }
+
+    /** Connects to an address that another node sent. An invalid one fails like any other connection. */
+    public FramedConnection connect(String address, Service service, ConnectionListener listener) {
         EventLoop loop = group.next();
         SocketChannel channel = EventLoops.createClientChannel();
         channel.config().setKeepAlive(true).setConnectTimeoutMillis(CONNECT_TIMEOUT_MILLIS);
-        var connection = new FramedConnection(channel, loop, address.toString());
+        var connection = new FramedConnection(channel, loop, address);
         connection.setService(service);
         var handler = new ConnectionHandler(connection, listener, reply -> {
             String refusal = reply.readString();
@@ -88,8 +93,10 @@ public final class Transport {
         });
         channel.pipeline().addLast(createTlsHandler(tls.clientContext(), channel), handler);
         loop.register(channel);
-        SETUP_EXECUTOR.execute(
-                () -> channel.connect(address.resolve()).addListener(ChannelFutureListener.CLOSE_ON_FAILURE));
+        SETUP_EXECUTOR.execute(() -> Address.tryParse(address)
+                .ifPresentOrElse(
+                        parsed -> channel.connect(parsed.resolve()).addListener(ChannelFutureListener.CLOSE_ON_FAILURE),
+                        connection::close));
 
         var hello = new WireWriter();
         hello.writeString(servicePrefix + service.name());

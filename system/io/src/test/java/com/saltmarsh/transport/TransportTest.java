@@ -100,6 +100,12 @@ class TransportTest {
     }
 
     @Test
+    void reportsInvalidAddressAsClose() throws Exception {
+        transport.connect("[[::1]]:7411", ECHO, client);
+        assertNeverOpened();
+    }
+
+    @Test
     void closesWhenServerIsSilentAfterTlsHandshake() throws Exception {
         var context = ClusterTls.load(directory).serverContext();
         try (var silentServer = ServerSocket.bind(

@@ -4,6 +4,7 @@ import com.saltmarsh.http.HttpBinding;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.security.Certificates;
 import com.saltmarsh.transport.Address;
+import io.netty.util.NetUtil;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -13,8 +14,10 @@ import java.security.SecureRandom;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
 
 /** The command-line options that every role has. */
 public final class NodeOptions {
@@ -44,6 +47,7 @@ public final class NodeOptions {
 
     @Option(
             names = "--listen-host",
+            converter = HostConverter.class,
             paramLabel = "HOST",
             defaultValue = "127.0.0.1",
             description = "The address to listen on. Default: ${DEFAULT-VALUE}.")
@@ -51,6 +55,7 @@ public final class NodeOptions {
 
     @Option(
             names = "--advertise-host",
+            converter = HostConverter.class,
             paramLabel = "HOST",
             description = "The address at which other nodes reach this one. Default: --listen-host.")
     private @Nullable String advertiseHost;
@@ -100,6 +105,17 @@ public final class NodeOptions {
     @Mixin
     private CpuOptions cpuOptions = new CpuOptions();
 
+    static final class HostConverter implements ITypeConverter<String> {
+        @Override
+        public String convert(String text) {
+            try {
+                return Address.parseHost(text);
+            } catch (IllegalArgumentException exception) {
+                throw new TypeConversionException(exception.getMessage());
+            }
+        }
+    }
+
     public String getName() {
         return name;
     }
@@ -133,7 +149,7 @@ public final class NodeOptions {
 
     /** Describes this node with a new random incarnation. */
     public NodeInfo createIdentity(NodeInfo.Role role) {
-        return createIdentity(role, getPeerListenAddress().port());
+        return createIdentity(role, getAdvertisedPeerAddress().port());
     }
 
     public NodeInfo createIdentity(NodeInfo.Role role, int boundPeerPort) {
@@ -159,6 +175,9 @@ public final class NodeOptions {
     }
 
     public Address getAdvertisedPeerAddress() {
+        if (getPeerListenAddress().port() == 0) {
+            throw new IllegalArgumentException("--peer-port=0 is valid only for a bidder");
+        }
         return new Address(getAdvertiseHost(), getPeerListenAddress().port());
     }
 
@@ -183,6 +202,12 @@ public final class NodeOptions {
             throw new IllegalArgumentException(
                     "--listen-host=%s is not loopback, so it needs --https-certificate and --https-key, or --allow-plain-http"
                             .formatted(listenHost));
+        }
+        InetAddress advertisedAddress =
+                advertiseHost == null ? null : NetUtil.createInetAddressFromIpAddressString(advertiseHost);
+        if (advertisedAddress != null && advertisedAddress.isAnyLocalAddress()) {
+            throw new IllegalArgumentException(
+                    "--advertise-host=%s is a wildcard, which no other node can reach".formatted(advertiseHost));
         }
         if (listenAddress.isAnyLocalAddress() && advertiseHost == null) {
             throw new IllegalArgumentException(

@@ -5,7 +5,6 @@ import com.saltmarsh.protocol.message.Message;
 import com.saltmarsh.protocol.message.MessageCodec;
 import com.saltmarsh.protocol.message.WitnessMessage.CopyAck;
 import com.saltmarsh.protocol.message.WitnessMessage.OfferCopy;
-import com.saltmarsh.transport.Address;
 import com.saltmarsh.transport.ConnectionListener;
 import com.saltmarsh.transport.FramedConnection;
 import com.saltmarsh.transport.Service;
@@ -27,7 +26,7 @@ public final class StreamConnection implements Connection, ConnectionListener {
         this.driver = driver;
     }
 
-    public static StreamConnection dial(Transport transport, Address peer, ProtocolDriver driver) {
+    public static StreamConnection dial(Transport transport, String peer, ProtocolDriver driver) {
         var connection = new StreamConnection(driver);
         connection.socket = transport.connect(peer, SERVICE, connection);
         return connection;

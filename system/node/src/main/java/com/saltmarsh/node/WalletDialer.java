@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -138,8 +139,10 @@ public final class WalletDialer implements AutoCloseable {
                 return;
             }
             if (message instanceof Message.ReplicaList replicas) {
-                List<Address> addresses =
-                        replicas.peerAddresses().stream().map(Address::parse).toList();
+                List<Address> addresses = replicas.peerAddresses().stream()
+                        .map(Address::tryParse)
+                        .flatMap(Optional::stream)
+                        .toList();
                 announcementsBySender.put(address, addresses);
                 addresses.forEach(WalletDialer.this::dialReplica);
             }

@@ -43,6 +43,8 @@ class WalletDialerTest {
                 1,
                 new RegisterNode(
                         new NodeInfo(NodeInfo.Role.WALLET, "leader", 1, "a", "", leaderAddress.toString(), "")));
+        follower.applyCommand(
+                2, 1, new RegisterNode(new NodeInfo(NodeInfo.Role.WALLET, "invalid", 1, "c", "", ":7401", "")));
         Address followerAddress = serveReplica(transport, new ReplicaHandler(follower, _ -> {}));
 
         var context = new NodeContext(

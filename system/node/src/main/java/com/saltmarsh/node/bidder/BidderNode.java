@@ -102,6 +102,6 @@ public final class BidderNode implements AutoCloseable {
     }
 
     private Connection dialPeer(String address) {
-        return StreamConnection.dial(transport, Address.parse(address), driver);
+        return StreamConnection.dial(transport, address, driver);
     }
 }

@@ -2,7 +2,6 @@ package com.saltmarsh.receipt.replication;
 
 import com.saltmarsh.receipt.storage.Block;
 import com.saltmarsh.receipt.storage.LogScanner;
-import com.saltmarsh.transport.Address;
 import com.saltmarsh.transport.ConnectionListener;
 import com.saltmarsh.transport.FramedConnection;
 import com.saltmarsh.transport.Transport;
@@ -79,18 +78,17 @@ public final class StoreClient implements AutoCloseable {
 
     private Session openSession() {
         BlockingQueue<StoreMessage> replies = new LinkedBlockingQueue<>(2);
-        FramedConnection connection =
-                transport.connect(Address.parse(address), StoreMessage.SERVICE, new ConnectionListener() {
-                    @Override
-                    public void onFrame(FramedConnection source, byte[] bytes, int offset, int length) {
-                        replies.offer(StoreMessage.CODEC.read(new WireReader(bytes, offset, length)));
-                    }
+        FramedConnection connection = transport.connect(address, StoreMessage.SERVICE, new ConnectionListener() {
+            @Override
+            public void onFrame(FramedConnection source, byte[] bytes, int offset, int length) {
+                replies.offer(StoreMessage.CODEC.read(new WireReader(bytes, offset, length)));
+            }
 
-                    @Override
-                    public void onClose(FramedConnection source) {
-                        replies.offer(new StoreMessage.Failure("the connection was refused or closed"));
-                    }
-                });
+            @Override
+            public void onClose(FramedConnection source) {
+                replies.offer(new StoreMessage.Failure("the connection was refused or closed"));
+            }
+        });
         return new Session(connection, replies);
     }
 
