@@ -199,7 +199,7 @@ tests:
         eval_time: 34m
         exp_alerts:
           - exp_labels: {instance: a, event: duplicate_name, severity: warning}
-            exp_annotations: {summary: Two running gateways have the same name}
+            exp_annotations: {summary: Two gateways or replicas have the same name}
 
   - interval: 1m
     input_series:

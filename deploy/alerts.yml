@@ -97,7 +97,7 @@ groups:
       - alert: SaltmarshDuplicateGatewayName
         expr: increase(saltmarsh_events_total{event="duplicate_name"}[15m]) > 0
         labels: {severity: warning}
-        annotations: {summary: Two running gateways have the same name}
+        annotations: {summary: Two gateways or replicas have the same name}
 
       - alert: SaltmarshReceiptLogFailed
         expr: saltmarsh_receipt_log_failed == 1

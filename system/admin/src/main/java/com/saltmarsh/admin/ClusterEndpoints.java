@@ -13,6 +13,7 @@ import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,15 +44,13 @@ final class ClusterEndpoints {
                 .put("catalog_version", ledger.getCampaigns().getCatalog().getVersion());
         ArrayNode nodes = body.putArray("nodes");
         ArrayNode leases = body.putArray("leases");
-        Map<String, NodeInfo> nodesByName = new LinkedHashMap<>();
-        ledger.getNodes().forEach(node -> nodesByName.put(node.name(), node));
+        Map<String, NodeInfo> biddersByName = new LinkedHashMap<>();
         for (CellLease lease : ledger.getLeaseTable().getLeases()) {
             describeLease(lease, ledger, leases.addObject());
             lease.getStreams()
-                    .forEach(stream -> nodesByName.put(stream.getBidder().name(), stream.getBidder()));
+                    .forEach(stream -> biddersByName.put(stream.getBidder().name(), stream.getBidder()));
         }
-        nodesByName
-                .values()
+        Stream.concat(ledger.getNodes().stream(), biddersByName.values().stream())
                 .forEach(node -> nodes.addObject()
                         .put("name", node.name())
                         .put("role", formatEnum(node.role()))

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 class NodeOptionsTest {
@@ -25,6 +26,23 @@ class NodeOptionsTest {
     })
     void namesTheMissingOption(String arguments, String expectedMessage) {
         assertThatThrownBy(parseOptions(arguments)::validate).hasMessageContaining(expectedMessage);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "--listen-host=[::1], [::1]:7401",
+        "'--advertise-host=127.0.0.1\t', 127.0.0.1:7401",
+        "--advertise-host=fe80::1%eth0, [fe80::1%eth0]:7401"
+    })
+    void normalizesHost(String arguments, String expectedAddress) {
+        assertThat(parseOptions(arguments).getAdvertisedPeerAddress()).hasToString(expectedAddress);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "a:7401", "10.0.0.1\t10.0.0.2", "https://a", "[[::1]]", "0.0.0.0", "::"})
+    void refusesHostThatNoPeerCanDial(String host) {
+        assertThatThrownBy(() -> parseOptions("--advertise-host=" + host).validate())
+                .hasMessageContaining("--advertise-host");
     }
 
     private static NodeOptions parseOptions(String arguments) {

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record ClusterIdentity(long clusterId, List<String> initialMembers) {
     static final String FILE_NAME = "cluster-id";
+    /** Holds the identity during a restore, and marks the Raft directory as incomplete. */
+    static final String PENDING_FILE_NAME = FILE_NAME + ".pending";
+
     private static final int FORMAT_VERSION = 1;
 
     /** Creates a new cluster in a data directory that belongs to none. */
@@ -39,6 +42,10 @@ public record ClusterIdentity(long clusterId, List<String> initialMembers) {
         if (Files.exists(file)) {
             return ChecksummedFile.read(file, FORMAT_VERSION, ClusterIdentity::read);
         }
+        if (Files.exists(dataDirectory.resolve(PENDING_FILE_NAME))) {
+            throw new IOException("dataDirectory=%s has an unfinished restore; run 'saltmarsh wallet restore' again"
+                    .formatted(dataDirectory));
+        }
         if (Files.exists(dataDirectory.resolve(JRaftNode.DIRECTORY_NAME))) {
             throw new IOException("dataDirectory=%s has a Raft log but no %s file, so the log's cluster is unknown"
                     .formatted(dataDirectory, FILE_NAME));
@@ -48,6 +55,10 @@ public record ClusterIdentity(long clusterId, List<String> initialMembers) {
 
     void store(Path dataDirectory) throws IOException {
         ChecksummedFile.write(dataDirectory.resolve(FILE_NAME), FORMAT_VERSION, this::write);
+    }
+
+    void storePending(Path dataDirectory) throws IOException {
+        ChecksummedFile.write(dataDirectory.resolve(PENDING_FILE_NAME), FORMAT_VERSION, this::write);
     }
 
     void write(WireWriter writer) {

@@ -6,6 +6,7 @@ import com.alipay.sofa.jraft.JRaftUtils;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.option.BootstrapOptions;
+import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import com.alipay.sofa.jraft.util.Utils;
 import com.saltmarsh.security.PrivateFiles;
@@ -15,16 +16,24 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
+import org.apache.commons.io.FileUtils;
 
 /** Creates a cluster whose log starts with a snapshot. The vote filter makes the other replicas copy it. */
 public final class RaftBootstrap {
     private RaftBootstrap() {}
 
-    /** Like {@link ClusterIdentity#format}, with {@code snapshot} as the state machine's first state. */
+    /** Like {@link ClusterIdentity#format}, with {@code snapshot} as the state machine's first state. An interrupted call can be repeated. */
     public static void formatWithSnapshot(
             Path dataDirectory, List<String> replicas, Consumer<WireWriter> snapshot, List<Path> attachedFiles)
             throws IOException, InterruptedException {
+        Path pendingFile = dataDirectory.resolve(ClusterIdentity.PENDING_FILE_NAME);
+        Path identityFile = dataDirectory.resolve(ClusterIdentity.FILE_NAME).toAbsolutePath();
+        if (Files.exists(pendingFile) && Files.notExists(identityFile)) {
+            FileUtils.deleteDirectory(
+                    dataDirectory.resolve(JRaftNode.DIRECTORY_NAME).toFile());
+        }
         ClusterIdentity identity = ClusterIdentity.generateIdentity(dataDirectory, replicas);
+        identity.storePending(PrivateFiles.createDirectory(dataDirectory));
         Path directory = PrivateFiles.createDirectory(dataDirectory.resolve(JRaftNode.DIRECTORY_NAME));
         var options = new BootstrapOptions();
         options.setGroupId(JRaftNode.GROUP_ID);
@@ -57,8 +66,13 @@ public final class RaftBootstrap {
                     "cannot write the Raft storage in directory=%s; the preceding log lines name the cause"
                             .formatted(directory));
         }
-        Utils.fsync(directory.toFile());
-        // The identity is written last, because a replica refuses to start on a Raft log without one.
-        identity.store(dataDirectory);
+        // JRaft's bootstrap does not sync the snapshot's metadata.
+        Path snapshotDirectory =
+                SnapshotFiles.listSnapshots(directory.resolve("snapshot")).getLast();
+        for (Path path :
+                List.of(snapshotDirectory.resolve(Snapshot.JRAFT_SNAPSHOT_META_FILE), snapshotDirectory, directory)) {
+            Utils.fsync(path.toFile());
+        }
+        Utils.atomicMoveFile(pendingFile.toFile(), identityFile.toFile(), true);
     }
 }

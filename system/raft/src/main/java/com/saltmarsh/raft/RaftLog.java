@@ -28,7 +28,8 @@ import org.slf4j.LoggerFactory;
 /**
  * One replica of a log of opaque, nonempty entries, which a Raft group keeps in order and on a majority of disks.
  *
- * <p>Every method is thread-safe. Only {@link #start}, {@link #transferLeadership}, {@link #repairAttachedFile} and
+ * <p>Every method is thread-safe. Only {@link #start}, {@link #listMembers}, {@link #transferLeadership},
+ * {@link #repairAttachedFile} and
  * {@link #close} block, and must not run on the executor. State machine callbacks and
  * completions of returned futures run in order on the executor.
  */
@@ -149,6 +150,13 @@ public final class RaftLog implements AutoCloseable {
     /** Returns the replicas that answered the last probe, about a second ago, including this one. */
     public List<ReplicaStatus> listReachableReplicas() {
         return replica.reachableReplicas();
+    }
+
+    /** Returns the last status of each member that has ever answered a probe. Waits for JRaft's lock. */
+    public List<ReplicaStatus> listMembers() {
+        return replica.awaitNode().readState().members().stream()
+                .flatMap(address -> Stream.ofNullable(replica.findLastStatus(address)))
+                .toList();
     }
 
     /** Replaces a damaged or missing attached file by an intact copy. Returns false if no reachable replica has one. */

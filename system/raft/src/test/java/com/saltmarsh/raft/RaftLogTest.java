@@ -262,6 +262,29 @@ class RaftLogTest {
     }
 
     @Test
+    void repeatsInterruptedBootstrap() throws Exception {
+        try (var group = new TestGroup(directory, 1)) {
+            Member member = group.awaitLeader();
+            member.stop();
+            Path interrupted = directory.resolve("interrupted");
+            // A directory cannot be linked as an attached file.
+            assertThatThrownBy(() -> RaftBootstrap.formatWithSnapshot(
+                            interrupted, group.listAddresses(), _ -> {}, List.of(directory)))
+                    .isInstanceOf(IOException.class);
+            // The copy is not locked by this process.
+            member.restoreDisk(interrupted);
+            assertThatThrownBy(() -> ClusterIdentity.load(member.dataDirectory))
+                    .hasMessageContaining("unfinished restore");
+
+            RaftBootstrap.formatWithSnapshot(
+                    member.dataDirectory, group.listAddresses(), member.captureSnapshot(), List.of());
+            member.start();
+            assertThat(member.readEntries()).isEmpty();
+            assertThat(member.hasRestoredSnapshot).isTrue();
+        }
+    }
+
+    @Test
     void refusesToStartFromACorruptSnapshot() throws Exception {
         try (var group = new TestGroup(directory, 1)) {
             Member member = group.awaitLeader();

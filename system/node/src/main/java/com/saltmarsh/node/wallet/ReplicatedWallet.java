@@ -8,6 +8,7 @@ import com.saltmarsh.node.Halt;
 import com.saltmarsh.node.ProtocolDriver;
 import com.saltmarsh.node.WalletConnection;
 import com.saltmarsh.protocol.Clock;
+import com.saltmarsh.protocol.EventListener.Event;
 import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.CommandResult;
@@ -15,6 +16,7 @@ import com.saltmarsh.protocol.ledger.LeaderCommand;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.LedgerSnapshot;
 import com.saltmarsh.protocol.message.Message;
+import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.TokenTable;
 import com.saltmarsh.protocol.wallet.ReplicatedLog;
 import com.saltmarsh.protocol.wallet.WalletReplica;
@@ -63,6 +65,7 @@ final class ReplicatedWallet implements WalletAccess {
     private final WriteCountHistory writeCounts = new WriteCountHistory();
     private final Clock clock;
     private final Consumer<TokenTable> tokenListener;
+    private final EventRecorder events;
     private final LedgerHistory history;
     private final WalletReplica replica;
     private final RaftLog log;
@@ -84,7 +87,8 @@ final class ReplicatedWallet implements WalletAccess {
                 Executors.newSingleThreadExecutor(
                         Thread.ofPlatform().name("history-writer").daemon().factory()),
                 Halt::halt);
-        replica = new WalletReplica(timeouts, clock, new CommandLog(), new EventRecorder(registry));
+        events = new EventRecorder(registry);
+        replica = new WalletReplica(timeouts, clock, new CommandLog(), events);
         driver = new ProtocolDriver(loop, replica);
         log = new RaftLog(config, transport, new LedgerStateMachine(), driver, Halt::halt);
         appendBatcher = new AppendBatcher(log::appendEntry, loop, clock);
@@ -122,6 +126,36 @@ final class ReplicatedWallet implements WalletAccess {
                 ? Optional.of(
                         new Ledger(readLedger(Ledger::captureQuerySnapshot).join()))
                 : Optional.empty();
+    }
+
+    /** Registers this replica, unless a gateway or another running member has registered its name. */
+    CompletableFuture<CommandResult> registerNode(NodeInfo node, Duration timeout) {
+        return requestReadBarrier(timeout)
+                .thenApplyAsync(_ -> log.listMembers())
+                .thenCompose(members -> readLedger(ledger -> {
+                    NodeInfo holder = ledger.findNode(node.name());
+                    if (holder != null && isOtherCurrentNode(holder, node, members)) {
+                        String detail = "name=%s belongs to the node at %s; give this replica another --name"
+                                .formatted(node.name(), holder.peerAddress());
+                        events.onEvent(Event.DUPLICATE_NAME, detail);
+                        return CompletableFuture.<CommandResult>completedFuture(
+                                new CommandResult.Refused(CommandResult.Reason.WRONG_STATE, detail));
+                    }
+                    return proposeCommand(
+                            new AdminCommand.Conditional(
+                                    ledger.getWriteOrder().getWriteCount(), new AdminCommand.RegisterNode(node)),
+                            timeout);
+                }))
+                .thenCompose(Function.identity());
+    }
+
+    /** A replica may take the name of one that it has replaced. */
+    private static boolean isOtherCurrentNode(NodeInfo holder, NodeInfo node, List<ReplicaStatus> members) {
+        return holder.role() != node.role()
+                || (!holder.peerAddress().equals(node.peerAddress())
+                        && members.stream()
+                                .anyMatch(member -> member.name().equals(holder.name())
+                                        && member.serviceAddress().equals(holder.peerAddress())));
     }
 
     ConnectionListener createPeerListener() {

@@ -18,8 +18,8 @@ import com.saltmarsh.node.NodeProcess;
 import com.saltmarsh.node.SystemClock;
 import com.saltmarsh.node.WalletConnection;
 import com.saltmarsh.node.warmup.WalletWarmUp;
+import com.saltmarsh.process.DataDirectory;
 import com.saltmarsh.protocol.Timeouts;
-import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.LedgerSnapshot;
 import com.saltmarsh.protocol.ledger.PendingRestore;
@@ -36,7 +36,6 @@ import com.saltmarsh.transport.Address;
 import com.saltmarsh.transport.EventLoops;
 import com.saltmarsh.transport.Transport;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -55,6 +54,7 @@ public final class WalletNode {
     private static final Logger LOG = LoggerFactory.getLogger(WalletNode.class);
     private static final Duration REGISTRATION_TIMEOUT = Duration.ofSeconds(2);
     private static final long REGISTRATION_RETRY_MILLIS = 50;
+    private static final long DUPLICATE_NAME_RETRY_MILLIS = 2_000;
     /** Below the 1 s after which health probes commonly time out. */
     private static final Duration READINESS_TIMEOUT = Duration.ofMillis(500);
 
@@ -136,8 +136,16 @@ public final class WalletNode {
     /** Creates, in {@code dataDirectory}, the first replica of a cluster that continues from {@code backupFile}. Returns the backup's time. */
     public static long restoreBackup(Path backupFile, Path dataDirectory, List<String> replicas)
             throws IOException, InterruptedException {
-        Path historyDirectory = Files.createTempDirectory(PrivateFiles.createDirectory(dataDirectory), "restore-");
+        try (var _ = DataDirectory.lock(dataDirectory)) {
+            return writeFirstSnapshot(backupFile, dataDirectory, replicas);
+        }
+    }
+
+    private static long writeFirstSnapshot(Path backupFile, Path dataDirectory, List<String> replicas)
+            throws IOException, InterruptedException {
+        Path historyDirectory = PrivateFiles.createDirectory(dataDirectory.resolve("restore.tmp"));
         try {
+            PathUtils.cleanDirectory(historyDirectory);
             WalletBackup backup = WalletBackup.read(backupFile, historyDirectory);
             LedgerSnapshot snapshot = PendingRestore.prepareSnapshot(
                     backup.snapshot(), backup.timeMillis(), new SecureRandom().nextLong());
@@ -173,20 +181,18 @@ public final class WalletNode {
 
     /** Publishes this replica's addresses. Applying that entry also proves that the replica has caught up. */
     private void registerNode(NodeInfo nodeInfo) {
-        var _ = wallet.requestReadBarrier(REGISTRATION_TIMEOUT)
-                .thenCompose(
-                        _ -> wallet.readLedger(ledger -> ledger.getWriteOrder().getWriteCount()))
-                .thenCompose(writeCount -> wallet.proposeCommand(
-                        new AdminCommand.Conditional(writeCount, new AdminCommand.RegisterNode(nodeInfo)),
-                        REGISTRATION_TIMEOUT))
-                .whenComplete((result, _) -> {
-                    if (result instanceof CommandResult.Applied) {
-                        LOG.info("This replica has caught up and is ready");
-                        isRegistered = true;
-                    } else {
-                        CompletableFuture.delayedExecutor(REGISTRATION_RETRY_MILLIS, TimeUnit.MILLISECONDS)
-                                .execute(() -> registerNode(nodeInfo));
-                    }
-                });
+        var _ = wallet.registerNode(nodeInfo, REGISTRATION_TIMEOUT).whenComplete((result, _) -> {
+            if (result instanceof CommandResult.Applied) {
+                LOG.info("This replica has caught up and is ready");
+                isRegistered = true;
+            } else {
+                boolean isNameInUse = result instanceof CommandResult.Refused refused
+                        && refused.reason() == CommandResult.Reason.WRONG_STATE;
+                CompletableFuture.delayedExecutor(
+                                isNameInUse ? DUPLICATE_NAME_RETRY_MILLIS : REGISTRATION_RETRY_MILLIS,
+                                TimeUnit.MILLISECONDS)
+                        .execute(() -> registerNode(nodeInfo));
+            }
+        });
     }
 }

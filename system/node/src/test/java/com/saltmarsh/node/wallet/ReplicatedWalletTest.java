@@ -8,11 +8,13 @@ import com.saltmarsh.process.LoopbackPorts;
 import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.ledger.AdminCommand.CampaignChange;
 import com.saltmarsh.protocol.ledger.AdminCommand.PutCampaigns;
+import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.LedgerSnapshot;
 import com.saltmarsh.protocol.message.Message;
 import com.saltmarsh.protocol.message.Message.CatalogDelta;
 import com.saltmarsh.protocol.model.CampaignDefinition;
+import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.raft.RaftBootstrap;
 import com.saltmarsh.raft.RaftConfig;
 import com.saltmarsh.raft.RaftTransport;
@@ -94,6 +96,19 @@ class ReplicatedWalletTest {
     }
 
     @Test
+    void refusesNameOfAnotherMember() throws Exception {
+        ReplicatedWallet first = startWallet(0);
+        ReplicatedWallet second = startWallet(1);
+        assertThat(registerNode(first, "replaced:1")).isInstanceOf(CommandResult.Applied.class);
+        assertThat(registerNode(first, "wallet-0:1")).isInstanceOf(CommandResult.Applied.class);
+        while (second.getLog().listMembers().size() < 2) {
+            second.requestReadBarrier(TIMEOUT).join();
+        }
+        assertThat(registerNode(second, "wallet-1:1")).isInstanceOf(CommandResult.Refused.class);
+        assertThat(registerNode(first, "wallet-0:1")).isInstanceOf(CommandResult.Applied.class);
+    }
+
+    @Test
     void announcesMemberThatHasNotRegistered() throws Exception {
         connectPeer(startWallet(0));
         startWallet(1);
@@ -123,6 +138,12 @@ class ReplicatedWalletTest {
         wallet.requestReadBarrier(TIMEOUT).join();
         loop.execute(() -> connection.send(new Message.CatalogRequest(0, 0)));
         assertThat(takeMessage(CatalogDelta.class).getEntries()).hasSize(1);
+    }
+
+    private static CommandResult registerNode(ReplicatedWallet wallet, String peerAddress) {
+        return wallet.registerNode(
+                        new NodeInfo(NodeInfo.Role.WALLET, "same-name", 1, "host", "", peerAddress, ""), TIMEOUT)
+                .join();
     }
 
     private ReplicatedWallet startWallet(int index) throws IOException {

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The wallet's deterministic state machine. Its state depends only on the commands applied to it. */
 public final class Ledger {
@@ -158,6 +159,10 @@ public final class Ledger {
             case AdminCommand.AddToken(var token) -> tokenRules.addToken(token);
             case AdminCommand.MergeTokens(var changes) -> tokenRules.mergeTokens(changes);
             case AdminCommand.RegisterNode(var node) -> {
+                Refused duplicate = formatVersion >= 3 ? checkName(node) : null;
+                if (duplicate != null) {
+                    yield duplicate;
+                }
                 nodes.putNode(node, /* needsAdmission= */ false);
                 yield new Applied();
             }
@@ -213,6 +218,10 @@ public final class Ledger {
 
     private CommandResult openLease(LeaderCommand.OpenLease command, long term, int formatVersion) {
         NodeInfo gateway = command.terms().gateway();
+        Refused duplicate = formatVersion >= 3 ? checkName(gateway) : null;
+        if (duplicate != null) {
+            return duplicate;
+        }
         for (CellLease lease : List.copyOf(leases.getLeases())) {
             if (lease.isOpen() && lease.terms.gateway().name().equals(gateway.name())) {
                 recoveryRules.fenceLease(lease, term, formatVersion);
@@ -235,7 +244,11 @@ public final class Ledger {
     }
 
     private CommandResult removeNode(String name, int formatVersion) {
+        // Before version 3 a replica could take the name of a gateway, which gets it back only through this removal.
+        NodeInfo node = nodes.findNode(name);
+        boolean isReplica = formatVersion >= 3 && node != null && node.role() == NodeInfo.Role.WALLET;
         if (formatVersion >= 2
+                && !isReplica
                 && leases.getLeases().stream()
                         .anyMatch(lease -> lease.terms.gateway().name().equals(name))) {
             return new Refused(
@@ -267,6 +280,15 @@ public final class Ledger {
     /** Returns the wallet replicas and every gateway that has had a lease, by name. All of them store receipts. */
     public Collection<NodeInfo> getNodes() {
         return nodes.getNodes();
+    }
+
+    public @Nullable NodeInfo findNode(String name) {
+        return nodes.findNode(name);
+    }
+
+    /** Refuses {@code node} if its name is registered for another role. */
+    public @Nullable Refused checkName(NodeInfo node) {
+        return nodes.checkName(node);
     }
 
     public ClusterHistory getClusterHistory() {

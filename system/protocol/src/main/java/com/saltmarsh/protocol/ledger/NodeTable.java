@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** The registered wallet replicas and gateways, and the {@link ClusterHistory}. */
 final class NodeTable {
@@ -25,6 +26,22 @@ final class NodeTable {
 
     Collection<NodeInfo> getNodes() {
         return Collections.unmodifiableCollection(nodes.values());
+    }
+
+    @Nullable
+    NodeInfo findNode(String name) {
+        return nodes.get(name);
+    }
+
+    /** Refuses {@code node} if its name is registered for another role. */
+    CommandResult.@Nullable Refused checkName(NodeInfo node) {
+        NodeInfo holder = nodes.get(node.name());
+        return holder == null || holder.role() == node.role()
+                ? null
+                : new CommandResult.Refused(
+                        CommandResult.Reason.WRONG_STATE,
+                        "refused name=%s at %s, because it belongs to the node with role=%s at %s"
+                                .formatted(node.name(), node.peerAddress(), holder.role(), holder.peerAddress()));
     }
 
     ClusterHistory getHistory() {

@@ -122,6 +122,12 @@ final class CellService {
         }
         sessions.detachConnection(connection);
         NodeInfo gateway = hello.terms().gateway();
+        CommandResult.Refused duplicate = ledger.checkName(gateway);
+        if (duplicate != null) {
+            listener.onEvent(Event.DUPLICATE_NAME, duplicate.detail());
+            connection.close();
+            return;
+        }
         List<CellSession> predecessors = sessions.getAll().stream()
                 .filter(session -> session.terms.gateway().name().equals(gateway.name()))
                 .toList();
