@@ -327,6 +327,7 @@ class ReceiptArchiveTest extends ReceiptApiFixture {
         gateway.close();
         // The leader prefers a gateway as the uploader.
         backup.close();
+        wallet.applyCommand(new AdminCommand.RemoveNode("backup"));
         backup = new TestNode(root, "backup", NodeInfo.Role.WALLET, createArchiveConfig());
         wallet.applyCommand(new AdminCommand.RegisterNode(backup.info));
         Path mountPoint = Files.createDirectory(root.resolve("mount-point"));

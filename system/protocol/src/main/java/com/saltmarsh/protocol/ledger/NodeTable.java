@@ -1,5 +1,6 @@
 package com.saltmarsh.protocol.ledger;
 
+import com.saltmarsh.protocol.ledger.CommandResult.Refused;
 import com.saltmarsh.protocol.model.NodeInfo;
 import java.util.Collection;
 import java.util.Collections;
@@ -34,7 +35,8 @@ final class NodeTable {
     }
 
     /** Refuses {@code node} if its name is registered for another role. */
-    CommandResult.@Nullable Refused checkName(NodeInfo node) {
+    @Nullable
+    Refused checkName(NodeInfo node) {
         NodeInfo holder = nodes.get(node.name());
         return holder == null || holder.role() == node.role()
                 ? null
