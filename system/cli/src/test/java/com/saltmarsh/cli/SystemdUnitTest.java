@@ -46,6 +46,7 @@ class SystemdUnitTest {
                         "$SALTMARSH_NODE_OPTIONS",
                         environment.getProperty("SALTMARSH_NODE_OPTIONS").replace("\"", ""))
                 .replace("%i", "7500")
+                .replace("${SALTMARSH_HOST}", "w1.example.net")
                 .split(" +", -1);
         String[] arguments = Arrays.copyOfRange(words, 1, words.length);
         CommandLine commandLine = Main.createCommandLine(arguments)
