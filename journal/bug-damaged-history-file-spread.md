@@ -16,3 +16,4 @@ The file is reported as damaged, and asked for again each second.
 **Test.** `SnapshotCopyTest`.
 
 **Cost.** One more request type on the Raft port. A download that a crash interrupts starts again from its beginning.
+In return the list of files is written once, and not after each file, which was quadratic in their number.
