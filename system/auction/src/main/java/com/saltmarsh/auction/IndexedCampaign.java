@@ -184,7 +184,7 @@ final class IndexedCampaign {
                 targeting.dealIds().isEmpty()
                         ? new long[] {Terms.OPEN_AUCTION}
                         : hashValues(targeting.dealIds(), terms::hashId);
-            case Terms.DOMAIN -> hashValues(targeting.domains(), terms::hashDomain);
+            case Terms.DOMAIN -> hashValues(targeting.domains(), terms::hashTargetedDomain);
             case Terms.SEGMENT -> hashValues(targeting.segments(), terms::hashId);
             case Terms.FORMAT -> hashValues(Arrays.asList(creatives), IndexedCreative::formatTerm);
             case Terms.COUNTRY -> hashValues(targeting.countries(), terms::hashCountry);

@@ -68,6 +68,11 @@ final class Terms {
         return hashString(domainOrUrl, Normalization.DOMAIN);
     }
 
+    /** Release 0.1.0 stored domains with a path. No request has their term, because the host would be the whole site. */
+    long hashTargetedDomain(String domainOrUrl) {
+        return Domains.isWithoutPath(domainOrUrl) ? hashDomain(domainOrUrl) : hashId(domainOrUrl);
+    }
+
     long hashCountry(String code) {
         return hashString(code, Normalization.COUNTRY);
     }

@@ -3,6 +3,7 @@ package com.saltmarsh.campaign;
 import com.ibm.icu.text.IDNA;
 import com.ibm.icu.util.ICUInputTooLongException;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /**
  * The form in which the domains of campaigns and requests are compared. The methods accept any text, because exchanges
@@ -19,7 +20,15 @@ public final class Domains {
     private static final Set<IDNA.Error> HYPHEN_ERRORS =
             Set.of(IDNA.Error.LEADING_HYPHEN, IDNA.Error.TRAILING_HYPHEN, IDNA.Error.HYPHEN_3_4);
 
+    private static final Pattern URL_WITHOUT_PATH = Pattern.compile("((\\w++:)?//)?[^/?#@]*+/?");
+
     private Domains() {}
+
+    /** Returns whether {@code domainOrUrl} names a whole site: it has no path, query, fragment or user. */
+    public static boolean isWithoutPath(String domainOrUrl) {
+        return (findAuthorityEnd(domainOrUrl, 0) == domainOrUrl.length() && domainOrUrl.indexOf('@') < 0)
+                || URL_WITHOUT_PATH.matcher(domainOrUrl).matches();
+    }
 
     /** Returns the result of {@link #getHost} without a leading {@code www.}. */
     public static String normalizeDomain(String domainOrUrl) {

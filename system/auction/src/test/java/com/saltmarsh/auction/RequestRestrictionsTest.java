@@ -92,6 +92,8 @@ class RequestRestrictionsTest {
             site: {domain: 'a.example'}                          | targeting: {domains: ['www.a.example']} | 2500
             site: {page: 'https://www.news.example/a'}           | targeting: {domains: ['news.example']}  | 2500
             site: {domain: 'a.example', page: '//news.example/'} | targeting: {domains: ['news.example']}  | domains
+            site: {domain: 'a.example'}                          | targeting: {domains: ['a.example/b']}   | domains
+            site: {domain: 'a.example'}                          | targeting: {domains: ['//a.example/']}  | 2500
             site: {domain: 'm.news.example'}                     | targeting: {domains: ['news.example']}  | domains
             device: {geo: {country: 'de'}}                       | targeting: {countries: ['USA']}         | countries
             device: {devicetype: 2}                              | targeting: {device_types: [4]}          | device_types

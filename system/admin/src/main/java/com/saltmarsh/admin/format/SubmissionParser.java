@@ -25,7 +25,6 @@ import org.jspecify.annotations.Nullable;
 public final class SubmissionParser {
     private static final long MAX_UNCONFIRMED_PRICE_MICROS = Dollars.CPM.parseMicros("1000");
     private static final Pattern HOST = Pattern.compile("\\w[\\w-]*+(\\.[\\w-]++)*+");
-    private static final Pattern URL_WITHOUT_PATH = Pattern.compile("((\\w++:)?//)?[^/?#@]*+/?");
 
     private record SuspectValue(Object value, String rule) {}
 
@@ -90,10 +89,8 @@ public final class SubmissionParser {
         List<String> domains = campaign.targeting().domains();
         for (int index = 0; index < domains.size(); index++) {
             String domain = domains.get(index);
-            // Only the host is compared, so a path would silently target the whole site.
-            if (!HOST.matcher(domain).matches()
-                    && !(hasValidHost(domain)
-                            && URL_WITHOUT_PATH.matcher(domain).matches())) {
+            // Only the host is compared, so a domain with a path would match nothing.
+            if (!HOST.matcher(domain).matches() && !(hasValidHost(domain) && Domains.isWithoutPath(domain))) {
                 suspectsByPath.put(
                         "targeting.domains[" + index + "]",
                         new SuspectValue(
