@@ -61,6 +61,11 @@ public final class Main {
     }
 
     private static int runCommand(CommandLine.ParseResult parseResult) {
+        // Picocli ignores unknown options beside --version, with which 'cluster up' checks a node's options.
+        CommandLine command = parseResult.asCommandLineList().getLast();
+        if (command.isVersionHelpRequested() && !command.getUnmatchedArguments().isEmpty()) {
+            throw new CommandLine.UnmatchedArgumentException(command, command.getUnmatchedArguments());
+        }
         try {
             return new CommandLine.RunLast().execute(parseResult);
         } catch (LinkageError error) {

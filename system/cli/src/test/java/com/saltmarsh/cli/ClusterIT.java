@@ -96,6 +96,19 @@ class ClusterIT {
     }
 
     @Test
+    @Order(1)
+    void storesNoInvalidOptionOfRunningNodes() throws Exception {
+        var storedOptions = readManifest().nodeOptions();
+        for (String option : List.of("--drain-grace=600", "-Xmx2gg")) {
+            assertThat(runCommand("cluster up --node-option gateway:" + option).expectFailure())
+                    .contains(option);
+            assertThat(readManifest().nodeOptions()).isEqualTo(storedOptions);
+        }
+        runCommand("cluster up --node-option wallet:--snapshot-interval-seconds=30")
+                .expectSuccess();
+    }
+
+    @Test
     @Order(2)
     void bindsPauseAndLowerBudgetBeforeAcknowledging() throws Exception {
         selectWallet()

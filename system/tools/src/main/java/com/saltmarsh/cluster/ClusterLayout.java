@@ -157,6 +157,15 @@ final class ClusterLayout {
         rebuildCommands();
     }
 
+    /** Returns the command of a node of {@code role}, even if the cluster has none. */
+    List<String> createSampleCommand(NodeRole role) {
+        addNodes(role, 1, getNodes().getFirst().getHttpPort(), _ -> true);
+        ClusterNode sample = getNodes(role).getLast();
+        removeNode(sample);
+        rebuildCommands();
+        return sample.command();
+    }
+
     /** An empty set ends the pinning. */
     void setPinnedCpus(CpuSet cpus) {
         pinnedCpus = cpus;

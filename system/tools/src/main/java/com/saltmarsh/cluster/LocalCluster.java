@@ -101,7 +101,15 @@ public final class LocalCluster {
     public synchronized void start(Map<NodeRole, List<String>> nodeOptions) throws IOException, InterruptedException {
         try (FileChannel _ = lockDirectory()) {
             ClusterLayout layout = ClusterLayout.load(directory);
+            List<ClusterNode> previousNodes = layout.getNodes();
             nodeOptions.forEach(layout::setNodeOptions);
+            for (NodeRole role : nodeOptions.keySet()) {
+                List<ClusterNode> nodes = layout.getNodes(role);
+                // A node that starts now checks the options, and its failure keeps them out of cluster.json.
+                if (selectStoppedNodes(nodes).isEmpty() && (nodes.isEmpty() || !previousNodes.containsAll(nodes))) {
+                    NodeProcesses.checkOptions(role, layout.createSampleCommand(role));
+                }
+            }
             startNodes(layout, layout.getNodes());
         }
     }

@@ -30,10 +30,22 @@ final class NodeProcesses {
         List<String> command = new ArrayList<>(JvmCommand.createCommand("wallet"));
         command.addAll(
                 List.of("format", "--data-dir", wallet.dataDir(), "--replicas", String.join(",", raftAddresses)));
+        runToCompletion(command, "saltmarsh wallet format failed");
+    }
+
+    /** Throws unless the JVM and the node can parse {@code nodeCommand}. It starts no node. */
+    static void checkOptions(NodeRole role, List<String> nodeCommand) throws IOException {
+        List<String> command = new ArrayList<>(nodeCommand);
+        command.add("--version");
+        runToCompletion(
+                command, "a %s cannot start with these options, so they were not stored".formatted(role.getLabel()));
+    }
+
+    private static void runToCompletion(List<String> command, String failureMessage) throws IOException {
         Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
         String output = process.inputReader().readAllAsString();
         if (process.onExit().join().exitValue() != 0) {
-            throw new IOException("saltmarsh wallet format failed: " + output.strip());
+            throw new IOException(failureMessage + ": " + output.strip());
         }
     }
 
