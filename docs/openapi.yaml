@@ -607,7 +607,7 @@ components:
       description: The campaign
       headers:
         ETag:
-          description: The version of the campaign's latest audit entry
+          description: The version of the campaign's latest audit entry, followed in a restored cluster by ten digits that identify the restore
           schema: {type: string, pattern: '^"[0-9]+"$'}
       content:
         application/json:
@@ -956,11 +956,12 @@ components:
         skipped_lease_ids: {type: array, items: {type: integer}, description: The incomplete logs of which nothing is pruned}
     RestoreResult:
       type: object
-      required: [confirmed_micros, presumed_micros, lost_campaign_ids, dry_run, problems]
+      required: [confirmed_micros, presumed_micros, restored_campaign_count, lost_campaign_ids, dry_run, problems]
       properties:
         confirmed_micros: {type: integer}
         presumed_micros: {type: integer}
-        lost_campaign_ids: {type: array, items: {type: string}, description: Stand for campaigns created after the backup}
+        restored_campaign_count: {type: integer, description: The campaigns that were created or edited after the backup}
+        lost_campaign_ids: {type: array, items: {type: string}, description: Stand for campaigns that no gateway has recorded}
         dry_run: {type: boolean}
         problems: {type: array, items: {type: string}, description: What allow_incomplete accepted}
     ProgressLine:

@@ -24,12 +24,12 @@ public final class AdminApi {
 
     /** Creates the API of a wallet without receipt stores. */
     AdminApi(WalletAccess wallet, Clock clock, Timeouts timeouts) {
-        this(wallet, clock, timeouts, () -> {});
+        this(wallet, clock, timeouts, RestoreRecorder.NONE);
     }
 
     public AdminApi(WalletAccess wallet, Clock clock, Timeouts timeouts, RestoreRecorder recorder) {
         var ledgerClient = new LedgerClient(wallet);
-        var campaignWriter = new CampaignWriter(ledgerClient, clock);
+        var campaignWriter = new CampaignWriter(ledgerClient, clock, recorder);
         delivery = new DeliveryMonitor(ledgerClient, clock);
         campaigns = new CampaignEndpoints(ledgerClient, campaignWriter, delivery, clock);
         imports = new ImportEndpoints(ledgerClient, campaignWriter);

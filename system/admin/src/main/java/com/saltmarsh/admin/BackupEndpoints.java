@@ -1,6 +1,5 @@
 package com.saltmarsh.admin;
 
-import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.saltmarsh.http.HttpExchange;
@@ -10,6 +9,7 @@ import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.LedgerSnapshot;
 import com.saltmarsh.protocol.model.Receipt;
+import com.saltmarsh.protocol.model.RecoveredReceipt;
 import com.saltmarsh.receipt.finance.DivergedBackupException;
 import com.saltmarsh.receipt.finance.RestorePlanner;
 import com.saltmarsh.receipt.replication.ArchiveCoordinator;
@@ -18,8 +18,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -104,13 +106,45 @@ final class BackupEndpoints {
                 // An object that the listing lacks stays in the index, because the archive may be only unavailable.
                 LedgerClient.awaitProposal(ledgerClient.startProposal(
                         new AdminCommand.UpdateArchive(ledger.getArchivedExtents(), List.of())));
-                ledgerClient.proposeCommand(exchange, command);
+                ledgerClient.proposeCommand(exchange, stageCampaigns(command));
                 LOG.warn("Finished the restore: problems={} token_name={}", problems, exchange.getTokenName());
             }
-            ObjectNode result = describeCommand(command).put("dry_run", isDryRun);
+            ObjectNode result = describeCommand(command)
+                    .put("dry_run", isDryRun)
+                    .put(
+                            "restored_campaign_count",
+                            command.campaigns().changes().size()
+                                    - planner.listLostCampaignIds().size());
+            planner.listLostCampaignIds().forEach(result.putArray("lost_campaign_ids")::add);
             problems.forEach(result.putArray("problems")::add);
             return result;
         });
+    }
+
+    /** Returns {@code command} without its campaigns, which may not fit in one entry of the Raft log. */
+    private AdminCommand.FinishRestore stageCampaigns(AdminCommand.FinishRestore command) {
+        long importId = ThreadLocalRandom.current().nextLong(Long.MAX_VALUE);
+        AdminCommand.PutCampaigns put = command.campaigns();
+        int stagedCount = 0;
+        int byteCount = 0;
+        for (int end = 1; end <= put.changes().size(); end++) {
+            byteCount += put.changes().get(end - 1).definition().getByteCount();
+            if (byteCount >= CampaignWriter.STAGE_BYTES || end == put.changes().size()) {
+                LedgerClient.awaitProposal(ledgerClient.startProposal(
+                        new AdminCommand.StageCampaigns(importId, put.changes().subList(stagedCount, end))));
+                stagedCount = end;
+                byteCount = 0;
+            }
+        }
+        return new AdminCommand.FinishRestore(
+                command.lastId(),
+                new AdminCommand.PutCampaigns(importId, stagedCount, List.of(), put.tokenName(), put.timeMillis()),
+                command.streams(),
+                command.confirmedSpend(),
+                command.undecidedReceipts(),
+                command.removedGateways(),
+                command.history(),
+                command.settledReceipts());
     }
 
     private static boolean isConfirmed(HttpExchange exchange, Set<String> gatewayNames) {
@@ -133,18 +167,16 @@ final class BackupEndpoints {
     private static ObjectNode describeCommand(AdminCommand.FinishRestore command) {
         var confirmedMicros = new AtomicLong();
         command.confirmedSpend().forEach((_, micros) -> confirmedMicros.addAndGet(micros));
-        ObjectNode result = JsonNodeFactory.instance
+        long presumedMicros = Stream.concat(
+                        command.undecidedReceipts().stream(),
+                        command.settledReceipts().stream()
+                                .filter(recovered -> recovered.kind() != RecoveredReceipt.Kind.CONFIRMED)
+                                .map(RecoveredReceipt::receipt))
+                .mapToLong(Receipt::priceMicros)
+                .sum();
+        return JsonNodeFactory.instance
                 .objectNode()
                 .put("confirmed_micros", confirmedMicros.get())
-                .put(
-                        "presumed_micros",
-                        command.undecidedReceipts().stream()
-                                .mapToLong(Receipt::priceMicros)
-                                .sum());
-        ArrayNode campaignIds = result.putArray("lost_campaign_ids");
-        command.placeholders()
-                .changes()
-                .forEach(change -> campaignIds.add(change.definition().id()));
-        return result;
+                .put("presumed_micros", presumedMicros);
     }
 }

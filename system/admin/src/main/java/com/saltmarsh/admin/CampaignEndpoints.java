@@ -92,9 +92,9 @@ final class CampaignEndpoints {
                 ledger -> ledger.getCampaigns().findIndex(submitted.definition().id()));
         long version = index < 0 ? 0 : readCampaign(index).version();
         checkPreconditions(exchange, version);
-        if (ledgerClient.readLocalLedger(ledger -> submitted.checkFreshness(ledger.getCampaigns()))
-                != SubmittedCampaign.Freshness.CURRENT) {
-            throw new HttpProblem(409, submitted.describeConflict());
+        var freshness = ledgerClient.readLocalLedger(ledger -> submitted.checkFreshness(ledger.getCampaigns()));
+        if (freshness != SubmittedCampaign.Freshness.CURRENT) {
+            throw new HttpProblem(409, submitted.describeConflict(freshness));
         }
         return version;
     }
@@ -142,7 +142,7 @@ final class CampaignEndpoints {
     }
 
     /** Evaluates the conditional headers of RFC 9110. {@code version} is 0 if the campaign does not exist. */
-    private static void checkPreconditions(HttpExchange exchange, long version) {
+    private void checkPreconditions(HttpExchange exchange, long version) {
         String id = exchange.getPathParameter("id");
         String ifMatch = exchange.getHeader("If-Match");
         if (ifMatch != null && !matchesVersion(ifMatch, version)) {
@@ -155,7 +155,7 @@ final class CampaignEndpoints {
         }
     }
 
-    private static boolean matchesVersion(String entityTags, long version) {
+    private boolean matchesVersion(String entityTags, long version) {
         return version != 0
                 && (entityTags.equals("*")
                         || List.of(entityTags.split("\\s*,\\s*")).contains(formatEntityTag(version)));
@@ -180,12 +180,13 @@ final class CampaignEndpoints {
         }
     }
 
-    private static void sendCampaign(HttpExchange exchange, int status, CampaignState state) {
+    private void sendCampaign(HttpExchange exchange, int status, CampaignState state) {
         exchange.setHeader("ETag", formatEntityTag(state.version()));
         Exchanges.sendJson(exchange, status, CampaignJson.toTree(state.decodeCampaign()));
     }
 
-    private static String formatEntityTag(long version) {
-        return "\"" + version + "\"";
+    private String formatEntityTag(long version) {
+        return "\"" + version
+                + ledgerClient.readLocalLedger(ledger -> ledger.getCampaigns().getVersionSuffix()) + "\"";
     }
 }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Commits campaign changes atomically, and returns only once every pause and lower budget among them binds. */
 final class CampaignWriter {
-    private static final int STAGE_BYTES = 256 << 10;
+    static final int STAGE_BYTES = 256 << 10;
     private static final int MAX_STAGES_IN_FLIGHT = 4;
     /** An upper bound on the encoded numbers and lengths of one change. */
     private static final int CHANGE_OVERHEAD_BYTES = 80;
@@ -35,9 +35,11 @@ final class CampaignWriter {
 
     private final LedgerClient ledgerClient;
     private final Clock clock;
+    private final RestoreRecorder recorder;
     private final BindingWaiter bindingWaiter;
 
-    CampaignWriter(LedgerClient ledgerClient, Clock clock) {
+    CampaignWriter(LedgerClient ledgerClient, Clock clock, RestoreRecorder recorder) {
+        this.recorder = recorder;
         this.ledgerClient = ledgerClient;
         this.clock = clock;
         this.bindingWaiter = new BindingWaiter(ledgerClient, clock);
@@ -59,6 +61,19 @@ final class CampaignWriter {
         return write.applyChanges(planner);
     }
 
+    private void awaitBinding(List<CampaignChange> changes, CampaignsPut result) throws InterruptedException {
+        try {
+            bindingWaiter.awaitBinding(changes, result);
+        } catch (HttpProblem problem) {
+            // A restore must not bring back a decrease that was refused.
+            if (problem.getStatus() == 409) {
+                recorder.recordCampaigns();
+            }
+            throw problem;
+        }
+        recorder.recordCampaigns();
+    }
+
     /** The write of one request. */
     private final class Write {
         private final long importId = ThreadLocalRandom.current().nextLong(Long.MAX_VALUE);
@@ -77,7 +92,7 @@ final class CampaignWriter {
                     CampaignsPut result = commitChanges(changes);
                     if (result != null) {
                         isPrepared = false;
-                        bindingWaiter.awaitBinding(changes, result);
+                        awaitBinding(changes, result);
                         return result;
                     }
                 }

@@ -66,7 +66,7 @@ final class ClusterEndpoints {
         Exchanges.sendJson(exchange, 200, JsonNodeFactory.instance.objectNode().put("write_count", writeCount));
     }
 
-    void writeOffLease(HttpExchange exchange) {
+    void writeOffLease(HttpExchange exchange) throws InterruptedException {
         long leaseId = parseLeaseId(exchange);
         String expected = exchange.getQueryParameter("expected_micros");
         long expectedMicros = expected != null
@@ -78,18 +78,18 @@ final class ClusterEndpoints {
         applyCommand(exchange, new AdminCommand.WriteOffLease(leaseId, expectedMicros));
     }
 
-    void confirmLog(HttpExchange exchange) {
+    void confirmLog(HttpExchange exchange) throws InterruptedException {
         applyCommand(exchange, new AdminCommand.ConfirmLog(parseLeaseId(exchange)));
     }
 
-    void removeNode(HttpExchange exchange) {
+    void removeNode(HttpExchange exchange) throws InterruptedException {
         applyCommand(exchange, new AdminCommand.RemoveNode(exchange.getPathParameter("name")));
     }
 
-    private void applyCommand(HttpExchange exchange, AdminCommand command) {
+    private void applyCommand(HttpExchange exchange, AdminCommand command) throws InterruptedException {
         ledgerClient.proposeCommand(exchange, command);
         LOG.warn("Applied operator command={} token_name={}", command, exchange.getTokenName());
-        recorder.recordMembership();
+        recorder.recordLeases();
         getCluster(exchange);
     }
 

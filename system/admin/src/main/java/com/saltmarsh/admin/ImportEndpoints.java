@@ -152,8 +152,8 @@ final class ImportEndpoints {
             if (freshness == Freshness.STALE) {
                 skippedIds.add(entry.definition().id());
                 continue;
-            } else if (freshness == Freshness.CONFLICTING) {
-                conflicts.add(new LineError(entry.line(), "version", entry.describeConflict()));
+            } else if (freshness != Freshness.CURRENT) {
+                conflicts.add(new LineError(entry.line(), "version", entry.describeConflict(freshness)));
                 continue;
             }
             // Freshness, and the fields that a CSV row inherits, hold only for the version that they were read with.

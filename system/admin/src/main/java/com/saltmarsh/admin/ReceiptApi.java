@@ -16,7 +16,7 @@ public final class ReceiptApi {
     private final ReceiptEndpoints receipts;
     private final DailySpendEndpoint dailySpend;
     private final BackupEndpoints backups;
-    private final MembershipPublisher membership;
+    private final GatewayRecorder recorder;
     private final ArchiveEndpoint archive;
     private final SpendRollup rollup;
     private final Supplier<StoreClients> clientFactory;
@@ -31,28 +31,21 @@ public final class ReceiptApi {
         dailySpend = new DailySpendEndpoint(ledgerClient, ledgerReader, scans);
         archive = new ArchiveEndpoint(ledgerClient, scans);
         backups = new BackupEndpoints(ledgerClient, scans, clock);
-        membership = new MembershipPublisher(ledgerClient);
+        recorder = new GatewayRecorder(ledgerClient, clientFactory);
     }
 
     public RestoreRecorder getRestoreRecorder() {
-        return () -> {
-            try (StoreClients clients = clientFactory.get()) {
-                membership.publishMembership(clients);
-            }
-        };
+        return recorder;
     }
 
-    /** Keeps the daily spend and the stored memberships current and archives receipts, while {@code isLeader} holds. */
+    /** Keeps the daily spend and the copies for a restore current and archives receipts, while {@code isLeader} holds. */
     public void startLeaderTasks(BooleanSupplier isLeader, PrometheusRegistry registry) {
         GaugeWithCallback.builder()
                 .name("saltmarsh_wallet_rollup_failure_seconds")
                 .help("For how long the rollup of daily spend has failed; 0 except on the leader")
                 .callback(callback -> callback.call((double) rollup.getFailureSeconds()))
                 .register(registry);
-        Thread.ofPlatform()
-                .daemon()
-                .name("membership")
-                .start(() -> membership.runPeriodically(isLeader, clientFactory.get()));
+        recorder.startLeaderTasks(isLeader);
         Thread.ofPlatform().daemon().name("spend-rollup").start(() -> rollup.runPeriodically(isLeader, clientFactory));
         Thread.ofPlatform()
                 .daemon()
@@ -62,7 +55,7 @@ public final class ReceiptApi {
 
     void runMembershipRound() {
         try (StoreClients clients = clientFactory.get()) {
-            membership.runRound(clients);
+            recorder.runMembershipRound(clients);
         }
     }
 

@@ -1,7 +1,22 @@
 package com.saltmarsh.admin;
 
-/** Copies committed changes to the gateways' disks, from which a restore of an earlier backup learns of them. */
+/**
+ * Copies committed changes to the gateways' disks, from which a restore of an earlier backup learns of them. Each method
+ * also returns if no gateway is reachable, and the leader then copies the change when one is.
+ */
 public interface RestoreRecorder {
-    /** Blocks until the reachable stores have the current list of gateways. */
-    void recordMembership();
+    /** For a wallet without receipt stores. */
+    RestoreRecorder NONE = new RestoreRecorder() {
+        @Override
+        public void recordCampaigns() {}
+
+        @Override
+        public void recordLeases() {}
+    };
+
+    /** Blocks until a gateway has the current state of every campaign. */
+    void recordCampaigns() throws InterruptedException;
+
+    /** Blocks until the gateways have the current lists of gateways and settled leases. */
+    void recordLeases() throws InterruptedException;
 }

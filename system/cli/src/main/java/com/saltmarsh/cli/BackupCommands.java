@@ -77,7 +77,7 @@ final class BackupCommands {
     @Command(
             name = "finish-restore",
             description =
-                    "Charge the bids since the backup from their receipts, and allow bidding again. First repeat every pause and budget decrease that the backup lacks.",
+                    "Recover the bids and the campaign changes since the backup from the gateways' disks, and allow bidding again.",
             footer = {"", "Example:", "  saltmarsh wallet finish-restore --dry-run"})
     static final class FinishRestore extends ReceiptScanCommand {
         @Option(names = "--dry-run", description = "Show the result, and change nothing.")
@@ -114,11 +114,14 @@ final class BackupCommands {
                     "Spend since the backup: %s confirmed, %s presumed.%n",
                     CampaignText.formatDollars(result.path("confirmed_micros")),
                     CampaignText.formatDollars(result.path("presumed_micros")));
+            output.printf(
+                    "Campaigns created or edited since the backup: %d.%n",
+                    result.path("restored_campaign_count").asLong());
             result.path("problems").forEach(problem -> output.println("Warning: " + problem.asText()));
             int lostCount = result.path("lost_campaign_ids").size();
             if (lostCount > 0) {
                 output.printf(
-                        "%d campaigns were created after the backup, and become lost-campaign-N. Subtract their spend from the budgets when you create them again.%n",
+                        "No gateway has recorded %d of the campaigns that were created after the backup. They become lost-campaign-N. Subtract their spend from the budgets when you create them again.%n",
                         lostCount);
             }
             output.println(isDryRun ? "Dry run: nothing was changed." : "The cluster can bid again.");

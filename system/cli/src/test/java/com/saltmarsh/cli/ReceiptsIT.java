@@ -220,6 +220,8 @@ class ReceiptsIT {
         Path backup = directory.resolve("wallet.backup");
         runCommand("wallet backup", backup).expectSuccess();
         receiveBids(100);
+        wallet.putCampaign("later", "later.example", 1_000_000, PRICE_MICROS).expectStatus(201);
+        wallet.sendRequest("POST", "/v1/campaigns/later:pause", "").expectStatus(200);
         cluster.kill();
 
         List<ClusterNode> replicas = manifest.getNodes(NodeRole.WALLET);
@@ -235,6 +237,8 @@ class ReceiptsIT {
         assertThat(clusterUp.errors()).contains("finish-restore");
         assertThat(sendRequests()).isZero();
         runCommand("wallet finish-restore").expectSuccess();
+        assertThat(wallet.getJson("/v1/campaigns/later").path("status").asText())
+                .isEqualTo("paused");
         sendRequestsUntil(() -> getSpendReport().path("spent_micros").asLong() == budgetMicros);
         assertThat(sendRequests()).isZero();
         assertThat(receivedBidIds).hasSize(300);

@@ -49,7 +49,8 @@ class NodeRestartTest {
                 new Amounts(),
                 List.of(),
                 List.of(),
-                ClusterHistory.EMPTY));
+                ClusterHistory.EMPTY,
+                List.of()));
         // It gets the index and the revision of the lost campaign.
         cluster.putCampaign("new", 1000, BUDGET);
         cluster.connectGateway();

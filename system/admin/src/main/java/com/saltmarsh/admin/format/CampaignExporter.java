@@ -37,6 +37,7 @@ public final class CampaignExporter {
         return ExportVersion.of(
                 accounts.get(index, Field.VERSION),
                 campaigns.getDefinition(index),
-                accounts.get(index, Field.REQUESTED_BUDGET));
+                accounts.get(index, Field.REQUESTED_BUDGET),
+                campaigns.getVersionSuffix());
     }
 }

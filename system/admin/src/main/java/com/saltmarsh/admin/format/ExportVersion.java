@@ -3,6 +3,7 @@ package com.saltmarsh.admin.format;
 import com.saltmarsh.protocol.model.CampaignDefinition;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
+import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
@@ -13,29 +14,34 @@ import org.jspecify.annotations.Nullable;
  * checksum whether the exported copy has been edited. Its text starts with a letter, so no spreadsheet reformats it.
  *
  * @param number the campaign's version in the audit log
+ * @param suffix identifies a restored ledger, which reuses numbers
  */
-public record ExportVersion(long number, int checksum) {
+public record ExportVersion(long number, int checksum, String suffix) {
     static final String FIELD_NAME = "version";
-    private static final Pattern TEXT = Pattern.compile("v(\\d{1,18})-(\\p{XDigit}{8})", Pattern.CASE_INSENSITIVE);
+    private static final Pattern TEXT =
+            Pattern.compile("v(\\d{1,18})-(\\p{XDigit}{8})((?:\\d{10})?)", Pattern.CASE_INSENSITIVE);
 
-    public static ExportVersion of(long number, CampaignDefinition definition, long budgetMicros) {
+    public static ExportVersion of(long number, CampaignDefinition definition, long budgetMicros, String suffix) {
         var checksum = new CRC32C();
         checksum.update(definition.matchingBytes());
         checksum.update(definition.markupBytes());
         checksum.update(ByteBuffer.allocate(Long.BYTES).putLong(0, budgetMicros));
-        return new ExportVersion(number, (int) checksum.getValue());
+        return new ExportVersion(number, (int) checksum.getValue(), suffix);
     }
 
     /** Returns null unless {@code text} is a result of {@link #toString}. */
     static @Nullable ExportVersion parse(String text) {
         Matcher matcher = TEXT.matcher(text);
         return matcher.matches()
-                ? new ExportVersion(Long.parseLong(matcher.group(1)), HexFormat.fromHexDigits(matcher.group(2)))
+                ? new ExportVersion(
+                        Long.parseLong(matcher.group(1)),
+                        HexFormat.fromHexDigits(matcher.group(2)),
+                        matcher.group(3).toLowerCase(Locale.ROOT))
                 : null;
     }
 
     @Override
     public String toString() {
-        return "v" + number + "-" + HexFormat.of().toHexDigits(checksum);
+        return "v" + number + "-" + HexFormat.of().toHexDigits(checksum) + suffix;
     }
 }

@@ -24,7 +24,9 @@ public record SubmittedCampaign(
         /** It would, and the exported copy has not been edited. */
         STALE,
         /** It would, and the exported copy has been edited too. */
-        CONFLICTING
+        CONFLICTING,
+        /** The version is of another ledger, as after a restore, so either state may be the newer one. */
+        UNKNOWN
     }
 
     public Freshness checkFreshness(CampaignTable campaigns) {
@@ -37,12 +39,21 @@ public record SubmittedCampaign(
                 && definition.hasSameContent(campaigns.getDefinition(index))) {
             return Freshness.CURRENT;
         }
-        return exportVersion.equals(ExportVersion.of(exportVersion.number(), definition, budgetMicros))
+        if (!exportVersion.suffix().equals(campaigns.getVersionSuffix())
+                || exportVersion.number() > campaigns.getAccounts().get(index, Field.VERSION)) {
+            return Freshness.UNKNOWN;
+        }
+        return exportVersion.equals(
+                        ExportVersion.of(exportVersion.number(), definition, budgetMicros, exportVersion.suffix()))
                 ? Freshness.STALE
                 : Freshness.CONFLICTING;
     }
 
-    public String describeConflict() {
+    public String describeConflict(Freshness freshness) {
+        if (freshness == Freshness.UNKNOWN) {
+            return "campaign %s differs from version=%s, which was exported before a restore or from another cluster; if the export is the newer one, import it with overwrite=true (--overwrite)"
+                    .formatted(definition.id(), exportVersion);
+        }
         return "campaign %s has changed since version=%s was exported; export it again and repeat the edit"
                 .formatted(definition.id(), exportVersion);
     }

@@ -171,16 +171,18 @@ public sealed interface AdminCommand extends Command {
      * Charges the bids that a restored backup lacks, and allows leases again.
      *
      * @param lastId above every lease and stream id that was issued before the restore
-     * @param placeholders one campaign for each index that was created after the backup
+     * @param campaigns those that were edited or created after the backup, in the order of their indexes
      * @param undecidedReceipts receipts without an outcome, which are presumed
+     * @param settledReceipts those that the wallet recovered after the backup. The confirmed ones are part of {@code confirmedSpend}
      */
     record FinishRestore(
             long lastId,
-            PutCampaigns placeholders,
+            PutCampaigns campaigns,
             List<ClosedStream> streams,
             Amounts confirmedSpend,
             List<Receipt> undecidedReceipts,
             @Since(3) List<String> removedGateways,
-            @Since(3) ClusterHistory history)
+            @Since(3) ClusterHistory history,
+            @Since(3) List<RecoveredReceipt> settledReceipts)
             implements AdminCommand {}
 }

@@ -3,6 +3,7 @@ package com.saltmarsh.protocol.ledger;
 import com.saltmarsh.campaign.Campaign;
 import com.saltmarsh.campaign.Targeting;
 import com.saltmarsh.protocol.model.CampaignDefinition;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 
@@ -33,6 +34,36 @@ public enum CampaignField {
             mask &= ~field.getMask();
         }
         return mask;
+    }
+
+    /** Returns the mask of the fields in which two states of a campaign differ. */
+    static int computeChangedMask(CampaignState first, CampaignState second) {
+        if (first.definition().hasSameContent(second.definition())) {
+            return first.budgetMicros() == second.budgetMicros() ? 0 : BUDGET.getMask();
+        }
+        Campaign firstCampaign = first.decodeCampaign();
+        Campaign secondCampaign = second.decodeCampaign();
+        return Arrays.stream(values())
+                .filter(field -> !field.getValue(firstCampaign).equals(field.getValue(secondCampaign)))
+                .mapToInt(CampaignField::getMask)
+                .sum();
+    }
+
+    private Object getValue(Campaign campaign) {
+        return switch (this) {
+            case BUDGET -> campaign.budgetMicros();
+            case ADVERTISER_ID -> campaign.advertiserId();
+            case SEAT -> campaign.seat();
+            case STATUS -> campaign.status();
+            case PRICES -> List.of(campaign.bidPriceMicros(), campaign.maxBidPriceMicros());
+            case SCHEDULE -> Arrays.asList(campaign.startTime(), campaign.endTime());
+            case DEAL_IDS -> campaign.targeting().dealIds();
+            case COUNTRIES -> campaign.targeting().countries();
+            case DOMAINS -> campaign.targeting().domains();
+            case DEVICE_TYPES -> campaign.targeting().deviceTypes();
+            case SEGMENTS -> campaign.targeting().segments();
+            case CREATIVES -> campaign.creatives();
+        };
     }
 
     /** Returns {@code changed} with the fields in {@code keptMask} taken from {@code stored}. */

@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -26,6 +27,7 @@ public final class CampaignTable {
     /** Beyond this count the oldest staged import is dropped, which bounds what failed proposers leave behind. */
     private static final int MAX_STAGED_IMPORTS = 8;
 
+    private final String versionSuffix;
     private final Catalog catalog;
     private final Accounts accounts;
     private final BudgetChanges budgetChanges;
@@ -34,7 +36,9 @@ public final class CampaignTable {
     private final Map<String, Integer> indexById = new HashMap<>();
     private final IntConsumer changeListener;
 
-    CampaignTable(LedgerSnapshot.Campaigns snapshot, IntConsumer changeListener) {
+    CampaignTable(LedgerSnapshot.Campaigns snapshot, long restoreId, IntConsumer changeListener) {
+        this.versionSuffix =
+                restoreId == 0 ? "" : Long.toString(1_000_000_000 + Math.floorMod(restoreId, 9_000_000_000L));
         this.catalog = snapshot.catalog().copy();
         this.accounts = snapshot.accounts().copy();
         this.budgetChanges = new BudgetChanges(this, snapshot.budgetDecreases(), snapshot.decreaseLogs());
@@ -46,6 +50,11 @@ public final class CampaignTable {
 
     public int size() {
         return catalog.size();
+    }
+
+    /** Returns the ten digits that distinguish this ledger's versions from the equal numbers before its restore, if any. */
+    public String getVersionSuffix() {
+        return versionSuffix;
     }
 
     public Catalog getCatalog() {
@@ -168,6 +177,11 @@ public final class CampaignTable {
     }
 
     CommandResult putCampaigns(AdminCommand.PutCampaigns command, boolean mayCreate, int formatVersion) {
+        return takeChanges(command, changes -> putCampaigns(changes, command, mayCreate, formatVersion));
+    }
+
+    /** Gives {@code action} all changes of {@code command}, unless staged ones are missing. */
+    CommandResult takeChanges(AdminCommand.PutCampaigns command, Function<List<CampaignChange>, CommandResult> action) {
         List<CampaignChange> changes =
                 Objects.requireNonNullElseGet(stagedImports.remove(command.importId()), PagedList::new);
         if (changes.size() != command.stagedCount()) {
@@ -176,6 +190,11 @@ public final class CampaignTable {
                     "the ledger has %d of stagedCount=%d campaigns".formatted(changes.size(), command.stagedCount()));
         }
         changes.addAll(command.changes());
+        return action.apply(changes);
+    }
+
+    CommandResult putCampaigns(
+            List<CampaignChange> changes, AdminCommand.PutCampaigns command, boolean mayCreate, int formatVersion) {
         for (CampaignChange change : changes) {
             boolean isAllowed = mayCreate
                     || change.keptFieldMask() != 0

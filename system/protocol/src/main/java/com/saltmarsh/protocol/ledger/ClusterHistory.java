@@ -23,7 +23,8 @@ public record ClusterHistory(
      *
      * @param backupRestoreId the restore id of the ledger that the backup saved
      * @param campaignCount the campaign indexes from this one on can name different campaigns in the two ledgers
+     * @param campaignVersion the audit logs of the two ledgers are equal up to this version
      * @param lastId the new ledger's lease ids start above this one
      */
-    public record Restore(long restoreId, long backupRestoreId, int campaignCount, long lastId) {}
+    public record Restore(long restoreId, long backupRestoreId, int campaignCount, long campaignVersion, long lastId) {}
 }

@@ -52,7 +52,7 @@ public final class Ledger {
     /** Creates a ledger that gives {@code campaignListener} each campaign that is edited or gets money back. */
     public Ledger(LedgerSnapshot snapshot, EventListener listener, IntConsumer campaignListener) {
         appliedIndex = snapshot.appliedIndex();
-        campaigns = new CampaignTable(snapshot.campaigns(), campaignListener);
+        campaigns = new CampaignTable(snapshot.campaigns(), snapshot.leases().restoreId(), campaignListener);
         writeOrder = new WriteOrder(snapshot.writes(), campaigns, this::getTokens);
         recoveredReceipts = PagedList.copyOf(snapshot.recoveredReceipts());
         escrow = new Escrow(campaigns.getAccounts(), recoveredReceipts, campaignListener);
@@ -136,7 +136,9 @@ public final class Ledger {
             case AdminCommand.KeepDecreases keep -> campaigns.keepDecreases(keep);
             case AdminCommand.StageCampaigns stage -> campaigns.stageCampaigns(stage);
             case AdminCommand.PutCampaigns put ->
-                campaigns.putCampaigns(put, !getPendingRestore().isPending(), formatVersion);
+                getPendingRestore().isPending() && formatVersion >= 3
+                        ? restoreRules.editCampaigns(put, formatVersion)
+                        : campaigns.putCampaigns(put, !getPendingRestore().isPending(), formatVersion);
             case AdminCommand.PruneReceipts prune ->
                 formatVersion >= 2 ? pruneReceipts(prune) : pruneRules.pruneReceipts(prune, _ -> {});
             case AdminCommand.StoreDaySegment _ -> dailySpendRules.allocateSegmentId();
@@ -146,7 +148,7 @@ public final class Ledger {
                 archivedExtents = Extent.subtractExtents(Extent.mergeExtents(archivedExtents, added), removed);
                 yield new Applied();
             }
-            case AdminCommand.FinishRestore finish -> restoreRules.finishRestore(finish);
+            case AdminCommand.FinishRestore finish -> restoreRules.finishRestore(finish, formatVersion);
             case AdminCommand.WriteOffLease(long leaseId, long expectedMicros) ->
                 applyToLease(
                         leaseId,

@@ -1,5 +1,6 @@
 package com.saltmarsh.protocol.ledger;
 
+import com.saltmarsh.protocol.model.LongColumn;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.wire.Since;
 import java.util.List;
@@ -12,13 +13,17 @@ import java.util.List;
  * @param lastId the last lease or stream id in the backup
  * @param leases the leases that were not closed in the backup
  * @param backupRestoreId the restore id of the ledger that the backup saved
+ * @param campaignVersion the last version in the backup's audit log
+ * @param editedFieldMasks the {@link CampaignField}s of each campaign that were set during the restore
  */
 public record PendingRestore(
         long asOfMillis,
         long lastId,
         List<LedgerSnapshot.Lease> leases,
-        @Since(3) long backupRestoreId) {
-    static final PendingRestore NONE = new PendingRestore(Long.MAX_VALUE, 0, List.of(), 0);
+        @Since(3) long backupRestoreId,
+        @Since(3) long campaignVersion,
+        @Since(3) LongColumn editedFieldMasks) {
+    static final PendingRestore NONE = new PendingRestore(Long.MAX_VALUE, 0, List.of(), 0, 0, new LongColumn());
 
     static final CommandResult.Refused REFUSAL = new CommandResult.Refused(
             CommandResult.Reason.WRONG_STATE,
@@ -57,9 +62,19 @@ public record PendingRestore(
                 backup.archivedExtents(),
                 backup.pendingRestore().isPending()
                         ? backup.pendingRestore()
-                        : new PendingRestore(asOfMillis, leases.lastId(), leases.leases(), leases.restoreId()),
+                        : new PendingRestore(
+                                asOfMillis,
+                                leases.lastId(),
+                                leases.leases(),
+                                leases.restoreId(),
+                                campaigns.auditLog().getLastVersion(),
+                                new LongColumn()),
                 backup.tokens(),
                 backup.clusterHistory());
+    }
+
+    PendingRestore withEditedFieldMasks(LongColumn masks) {
+        return new PendingRestore(asOfMillis, lastId, leases, backupRestoreId, campaignVersion, masks);
     }
 
     public boolean isPending() {

@@ -1,8 +1,13 @@
 package com.saltmarsh.protocol.ledger;
 
 import com.saltmarsh.protocol.ledger.Accounts.Field;
+import com.saltmarsh.protocol.ledger.AdminCommand.CampaignChange;
+import com.saltmarsh.protocol.model.CampaignDefinition;
+import com.saltmarsh.protocol.model.LongColumn;
 import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Ends a {@link PendingRestore}. */
 final class RestoreRules {
@@ -25,12 +30,112 @@ final class RestoreRules {
         return pendingRestore;
     }
 
-    CommandResult finishRestore(AdminCommand.FinishRestore command) {
+    /** Applies an operator's edit, and remembers its fields, because it is later than every recorded change. */
+    CommandResult editCampaigns(AdminCommand.PutCampaigns command, int formatVersion) {
+        return campaigns.takeChanges(command, changes -> {
+            List<CampaignState> previousStates = changes.stream()
+                    .map(change -> campaigns.findIndex(change.definition().id()))
+                    .filter(index -> index >= 0)
+                    .map(campaigns::getState)
+                    .toList();
+            CommandResult result = campaigns.putCampaigns(changes, command, /* mayCreate= */ false, formatVersion);
+            if (result instanceof CommandResult.CampaignsPut put) {
+                LongColumn masks = pendingRestore.editedFieldMasks().copy();
+                for (int index = 0; index < changes.size(); index++) {
+                    CampaignState state = put.states().get(index);
+                    // A pause changes nothing if the backup predates a resumption, and must hold nevertheless.
+                    int pauseMask = state.definition().isPaused()
+                            ? CampaignField.STATUS.getMask()
+                                    & ~changes.get(index).keptFieldMask()
+                            : 0;
+                    masks.set(
+                            state.campaignIndex(),
+                            masks.get(state.campaignIndex())
+                                    | pauseMask
+                                    | CampaignField.computeChangedMask(previousStates.get(index), state));
+                }
+                pendingRestore = pendingRestore.withEditedFieldMasks(masks);
+            }
+            return result;
+        });
+    }
+
+    CommandResult finishRestore(AdminCommand.FinishRestore command, int formatVersion) {
         if (!pendingRestore.isPending()) {
             return new CommandResult.Refused(CommandResult.Reason.WRONG_STATE, "no restore is pending");
         }
-        if (campaigns.putCampaigns(command.placeholders(), true, LedgerSnapshot.FORMAT_VERSION)
-                instanceof CommandResult.Refused refusal) {
+        CommandResult result = formatVersion >= 3
+                ? campaigns.takeChanges(command.campaigns(), changes -> restoreCampaigns(changes, command))
+                : chargeWithoutAudit(command, formatVersion);
+        if (result instanceof CommandResult.Refused) {
+            return result;
+        }
+        leases.adoptRestoredStreams(command.streams(), command.lastId());
+        command.removedGateways().forEach(name -> nodes.removeNode(name, /* changesHistory= */ false));
+        nodes.setHistory(command.history());
+        pendingRestore = PendingRestore.NONE;
+        return new CommandResult.Applied();
+    }
+
+    private CommandResult restoreCampaigns(List<CampaignChange> changes, AdminCommand.FinishRestore command) {
+        var confirmedMicros = new LongColumn();
+        var presumedMicros = new LongColumn();
+        command.confirmedSpend().forEach(confirmedMicros::add);
+        List<RecoveredReceipt> receipts = new ArrayList<>(command.settledReceipts());
+        command.undecidedReceipts()
+                .forEach(receipt -> receipts.add(new RecoveredReceipt(RecoveredReceipt.Kind.PRESUMED, receipt)));
+        for (RecoveredReceipt recovered : receipts) {
+            escrow.storeReceipt(recovered);
+            if (recovered.kind() != RecoveredReceipt.Kind.CONFIRMED) {
+                presumedMicros.add(
+                        recovered.receipt().campaignIndex(), recovered.receipt().priceMicros());
+            }
+        }
+        changes.forEach(change -> restoreCampaign(change, command.campaigns()));
+        Accounts accounts = campaigns.getAccounts();
+        for (int index = 0; index < campaigns.size(); index++) {
+            // A negative adjustment lacks the spend that it offsets if the operator has accepted missing receipts.
+            long addedPresumedMicros = Math.max(
+                    presumedMicros.get(index),
+                    -Math.min(confirmedMicros.get(index), accounts.get(index, Field.PRESUMED)));
+            long spentMicros =
+                    Math.addExact(accounts.get(index, Field.SPENT), confirmedMicros.get(index) + addedPresumedMicros);
+            if (spentMicros > accounts.get(index, Field.BUDGET)) {
+                storeBoundVersion(index, campaigns.getDefinition(index), spentMicros, command.campaigns());
+            }
+            accounts.set(index, Field.SPENT, spentMicros);
+            accounts.add(index, Field.PRESUMED, addedPresumedMicros);
+        }
+        return new CommandResult.Applied();
+    }
+
+    private void restoreCampaign(CampaignChange change, AdminCommand.PutCampaigns command) {
+        int index = campaigns.findIndex(change.definition().id());
+        if (index < 0) {
+            storeBoundVersion(campaigns.size(), change.definition(), change.budgetMicros(), command);
+            return;
+        }
+        CampaignState stored = campaigns.getState(index);
+        int editedMask = (int) pendingRestore.editedFieldMasks().get(index);
+        CampaignDefinition definition = CampaignField.mergeFields(stored.definition(), change.definition(), editedMask);
+        long budgetMicros = Math.max(
+                campaigns.getAccounts().get(index, Field.SPENT),
+                (editedMask & CampaignField.BUDGET.getMask()) != 0 ? stored.budgetMicros() : change.budgetMicros());
+        if (budgetMicros != stored.budgetMicros() || !definition.hasSameContent(stored.definition())) {
+            storeBoundVersion(index, definition, budgetMicros, command);
+        }
+    }
+
+    /** No cell holds money, so a lower budget binds at once. */
+    private void storeBoundVersion(
+            int index, CampaignDefinition definition, long budgetMicros, AdminCommand.PutCampaigns command) {
+        campaigns.getAccounts().set(index, Field.BUDGET, budgetMicros);
+        campaigns.storeVersion(index, definition, budgetMicros, command.tokenName(), command.timeMillis());
+    }
+
+    /** The rule of format versions 1 and 2. */
+    private CommandResult chargeWithoutAudit(AdminCommand.FinishRestore command, int formatVersion) {
+        if (campaigns.putCampaigns(command.campaigns(), true, formatVersion) instanceof CommandResult.Refused refusal) {
             return refusal;
         }
         command.confirmedSpend().forEach(this::chargeSpend);
@@ -39,10 +144,6 @@ final class RestoreRules {
             campaigns.getAccounts().add(receipt.campaignIndex(), Field.PRESUMED, receipt.priceMicros());
             escrow.storeReceipt(new RecoveredReceipt(RecoveredReceipt.Kind.PRESUMED, receipt));
         }
-        leases.adoptRestoredStreams(command.streams(), command.lastId());
-        command.removedGateways().forEach(name -> nodes.removeNode(name, /* changesHistory= */ false));
-        nodes.setHistory(command.history());
-        pendingRestore = PendingRestore.NONE;
         return new CommandResult.Applied();
     }
 

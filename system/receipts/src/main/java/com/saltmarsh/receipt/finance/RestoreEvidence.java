@@ -9,6 +9,7 @@ import com.saltmarsh.receipt.storage.Membership;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -33,7 +34,7 @@ final class RestoreEvidence {
     /** {@code ledger} has a pending restore. */
     RestoreEvidence(Ledger ledger, Map<String, List<Membership>> membershipsByNodeName) {
         this.ledger = ledger;
-        backup = Membership.of(ledger);
+        backup = Membership.of(ledger, 0);
         reachableNames = membershipsByNodeName.keySet();
         List<Membership> memberships = new ArrayList<>();
         membershipsByNodeName.forEach((name, stored) -> {
@@ -121,18 +122,39 @@ final class RestoreEvidence {
     }
 
     /** Returns how many campaign indexes name the same campaigns in the backup and in the log of {@code leaseId}. */
-    int countSharedCampaigns(long leaseId) {
+    int countCampaignsSharedWithLog(long leaseId) {
         Map.Entry<Long, Restore> owner = restoresByLastId.lowerEntry(leaseId);
-        if (owner == null) {
-            return Integer.MAX_VALUE;
-        }
-        Set<Long> logAncestorIds = listAncestorIds(owner.getValue().restoreId());
+        return owner == null
+                ? Integer.MAX_VALUE
+                : countSharedCampaigns(owner.getValue().restoreId());
+    }
+
+    /** Returns how many campaign indexes name the same campaigns in the backup and in the ledger of {@code restoreId}. */
+    int countSharedCampaigns(long restoreId) {
+        return streamSeparatingRestores(restoreId)
+                .mapToInt(Restore::campaignCount)
+                .reduce(Integer.MAX_VALUE, Math::min);
+    }
+
+    /** Returns the version up to which the backup has the audit log of the ledger of {@code restoreId}. */
+    long findSharedVersion(long restoreId) {
+        return streamSeparatingRestores(restoreId)
+                .mapToLong(Restore::campaignVersion)
+                .reduce(ledger.getPendingRestore().campaignVersion(), Math::min);
+    }
+
+    /** Returns the restores that precede either the backup or the ledger of {@code restoreId}, but not both. */
+    private Stream<Restore> streamSeparatingRestores(long restoreId) {
+        Set<Long> ancestorIds = listAncestorIds(restoreId);
         Set<Long> backupAncestorIds = listBackupAncestorIds();
         return restoresByLastId.values().stream()
                 .filter(restore ->
-                        logAncestorIds.contains(restore.restoreId()) != backupAncestorIds.contains(restore.restoreId()))
-                .mapToInt(Restore::campaignCount)
-                .reduce(Integer.MAX_VALUE, Math::min);
+                        ancestorIds.contains(restore.restoreId()) != backupAncestorIds.contains(restore.restoreId()));
+    }
+
+    /** Returns the restore ids of the latest ledger and its ancestors, newest first. */
+    Set<Long> listLatestAncestorIds() {
+        return latest.equals(backup) ? listBackupAncestorIds() : listAncestorIds(latest.restoreId());
     }
 
     private Set<Long> listBackupAncestorIds() {
@@ -141,7 +163,7 @@ final class RestoreEvidence {
 
     /** Returns {@code restoreId}, and those of the ledgers from which its ledger descends. */
     private Set<Long> listAncestorIds(long restoreId) {
-        Set<Long> restoreIds = new HashSet<>(Set.of(restoreId));
+        Set<Long> restoreIds = new LinkedHashSet<>(Set.of(restoreId));
         for (Restore restore : restoresByLastId.descendingMap().values()) {
             if (restoreIds.contains(restore.restoreId())) {
                 restoreIds.add(restore.backupRestoreId());
@@ -161,8 +183,12 @@ final class RestoreEvidence {
     /** Returns the history after this restore, which knows {@code campaignCount} campaigns and continues after {@code lastId}. */
     ClusterHistory createHistory(int campaignCount, long lastId) {
         List<Restore> restores = new ArrayList<>(restoresByLastId.values());
-        restores.add(
-                new Restore(backup.restoreId(), ledger.getPendingRestore().backupRestoreId(), campaignCount, lastId));
+        restores.add(new Restore(
+                backup.restoreId(),
+                ledger.getPendingRestore().backupRestoreId(),
+                campaignCount,
+                ledger.getPendingRestore().campaignVersion(),
+                lastId));
         List<String> admittedNames =
                 latest.listAdmittedGateways().stream().map(NodeInfo::name).toList();
         // If the operator has accepted the loss of every admitted gateway, the new ones must not wait for those.

@@ -1,8 +1,5 @@
 package com.saltmarsh.receipt.finance;
 
-import com.saltmarsh.campaign.Campaign;
-import com.saltmarsh.campaign.Creative;
-import com.saltmarsh.campaign.Targeting;
 import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.AdminCommand.CampaignChange;
 import com.saltmarsh.protocol.ledger.ClosedStream;
@@ -12,10 +9,12 @@ import com.saltmarsh.protocol.ledger.PendingRestore;
 import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.Receipt;
+import com.saltmarsh.protocol.model.RecoveredReceipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;
 import com.saltmarsh.receipt.replication.Inventory;
 import com.saltmarsh.receipt.replication.Inventory.Part;
 import com.saltmarsh.receipt.replication.StoreMessage;
+import com.saltmarsh.receipt.storage.LoggedReceipt;
 import com.saltmarsh.receipt.storage.Membership;
 import com.saltmarsh.receipt.storage.ReceiptFilter;
 import java.io.IOException;
@@ -32,7 +31,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Finds, in the receipt logs, the bids that a restored ledger lacks. */
@@ -53,15 +51,19 @@ public final class RestorePlanner {
     private final Map<Long, Long> knownPositions;
 
     private final RestoreEvidence evidence;
+    private final RecordedCampaigns campaigns;
+    private final RecordedSettlements settlements;
+    private final Map<Long, Long> storedPositions;
     private final List<Part> parts;
     private final Map<Long, Long> chargedSequences = new HashMap<>();
     private final NavigableMap<Long, ClosedStream> streams = new TreeMap<>();
     private final ReceiptTotals totals = new ReceiptTotals();
     private final List<Receipt> undecidedReceipts = new ArrayList<>();
     private final Map<Long, Integer> campaignCountsByLease = new TreeMap<>();
+    private List<CampaignChange> placeholders = List.of();
 
     /** Asks the stores what they hold. {@code ledger} must be a private copy with a pending restore. */
-    public RestorePlanner(Ledger ledger, ScanContext context) {
+    public RestorePlanner(Ledger ledger, ScanContext context) throws IOException {
         this.ledger = ledger;
         this.context = context;
         restore = ledger.getPendingRestore();
@@ -102,10 +104,17 @@ public final class RestorePlanner {
         ledger.getLeaseTable()
                 .getClosedStreams()
                 .forEach(stream -> chargedSequences.put(stream.streamId(), Long.MAX_VALUE));
+        storedPositions = inventory.findLastPositions();
+        campaigns = new RecordedCampaigns(ledger, evidence, readTable(RecordedCampaigns.TABLE_NAME));
+        settlements = new RecordedSettlements(ledger, chargedSequences, readTable(RecordedSettlements.TABLE_NAME));
         parts = inventory.listParts(ledger).stream()
                 .filter(part -> part.extent().lastPosition()
                         > replayPositions.getOrDefault(part.extent().leaseId(), Long.MAX_VALUE))
                 .toList();
+    }
+
+    private RestoreTable.Copy readTable(String tableName) throws IOException {
+        return RestoreTable.readLatestCopy(tableName, evidence, logsByStore.keySet(), context.clients());
     }
 
     /** Credits each reply to the node that sent it, which can have the address of a removed one. */
@@ -136,12 +145,14 @@ public final class RestorePlanner {
     /** Returns each reason to doubt that the reachable logs hold every bid that was or can still be sent. */
     public List<String> listProblems() {
         List<String> problems = evidence.listProblems();
+        problems.addAll(campaigns.listProblems());
         Map<Long, Long> endPositions = new HashMap<>();
         logsByStore.values().stream()
                 .flatMap(logs -> logs.wholeLogs().stream())
                 .forEach(log -> endPositions.merge(log.leaseId(), log.lastPosition(), Math::max));
         replayPositions.keySet().stream()
                 .filter(leaseId -> endPositions.getOrDefault(leaseId, -1L) < knownPositions.getOrDefault(leaseId, 0L))
+                .filter(leaseId -> !settlements.isLogSufficient(leaseId, storedPositions.getOrDefault(leaseId, 0L)))
                 .forEach(leaseId -> problems.add(
                         "no reachable node has the undamaged original log of lease_id=%d, or a copy with its closing record"
                                 .formatted(leaseId)));
@@ -170,9 +181,10 @@ public final class RestorePlanner {
                             lease.progress().logPosition()));
         }
         readLogs();
+        addSettlements();
         int campaignCount = 0;
         for (Map.Entry<Long, Integer> log : campaignCountsByLease.entrySet()) {
-            int sharedCount = evidence.countSharedCampaigns(log.getKey());
+            int sharedCount = evidence.countCampaignsSharedWithLog(log.getKey());
             if (sharedCount < Math.min(log.getValue(), ledger.getCampaigns().size())) {
                 throw new DivergedBackupException(
                         log.getKey(),
@@ -184,18 +196,38 @@ public final class RestorePlanner {
                 .reduce(evidence.getLatestMembership().lastId(), Math::max);
         // The time separates two restores of one backup, even if all logs of the first are lost.
         long lastId = Math.max(highestId + ID_MARGIN, TimeUnit.MILLISECONDS.toSeconds(nowMillis));
-        List<CampaignChange> placeholders = IntStream.range(
-                        ledger.getCampaigns().size(), campaignCount)
-                .mapToObj(this::createPlaceholder)
-                .toList();
+        List<CampaignChange> changes = new ArrayList<>(campaigns.listChanges());
+        placeholders = campaigns.createPlaceholders(campaignCount);
+        changes.addAll(placeholders);
         return new AdminCommand.FinishRestore(
                 lastId,
-                new AdminCommand.PutCampaigns(lastId, 0, placeholders, tokenName, nowMillis),
+                new AdminCommand.PutCampaigns(lastId, 0, changes, tokenName, nowMillis),
                 List.copyOf(streams.values()),
                 ReceiptTotals.toAmounts(totals.confirmedMicros),
                 undecidedReceipts,
                 evidence.listRemovedGateways(),
-                evidence.createHistory(ledger.getCampaigns().size(), lastId));
+                evidence.createHistory(campaigns.getSharedCount(), lastId),
+                settlements.listNewReceipts());
+    }
+
+    /** Returns the ids that {@link #createCommand} gave to the campaigns that only receipts name. */
+    public List<String> listLostCampaignIds() {
+        return placeholders.stream().map(change -> change.definition().id()).toList();
+    }
+
+    private void addSettlements() {
+        settlements.getStreams().forEach(stream -> streams.put(stream.streamId(), stream));
+        for (RecoveredReceipt recovered : settlements.listNewReceipts()) {
+            Receipt receipt = recovered.receipt();
+            campaignCountsByLease.merge(settlements.findLeaseId(receipt), receipt.campaignIndex() + 1, Math::max);
+            if (recovered.kind() == Kind.CONFIRMED && !isChargedInBackup(receipt)) {
+                totals.addReceipt(Kind.CONFIRMED, receipt);
+            }
+        }
+    }
+
+    private boolean isChargedInBackup(Receipt receipt) {
+        return receipt.sequence() < chargedSequences.getOrDefault(receipt.streamId(), 0L);
     }
 
     private void readLogs() throws IOException {
@@ -209,7 +241,8 @@ public final class RestorePlanner {
                 .toList();
         LogReader.readLogs(context, cursors, (leaseId, logged) -> {
             Receipt receipt = logged.receipt();
-            if (receipt.sequence() < chargedSequences.getOrDefault(receipt.streamId(), 0L)) {
+            if (isChargedInBackup(receipt)
+                    || settlements.isDecided(receipt, logged.delivery() == LoggedReceipt.Delivery.SENT)) {
                 return;
             }
             Part lastPart = Objects.requireNonNull(partsByLease.get(leaseId)).getLast();
@@ -242,17 +275,5 @@ public final class RestorePlanner {
                             true,
                             logPosition));
         }
-    }
-
-    /** Receipts name a campaign by its index, so the id of one that was created after the backup is unknown. */
-    private CampaignChange createPlaceholder(int campaignIndex) {
-        String id = "lost-campaign-" + campaignIndex;
-        for (int suffix = 2; ledger.getCampaigns().findIndex(id) >= 0; suffix++) {
-            id = "lost-campaign-%d-%d".formatted(campaignIndex, suffix);
-        }
-        var creative = new Creative("unknown", Creative.Format.BANNER, 1, 1, 0, "", "unknown", "", List.of());
-        var campaign = new Campaign(
-                id, "unknown", Campaign.Status.PAUSED, 1, 1, 1, null, null, Targeting.ANY, List.of(creative));
-        return CampaignChange.of(campaign, 0);
     }
 }

@@ -2,6 +2,7 @@ package com.saltmarsh.receipt.replication;
 
 import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.receipt.storage.ArchiveEvidence;
+import com.saltmarsh.receipt.storage.ChangeFile;
 import com.saltmarsh.receipt.storage.LogScanner;
 import com.saltmarsh.receipt.storage.Membership;
 import com.saltmarsh.receipt.storage.SegmentArchiver;
@@ -35,7 +36,11 @@ public sealed interface StoreMessage {
             CheckArchive.class,
             CreateArchiveProbe.class,
             DeleteArchiveProbe.class,
-            MembershipStored.class));
+            MembershipStored.class,
+            StoreChanges.class,
+            ChangesStored.class,
+            ReadChanges.class,
+            Changes.class));
 
     /** The request succeeded, and its effect is durable. */
     record Done() implements StoreMessage {}
@@ -98,6 +103,18 @@ public sealed interface StoreMessage {
 
     /** The node {@code nodeName} has that membership or a later one on its disk. */
     record MembershipStored(String nodeName) implements StoreMessage {}
+
+    /** Asks the store to append {@code page}, which may be empty, to a {@link ChangeFile}. */
+    record StoreChanges(String fileName, ChangeFile.Page page) implements StoreMessage {}
+
+    /** The durable state of that file. */
+    record ChangesStored(ChangeFile.Status status) implements StoreMessage {}
+
+    /** Asks for {@link Changes}. */
+    record ReadChanges(String fileName, long offset) implements StoreMessage {}
+
+    /** One page of a {@link ChangeFile}. */
+    record Changes(ChangeFile.StoredPage stored) implements StoreMessage {}
 
     /** Asks a store that has an archive for an {@link ArchiveResult}. */
     record RunArchiveTask(SegmentArchiver.Task task) implements StoreMessage {}

@@ -149,6 +149,12 @@ public final class StoreServer implements ConnectionListener {
                         store.hasOpenedLog(),
                         store.getDirectory().getMembershipFiles().readMemberships());
             }
+            case StoreMessage.StoreChanges(String fileName, var page) ->
+                new StoreMessage.ChangesStored(
+                        store.getDirectory().getChangeFile(fileName).appendPage(page));
+            case StoreMessage.ReadChanges(String fileName, long offset) ->
+                new StoreMessage.Changes(
+                        store.getDirectory().getChangeFile(fileName).readPage(offset));
             case StoreMessage.StoreMembership(var membership) -> {
                 store.getDirectory().getMembershipFiles().storeMembership(membership);
                 yield new StoreMessage.MembershipStored(nodeName);

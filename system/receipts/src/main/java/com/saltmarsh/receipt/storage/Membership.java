@@ -16,6 +16,7 @@ import java.util.TreeMap;
  *
  * @param lastId the ledger's last lease or stream id. Each start of a gateway raises it.
  * @param logs those of the leases that are not closed, and of the closed leases that had a stream
+ * @param campaignVersion some gateway has stored the campaign changes up to this version
  */
 public record Membership(
         long restoreId,
@@ -24,7 +25,8 @@ public record Membership(
         ClusterHistory history,
         List<NodeInfo> gateways,
         List<Log> logs,
-        List<Extent> archivedExtents) {
+        List<Extent> archivedExtents,
+        long campaignVersion) {
     /** Earlier ones first. A restore raises the last id, and starts a new Raft log. */
     public static final Comparator<Membership> TIME_ORDER =
             Comparator.comparingLong(Membership::lastId).thenComparingLong(Membership::appliedIndex);
@@ -41,7 +43,7 @@ public record Membership(
         }
     }
 
-    public static Membership of(Ledger ledger) {
+    public static Membership of(Ledger ledger, long campaignVersion) {
         LeaseTable leases = ledger.getLeaseTable();
         Map<Long, Long> positions = new TreeMap<>();
         leases.getClosedStreams().forEach(stream -> positions.merge(stream.leaseId(), stream.logPosition(), Math::max));
@@ -68,7 +70,8 @@ public record Membership(
                         .filter(node -> node.role() == NodeInfo.Role.GATEWAY)
                         .toList(),
                 List.copyOf(logs.values()),
-                ledger.getArchivedExtents());
+                ledger.getArchivedExtents(),
+                campaignVersion);
     }
 
     public List<String> listGatewayNames() {

@@ -82,7 +82,8 @@ public final class MembershipFiles {
                 long lastId = input.readLong();
                 List<NodeInfo> gateways =
                         input.readList(_ -> new NodeInfo(NodeInfo.Role.GATEWAY, input.readString(), 0, "", "", "", ""));
-                return Optional.of(new Membership(0, lastId, 0, ClusterHistory.EMPTY, gateways, List.of(), List.of()));
+                return Optional.of(
+                        new Membership(0, lastId, 0, ClusterHistory.EMPTY, gateways, List.of(), List.of(), 0));
             }
             input.readFormatVersion(LedgerSnapshot.FORMAT_VERSION);
             return Optional.of(CODEC.read(input));

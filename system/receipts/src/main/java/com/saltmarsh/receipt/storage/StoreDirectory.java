@@ -7,6 +7,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -16,7 +18,9 @@ public final class StoreDirectory {
     private static final String TEMPORARY_PREFIX = "segment-";
 
     private static final Pattern LEASE_DIRECTORY_NAME = Pattern.compile("lease-(\\d{1,18})");
+    private static final Pattern CHANGE_FILE_NAME = Pattern.compile("[a-z]+(-\\p{XDigit}{1,16}){2}");
 
+    private final Map<String, ChangeFile> changeFiles = new ConcurrentHashMap<>();
     private final Path directory;
     private final long reservedBytes;
     private final MembershipFiles membershipFiles;
@@ -100,6 +104,17 @@ public final class StoreDirectory {
 
     public MembershipFiles getMembershipFiles() {
         return membershipFiles;
+    }
+
+    public ChangeFile getChangeFile(String fileName) throws IOException {
+        if (!CHANGE_FILE_NAME.matcher(fileName).matches()) {
+            throw new IOException("fileName=%s must match %s".formatted(fileName, CHANGE_FILE_NAME));
+        }
+        return changeFiles.computeIfAbsent(fileName, _ -> new ChangeFile(this, directory.resolve(fileName)));
+    }
+
+    void syncNames() throws IOException {
+        FileAccess.syncDirectory(directory);
     }
 
     void requireSpaceForCopies() throws IOException {

@@ -1,0 +1,166 @@
+package com.saltmarsh.admin;
+
+import com.saltmarsh.protocol.ledger.CellLease;
+import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.PrunedReceipts.LogBound;
+import com.saltmarsh.receipt.finance.RecordedCampaigns;
+import com.saltmarsh.receipt.finance.RecordedSettlements;
+import com.saltmarsh.receipt.finance.RestoreTable;
+import com.saltmarsh.receipt.replication.Inventory;
+import com.saltmarsh.receipt.replication.StoreClients;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The {@link RestoreRecorder} of a wallet replica, and the leader's tasks that keep its copies current. */
+final class GatewayRecorder implements RestoreRecorder {
+    private static final Logger LOG = LoggerFactory.getLogger(GatewayRecorder.class);
+    /** A gateway that starts waits for up to two rounds of the membership. */
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+
+    private static final Duration ROUND_INTERVAL = Duration.ofSeconds(2);
+    /** Each round sends all settlements again. */
+    private static final Duration SETTLEMENT_INTERVAL = Duration.ofMinutes(1);
+
+    private static final int MAX_ATTEMPTS = 10;
+
+    /** One attempt to bring a copy up to date. */
+    private interface Round {
+        /** Returns whether it succeeded. */
+        boolean runRound(StoreClients clients) throws InterruptedException;
+    }
+
+    private final LedgerClient ledgerClient;
+    private final Supplier<StoreClients> clientFactory;
+    private final MembershipPublisher membership;
+    private final TableCopier campaignCopier;
+    private final TableCopier settlementCopier;
+    private final Map<Long, Long> storedVersionsByRestoreId = new ConcurrentHashMap<>();
+    private List<LogBound> logEnds = List.of();
+
+    GatewayRecorder(LedgerClient ledgerClient, Supplier<StoreClients> clientFactory) {
+        this.ledgerClient = ledgerClient;
+        this.clientFactory = clientFactory;
+        membership = new MembershipPublisher(
+                ledgerClient, restoreId -> storedVersionsByRestoreId.getOrDefault(restoreId, 0L));
+        campaignCopier = new TableCopier(clientFactory);
+        settlementCopier = new TableCopier(clientFactory);
+    }
+
+    /** Starts threads that run until the process exits, and work while {@code isLeader} holds. */
+    void startLeaderTasks(BooleanSupplier isLeader) {
+        startTask("membership", isLeader, ROUND_INTERVAL, Ledger::getClusterHistory, clients -> {
+            runMembershipRound(clients);
+            return true;
+        });
+        startTask("campaigns", isLeader, ROUND_INTERVAL, Ledger::getClusterHistory, _ -> copyCampaigns());
+        startTask(
+                "settlements",
+                isLeader,
+                SETTLEMENT_INTERVAL,
+                ledger -> List.of(
+                        ledger.getClusterHistory(),
+                        ledger.getRecoveredReceipts().size(),
+                        ledger.getPrunedReceipts().pruneCount()),
+                this::copySettlements);
+    }
+
+    @Override
+    public void recordCampaigns() throws InterruptedException {
+        var _ = copyCampaigns();
+    }
+
+    @Override
+    public void recordLeases() throws InterruptedException {
+        try (StoreClients clients = clientFactory.get()) {
+            var _ = membership.publishMembership(copyLocalLedger(), clients);
+            var _ = copySettlements(clients);
+        }
+        // A removed gateway may have had the only copy.
+        recordCampaigns();
+    }
+
+    void runMembershipRound(StoreClients clients) {
+        membership.runRound(copyLocalLedger(), clients);
+    }
+
+    private boolean copyCampaigns() throws InterruptedException {
+        TableCopier.Result result = TableCopier.Result.OUTDATED;
+        for (int attempt = 0; attempt < MAX_ATTEMPTS && result == TableCopier.Result.OUTDATED; attempt++) {
+            Thread.sleep(POLL_INTERVAL.multipliedBy(attempt));
+            Ledger ledger = copyLocalLedger();
+            RestoreTable table = RecordedCampaigns.createTable(ledger);
+            result = isRecordable(ledger) ? campaignCopier.copyTable(table, ledger) : TableCopier.Result.FAILED;
+            if (result == TableCopier.Result.STORED) {
+                storedVersionsByRestoreId.merge(ledger.getLeaseTable().getRestoreId(), table.version(), Math::max);
+            }
+        }
+        return result == TableCopier.Result.STORED;
+    }
+
+    private synchronized boolean copySettlements(StoreClients clients) throws InterruptedException {
+        Ledger ledger = copyLocalLedger();
+        if (!isRecordable(ledger)) {
+            return false;
+        }
+        Inventory inventory = clients.fetchInventory(ledger.getNodes(), MembershipPublisher.REQUEST_TIMEOUT);
+        logEnds = RecordedSettlements.findLogEnds(ledger, inventory).orElse(logEnds);
+        return settlementCopier.copyTable(RecordedSettlements.createTable(ledger, logEnds), ledger)
+                == TableCopier.Result.STORED;
+    }
+
+    static boolean isRecordable(Ledger ledger) {
+        return !ledger.getPendingRestore().isPending()
+                && ledger.getClusterHistory().clusterId() != 0;
+    }
+
+    /** Needs no read barrier, because a store keeps the later of two states. */
+    private Ledger copyLocalLedger() {
+        return new Ledger(ledgerClient.readLocalLedger(Ledger::captureQuerySnapshot));
+    }
+
+    /** Runs {@code round} once in each {@code interval}, and when the leases, the nodes or the result of {@code trigger} change. */
+    private void startTask(
+            String name, BooleanSupplier isLeader, Duration interval, Function<Ledger, Object> trigger, Round round) {
+        Thread.ofPlatform().daemon().name("record-" + name).start(() -> {
+            List<Object> recordedState = List.of();
+            long nextRoundNanos = System.nanoTime();
+            try (StoreClients clients = clientFactory.get()) {
+                while (true) {
+                    Thread.sleep(POLL_INTERVAL);
+                    if (!isLeader.getAsBoolean()) {
+                        continue;
+                    }
+                    List<Object> state = ledgerClient.readLocalLedger(ledger -> List.of(
+                            ledger.getLeaseTable().getLeases().stream()
+                                    .map(CellLease::getId)
+                                    .toList(),
+                            List.copyOf(ledger.getNodes()),
+                            trigger.apply(ledger)));
+                    if (!state.equals(recordedState) || System.nanoTime() - nextRoundNanos >= 0) {
+                        recordedState = state;
+                        Duration delay = tryRunRound(name, round, clients) ? interval : ROUND_INTERVAL;
+                        nextRoundNanos = System.nanoTime() + delay.toNanos();
+                    }
+                }
+            } catch (InterruptedException _) {
+                Thread.currentThread().interrupt();
+            }
+        });
+    }
+
+    private static boolean tryRunRound(String name, Round round, StoreClients clients) throws InterruptedException {
+        try {
+            return round.runRound(clients);
+        } catch (RuntimeException exception) {
+            LOG.warn("Copying the {} to the gateways failed, and will be repeated: {}", name, exception.toString());
+            return false;
+        }
+    }
+}

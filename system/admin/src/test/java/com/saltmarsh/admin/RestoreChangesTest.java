@@ -1,0 +1,198 @@
+package com.saltmarsh.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.saltmarsh.protocol.ledger.LeaderCommand;
+import java.io.File;
+import java.nio.file.Files;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The campaign changes that were acknowledged between a backup and its restore. */
+class RestoreChangesTest extends RestoreFixture {
+    private static final String SALE = "/v1/campaigns/sale";
+
+    private byte[] backupBytes;
+
+    /** Acts as the leader, which lowers a budget once no cell holds the difference. */
+    @BeforeEach
+    void bindDecreases() {
+        wallet.ledgerListener = ledger -> {
+            long micros = ledger.getCampaigns().getAccounts().getPendingDecreaseMicros(0);
+            if (micros > 0) {
+                wallet.applyCommand(new LeaderCommand.LowerBudgets(InMemoryWallet.createAmounts(micros), 0));
+            }
+        };
+    }
+
+    @BeforeEach
+    void takeBackup() throws Exception {
+        publishMembership();
+        backupBytes = createBackup();
+    }
+
+    @Test
+    void restoresPauseDecreaseAndNewCampaignWithItsSpend() throws Exception {
+        openLease();
+        admin.putCampaign("sale", "news.example", 12_000, 1000).expectStatus(200);
+        sendPost(SALE + ":pause", 200);
+        admin.putCampaign("new", "other.example", 5000, 1000).expectStatus(201);
+        sendBid(gateway, 1);
+        JsonNode expected = listCampaigns();
+
+        restartFromBackup(backupBytes);
+        JsonNode result = sendPost(FINISH_RESTORE, 200);
+        assertThat(listCampaigns()).isEqualTo(expected);
+        assertThat(result.required("restored_campaign_count").asInt()).isEqualTo(2);
+        assertThat(getSpentMicros("new")).isEqualTo(1000);
+        assertThat(admin.getJson(SALE + "/spend").path("available_micros").asLong())
+                .isEqualTo(2000);
+        assertReconciled(11_000, 0);
+    }
+
+    @Test
+    @ExpectedToFail("A change that is acknowledged while no gateway is reachable is only on the wallet's disks")
+    void restoresPauseThatNoGatewayCouldStore() throws Exception {
+        sendPost(SALE + ":pause", 200);
+        restartFromBackup(backupBytes);
+        sendPost(FINISH_RESTORE, 200);
+        assertThat(admin.getJson(SALE).path("status").asText()).isEqualTo("paused");
+    }
+
+    @Test
+    void restoresLastOfSeveralLargeImportsFromCompactedFile() throws Exception {
+        openLease();
+        for (int round = 1; round <= 8; round++) {
+            long budgetMicros = round * 10_000L;
+            String lines = IntStream.range(0, 50)
+                    .mapToObj(index -> ApiCaller.formatCampaign("c" + index, "news.example", budgetMicros, 1000)
+                            .replace("\n", " ")
+                            .replaceFirst("(\"markup\": *\")", "$1" + "x".repeat(20_000)))
+                    .collect(Collectors.joining("\n"));
+            admin.sendRequest("POST", "/v1/campaigns:import", lines).expectStatus(200);
+        }
+        JsonNode expected = listCampaigns();
+        assertThat(findCampaignFile().length()).isBetween(1_000_000L, 4_200_000L);
+
+        restartFromBackup(backupBytes);
+        sendPost(FINISH_RESTORE, 200);
+        assertThat(listCampaigns()).isEqualTo(expected);
+    }
+
+    @Test
+    void keepsEditsMadeDuringRestoreAndRestoresOtherFields() throws Exception {
+        openLease();
+        sendPost(SALE + ":pause", 200);
+        takeBackup();
+        admin.putCampaign("sale", "other.example", 90_000, 1000).expectStatus(200);
+
+        restartFromBackup(backupBytes);
+        sendPost(SALE + ":pause", 200);
+        admin.sendRequest("PUT", SALE, admin.getJson(SALE).toString().replace("30000", "20000"))
+                .expectStatus(200);
+        sendPost(FINISH_RESTORE, 200);
+        JsonNode campaign = admin.getJson(SALE);
+        assertThat(campaign.path("status").asText()).isEqualTo("paused");
+        assertThat(campaign.path("budget_micros").asLong()).isEqualTo(20_000);
+        assertThat(campaign.at("/targeting/domains/0").asText()).isEqualTo("other.example");
+    }
+
+    @Test
+    void restoresNewerBackupAfterOlderOneWithChangesOfBothLedgers() throws Exception {
+        openLease();
+        for (long budgetMicros = 5000; budgetMicros < 5005; budgetMicros++) {
+            admin.putCampaign("alpha", "news.example", budgetMicros, 1000);
+        }
+        byte[] newer = createBackup();
+        restartFromBackup(backupBytes);
+        sendPost(FINISH_RESTORE, 200);
+        openLease();
+        sendPost("/v1/campaigns/alpha:pause", 200);
+        admin.putCampaign("beta", "news.example", 5000, 1000).expectStatus(201);
+        sendBid(gateway, 2);
+        JsonNode expected = listCampaigns();
+
+        restartFromBackup(newer);
+        sendPost(FINISH_RESTORE, 200);
+        assertThat(listCampaigns()).isEqualTo(expected);
+        assertThat(getSpentMicros("beta")).isEqualTo(1000);
+    }
+
+    @Test
+    void refusesRestoreWhoseOnlyCopyOfChangesIsDamaged() throws Exception {
+        openLease();
+        sendPost(SALE + ":pause", 200);
+        publishMembership();
+        byte[] content = Files.readAllBytes(findCampaignFile().toPath());
+        content[content.length - 1] ^= 1;
+        Files.write(findCampaignFile().toPath(), content);
+
+        restartFromBackup(backupBytes);
+        assertThat(sendPost(FINISH_RESTORE, 409).toString()).contains("campaign changes up to version=2");
+    }
+
+    @Test
+    void refusesEntityTagFromBeforeRestore() throws Exception {
+        String entityTag =
+                admin.putCampaign("sale", "news.example", 40_000, 1000).getHeader("ETag");
+        restartFromBackup(backupBytes);
+        sendPost(SALE + ":pause", 200);
+        sendPost(FINISH_RESTORE, 200);
+
+        admin.putCampaign("sale", "news.example", 50_000, 1000, "If-Match", entityTag)
+                .expectStatus(412);
+        admin.putCampaign(
+                        "sale",
+                        "news.example",
+                        50_000,
+                        1000,
+                        "If-Match",
+                        admin.sendGet(SALE).getHeader("ETag"))
+                .expectStatus(200);
+    }
+
+    @Test
+    void doesNotSkipRowThatWasExportedAfterBackup() throws Exception {
+        sendPost(SALE + ":pause", 200);
+        String export = admin.sendGet("/v1/campaigns:export").getBody();
+        restartFromBackup(backupBytes);
+        admin.putCampaign("sale", "news.example", 40_000, 1000).expectStatus(200);
+
+        assertThat(admin.sendRequest("POST", "/v1/campaigns:import", export)
+                        .expectStatus(409)
+                        .toString())
+                .contains("exported before a restore");
+        admin.sendRequest("POST", "/v1/campaigns:import?overwrite=true", export).expectStatus(200);
+        String edited = admin.sendGet("/v1/campaigns:export").getBody().replace("30000", "35000");
+        assertThat(admin.sendRequest("POST", "/v1/campaigns:import", edited)
+                        .expectStatus(200)
+                        .path("updated")
+                        .asInt())
+                .isOne();
+    }
+
+    @Test
+    void auditsBudgetThatIsRaisedToSpend() throws Exception {
+        admin.putCampaign("small", "news.example", 400, 1000).expectStatus(201);
+        takeBackup();
+        sendBid(gateway, 1);
+        restartFromBackup(backupBytes);
+        sendPost(FINISH_RESTORE, 200);
+        assertThat(admin.getJson("/v1/audit?campaign_id=small")
+                        .at("/entries/0/changes")
+                        .toString())
+                .isEqualTo("[{\"field\":\"budget_micros\",\"old\":400,\"new\":1000}]");
+    }
+
+    private JsonNode listCampaigns() {
+        return admin.getJson("/v1/campaigns").required("campaigns");
+    }
+
+    private File findCampaignFile() {
+        return root.resolve("gateway/receipts").toFile().listFiles((_, name) -> name.startsWith("campaigns-"))[0];
+    }
+}

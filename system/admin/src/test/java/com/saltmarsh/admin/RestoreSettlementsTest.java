@@ -1,0 +1,112 @@
+package com.saltmarsh.admin;
+
+import static com.saltmarsh.receipt.TestNode.createReceipt;
+import static com.saltmarsh.receipt.TestNode.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.saltmarsh.protocol.model.RecoveredReceipt;
+import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;
+import java.io.File;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** After the backup, bids 10 to 14 reach the other gateway, and bid 15 only the disk of the one that crashes. */
+class RestoreSettlementsTest extends ReceiptApiFixture {
+    private byte[] backupBytes;
+
+    @BeforeEach
+    void sendBidsAfterBackup() throws Exception {
+        backupBytes = createBackup();
+        long position = gateway.appendBids(STREAM_ID, 10, 15);
+        waitUntil(() -> gateway.backedUpPosition == position);
+        gateway.assignBackups(List.of());
+        gateway.appendBids(STREAM_ID, 15, 16);
+        reportRange(16, 6000);
+        openLease(backup.info);
+    }
+
+    @Test
+    void restoresAfterCrashedGatewayWasRemoved() throws Exception {
+        removeCrashedGateway();
+        List<String> expectedBids = exportBids("");
+
+        restoreBackup(backupBytes);
+        sendPost(FINISH_RESTORE, 200);
+        assertSpend(18_000, 1000);
+        assertThat(exportBids("")).containsExactlyInAnyOrderElementsOf(expectedBids);
+
+        openLease(backup.info);
+        receiptApi.getRestoreRecorder().recordLeases();
+        restoreBackup(backupBytes);
+        sendPost(FINISH_RESTORE, 200);
+        assertSpend(18_000, 1000);
+    }
+
+    @Test
+    void refusesRestoreIfCopyOfRemovedGatewayIsMissing() throws Exception {
+        removeCrashedGateway();
+        for (File file : root.resolve("backup/receipts/lease-1").toFile().listFiles()) {
+            Files.delete(file.toPath());
+        }
+        restoreBackup(backupBytes);
+        assertThat(sendPost(FINISH_RESTORE, 409).toString()).contains("lease_id=1");
+    }
+
+    @Test
+    void keepsPresumedSpendAndItsCap() throws Exception {
+        recoverStream(LongStream.range(16, 40)
+                .mapToObj(sequence -> recoverReceipt(Kind.PRESUMED, sequence))
+                .toList());
+        receiptApi.getRestoreRecorder().recordLeases();
+        finishRestoreWithBothGateways();
+        assertSpend(30_000, 14_000);
+    }
+
+    @Test
+    void keepsWriteOffAndConfirmsItsBidsFromLog() throws Exception {
+        gateway.appendBids(STREAM_ID, 16, 18);
+        writeOffLease();
+        finishRestoreWithBothGateways();
+        assertSpend(30_000, 12_000);
+    }
+
+    @Test
+    @ExpectedToFail("A report shows a settlement before the leader has copied it to a gateway")
+    void keepsPresumedSpendThatNoGatewayHasStoredYet() throws Exception {
+        recoverStream(List.of(recoverReceipt(Kind.PRESUMED, 16)));
+        finishRestoreWithBothGateways();
+        assertSpend(17_000, 1000);
+    }
+
+    private void removeCrashedGateway() {
+        gateway.close();
+        recoverStream(List.of(
+                recoverReceipt(Kind.CONFIRMED, 14),
+                recoverReceipt(Kind.CONFIRMED, 15),
+                recoverReceipt(Kind.CONFIRMED, 16),
+                recoverReceipt(Kind.PRESUMED, 17)));
+        admin.sendRequest("DELETE", "/v1/nodes/gateway", "").expectStatus(200);
+    }
+
+    private void finishRestoreWithBothGateways() throws Exception {
+        restoreBackup(backupBytes);
+        restartGateway();
+        sendPost(FINISH_RESTORE, 200);
+    }
+
+    private static RecoveredReceipt recoverReceipt(Kind kind, long sequence) {
+        return new RecoveredReceipt(kind, createReceipt(STREAM_ID, sequence));
+    }
+
+    private void assertSpend(long spentMicros, long presumedMicros) {
+        assertReconciled(spentMicros, 0);
+        JsonNode report = admin.getJson("/v1/campaigns/sale/spend?allow_stale=true");
+        assertThat(report.path("spent_micros").asLong()).isEqualTo(spentMicros);
+        assertThat(report.path("presumed_micros").asLong()).isEqualTo(presumedMicros);
+    }
+}

@@ -1,0 +1,121 @@
+package com.saltmarsh.receipt.finance;
+
+import com.saltmarsh.campaign.Campaign;
+import com.saltmarsh.campaign.Creative;
+import com.saltmarsh.campaign.Targeting;
+import com.saltmarsh.protocol.ledger.Accounts;
+import com.saltmarsh.protocol.ledger.AdminCommand.CampaignChange;
+import com.saltmarsh.protocol.ledger.CampaignState;
+import com.saltmarsh.protocol.ledger.CampaignTable;
+import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerSnapshot;
+import com.saltmarsh.receipt.storage.ChangeFile;
+import com.saltmarsh.receipt.storage.Membership;
+import com.saltmarsh.wire.Codec;
+import com.saltmarsh.wire.Codecs;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** The campaigns that were created or edited after a backup, as the gateways have recorded them. */
+public final class RecordedCampaigns {
+    static final String TABLE_NAME = "campaigns";
+    private static final Codec<CampaignState> CODEC =
+            Codecs.deriveCodec(CampaignState.class).withVersion(LedgerSnapshot.FORMAT_VERSION);
+
+    private final CampaignTable campaigns;
+    private final List<CampaignChange> changes = new ArrayList<>();
+    private final Set<String> createdIds = new HashSet<>();
+    private final List<String> problems = new ArrayList<>();
+    private final int sharedCount;
+
+    /** {@code ledger} has a pending restore. */
+    RecordedCampaigns(Ledger ledger, RestoreEvidence evidence, RestoreTable.Copy copy) {
+        campaigns = ledger.getCampaigns();
+        long sharedVersion = evidence.findSharedVersion(copy.restoreId());
+        for (ChangeFile.Entry entry : copy.entries()) {
+            CampaignState state = CODEC.decode(entry.bytes());
+            String id = state.definition().id();
+            boolean isCreated = state.campaignIndex() >= campaigns.size();
+            if (isCreated) {
+                createdIds.add(id);
+            } else if (!campaigns.getDefinition(state.campaignIndex()).id().equals(id)) {
+                problems.add(
+                        "campaign %s and its successors were created after the restore of another backup, and would be lost"
+                                .formatted(id));
+                break;
+            }
+            if (isCreated || state.version() > sharedVersion) {
+                changes.add(new CampaignChange(state.definition(), state.budgetMicros(), CampaignChange.ANY_VERSION));
+            }
+        }
+        Membership latest = evidence.getLatestMembership();
+        long foundVersion = Math.max(
+                evidence.findSharedVersion(latest.restoreId()),
+                copy.restoreId() == latest.restoreId() ? copy.version() : 0);
+        if (foundVersion < latest.campaignVersion()) {
+            problems.add(
+                    "no reachable gateway has the campaign changes up to version=%d, so repeat every pause and budget decrease since the backup"
+                            .formatted(latest.campaignVersion()));
+        }
+        sharedCount = Math.clamp(evidence.countSharedCampaigns(copy.restoreId()), campaigns.size(), countCampaigns());
+    }
+
+    /** Returns the table of the campaigns of {@code ledger}, a private copy. */
+    public static RestoreTable createTable(Ledger ledger) {
+        CampaignTable campaigns = ledger.getCampaigns();
+        return new RestoreTable(
+                RestoreTable.formatFileName(
+                        TABLE_NAME,
+                        ledger.getClusterHistory().clusterId(),
+                        ledger.getLeaseTable().getRestoreId()),
+                campaigns.getAuditLog().getLastVersion(),
+                afterVersion -> IntStream.range(0, campaigns.size())
+                        .filter(index -> campaigns.getAccounts().get(index, Accounts.Field.VERSION) > afterVersion)
+                        .mapToObj(campaigns::getState)
+                        .sorted(Comparator.comparingLong(CampaignState::version))
+                        .toList()
+                        .stream()
+                        .map(state -> new ChangeFile.Entry(state.campaignIndex(), state.version(), CODEC.encode(state)))
+                        .iterator());
+    }
+
+    List<String> listProblems() {
+        return problems;
+    }
+
+    /** Returns the changes in the order of the campaigns' indexes. */
+    List<CampaignChange> listChanges() {
+        return changes;
+    }
+
+    /** Returns how many indexes name the same campaigns after this restore as in the ledger that the backup saved. */
+    int getSharedCount() {
+        return sharedCount;
+    }
+
+    /** Returns a paused campaign for each index below {@code campaignCount} that only receipts name. */
+    List<CampaignChange> createPlaceholders(int campaignCount) {
+        return IntStream.range(countCampaigns(), campaignCount)
+                .mapToObj(this::createPlaceholder)
+                .toList();
+    }
+
+    private int countCampaigns() {
+        return campaigns.size() + createdIds.size();
+    }
+
+    private CampaignChange createPlaceholder(int campaignIndex) {
+        String id = "lost-campaign-" + campaignIndex;
+        for (int suffix = 2; campaigns.findIndex(id) >= 0 || createdIds.contains(id); suffix++) {
+            id = "lost-campaign-%d-%d".formatted(campaignIndex, suffix);
+        }
+        var creative = new Creative("unknown", Creative.Format.BANNER, 1, 1, 0, "", "unknown", "", List.of());
+        var campaign = new Campaign(
+                id, "unknown", Campaign.Status.PAUSED, 1, 1, 1, null, null, Targeting.ANY, List.of(creative));
+        return CampaignChange.of(campaign, 0);
+    }
+}

@@ -1,0 +1,182 @@
+package com.saltmarsh.receipt.finance;
+
+import com.saltmarsh.protocol.ledger.ClosedStream;
+import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerSnapshot;
+import com.saltmarsh.protocol.ledger.PendingRestore;
+import com.saltmarsh.protocol.ledger.PrunedReceipts.LogBound;
+import com.saltmarsh.protocol.model.OfferId;
+import com.saltmarsh.protocol.model.Receipt;
+import com.saltmarsh.protocol.model.RecoveredReceipt;
+import com.saltmarsh.receipt.replication.Inventory;
+import com.saltmarsh.receipt.storage.ChangeFile;
+import com.saltmarsh.wire.Codec;
+import com.saltmarsh.wire.Codecs;
+import java.io.ByteArrayOutputStream;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
+
+/**
+ * How the wallet settled the leases of crashed gateways after a backup, as the gateways have recorded it. No log has
+ * these charges: they came from bidders, witnesses and write-offs.
+ */
+public final class RecordedSettlements {
+    static final String TABLE_NAME = "settlements";
+    /** The command that finishes a restore holds the receipts, and must fit in one Raft entry. */
+    private static final int MAX_PART_COUNT = (16 << 20) / ChangeFile.PAGE_BYTES;
+    /** Covers the difference between the clocks of the wallet and the gateways. */
+    private static final Duration PRUNE_MARGIN = Duration.ofMinutes(1);
+
+    private static final Codec<State> CODEC =
+            Codecs.deriveCodec(State.class).withVersion(LedgerSnapshot.FORMAT_VERSION);
+
+    /**
+     * The stored form.
+     *
+     * @param streams the closed streams that their gateway did not close
+     * @param logEnds for closed leases, a position of the log after which only {@code receipts} has charged bids
+     */
+    public record State(
+            long pruneCount,
+            long pruneBeforeMillis,
+            List<ClosedStream> streams,
+            List<RecoveredReceipt> receipts,
+            List<LogBound> logEnds) {
+        private static final State EMPTY = new State(0, 0, List.of(), List.of(), List.of());
+    }
+
+    private final Map<Long, ClosedStream> streamsById = new TreeMap<>();
+    private final Map<Long, Long> logEnds;
+    private final Set<OfferId> recoveredOffers = new HashSet<>();
+    private final List<RecoveredReceipt> newReceipts = new ArrayList<>();
+
+    /** {@code ledger} has a pending restore, and has charged each stream up to its {@code chargedSequences}. */
+    RecordedSettlements(Ledger ledger, Map<Long, Long> chargedSequences, RestoreTable.Copy copy) {
+        State state = decodeState(copy);
+        PendingRestore restore = ledger.getPendingRestore();
+        // A prune removes recovered receipts, so what it leaves would charge too little.
+        if (state.pruneCount() != ledger.getPrunedReceipts().pruneCount()
+                && state.pruneBeforeMillis() > restore.asOfMillis() - PRUNE_MARGIN.toMillis()) {
+            state = State.EMPTY;
+        }
+        logEnds = LogBound.mapPositions(state.logEnds());
+        Set<Long> openLeaseIds = new HashSet<>();
+        restore.leases().forEach(lease -> openLeaseIds.add(lease.id()));
+        LongPredicate isReplayed = leaseId -> leaseId > restore.lastId() || openLeaseIds.contains(leaseId);
+        state.streams().stream()
+                .filter(stream -> isReplayed.test(stream.leaseId())
+                        && ledger.getLeaseTable().findClosedStream(stream.streamId()) == null)
+                .forEach(stream -> streamsById.put(stream.streamId(), stream));
+        Set<RecoveredReceipt> backupReceipts = new HashSet<>(ledger.getRecoveredReceipts());
+        for (RecoveredReceipt recovered : state.receipts()) {
+            Receipt receipt = recovered.receipt();
+            boolean isSettled = streamsById.containsKey(receipt.streamId());
+            boolean isFirst = isSettled && recoveredOffers.add(new OfferId(receipt));
+            boolean isNew = switch (recovered.kind()) {
+                // The ledger can get a confirmed receipt twice.
+                case CONFIRMED -> isFirst;
+                case PRESUMED ->
+                    isSettled && receipt.sequence() >= chargedSequences.getOrDefault(receipt.streamId(), 0L);
+                case ADJUSTMENT -> isReplayed.test(receipt.streamId());
+            };
+            if (isNew && !backupReceipts.contains(recovered)) {
+                newReceipts.add(recovered);
+            }
+        }
+    }
+
+    /** Returns the table of {@code ledger}, a private copy. Its entries are parts of one {@link State}. */
+    public static RestoreTable createTable(Ledger ledger, List<LogBound> logEnds) {
+        byte[] wholeBytes = CODEC.encode(new State(
+                ledger.getPrunedReceipts().pruneCount(),
+                ledger.getPrunedReceipts().beforeMillis(),
+                ledger.getLeaseTable().getClosedStreams().stream()
+                        .filter(stream -> stream.closer() != ClosedStream.Closer.GATEWAY)
+                        .toList(),
+                ledger.getRecoveredReceipts(),
+                logEnds));
+        byte[] bytes =
+                wholeBytes.length <= MAX_PART_COUNT * ChangeFile.PAGE_BYTES ? wholeBytes : CODEC.encode(State.EMPTY);
+        long firstVersion = ledger.getAppliedIndex() * MAX_PART_COUNT;
+        List<ChangeFile.Entry> parts = IntStream.range(0, Math.ceilDiv(bytes.length, ChangeFile.PAGE_BYTES))
+                .mapToObj(index -> new ChangeFile.Entry(
+                        index,
+                        firstVersion + index,
+                        Arrays.copyOfRange(
+                                bytes,
+                                index * ChangeFile.PAGE_BYTES,
+                                Math.min(bytes.length, (index + 1) * ChangeFile.PAGE_BYTES))))
+                .toList();
+        return new RestoreTable(
+                RestoreTable.formatFileName(
+                        TABLE_NAME,
+                        ledger.getClusterHistory().clusterId(),
+                        ledger.getLeaseTable().getRestoreId()),
+                parts.getLast().version(),
+                // Two states of one ledger can differ by their inventories, so one never continues the other.
+                afterVersion -> (afterVersion < firstVersion ? parts : List.<ChangeFile.Entry>of()).iterator());
+    }
+
+    /** Returns the {@link State#logEnds}, unless too few stores have answered. {@code ledger} precedes {@code inventory}. */
+    public static Optional<List<LogBound>> findLogEnds(Ledger ledger, Inventory inventory) {
+        if (!inventory.reachesBackupOfEveryRecord(ledger)) {
+            return Optional.empty();
+        }
+        Map<Long, LogBound> logEnds = new TreeMap<>();
+        for (Inventory.Part part : inventory.listParts(ledger)) {
+            long leaseId = part.extent().leaseId();
+            if (leaseId <= ledger.getLeaseTable().getLastId()
+                    && ledger.getLeaseTable().findLease(leaseId) == null) {
+                logEnds.put(leaseId, new LogBound(leaseId, part.extent().lastPosition()));
+            }
+        }
+        return Optional.of(List.copyOf(logEnds.values()));
+    }
+
+    private static State decodeState(RestoreTable.Copy copy) {
+        var bytes = new ByteArrayOutputStream();
+        copy.entries().stream()
+                .filter(entry -> entry.version() / MAX_PART_COUNT == copy.version() / MAX_PART_COUNT)
+                .forEach(entry -> bytes.writeBytes(entry.bytes()));
+        return bytes.size() == 0 ? State.EMPTY : CODEC.decode(bytes.toByteArray());
+    }
+
+    /** Returns whether a log that reaches {@code position} has every bid that its closed lease was charged from it. */
+    boolean isLogSufficient(long leaseId, long position) {
+        return position >= logEnds.getOrDefault(leaseId, Long.MAX_VALUE);
+    }
+
+    Collection<ClosedStream> getStreams() {
+        return streamsById.values();
+    }
+
+    /** Returns whether the wallet's settlement, and not the log, decides about {@code receipt}. */
+    boolean isDecided(Receipt receipt, boolean isSent) {
+        ClosedStream stream = streamsById.get(receipt.streamId());
+        return stream != null
+                && (!isSent
+                        || receipt.sequence() >= stream.reportedSequence()
+                        || recoveredOffers.contains(new OfferId(receipt)));
+    }
+
+    /** Returns the recovered receipts that the backup lacks. */
+    List<RecoveredReceipt> listNewReceipts() {
+        return newReceipts;
+    }
+
+    /** An adjustment has the id of its lease as its stream id. */
+    long findLeaseId(Receipt receipt) {
+        ClosedStream stream = streamsById.get(receipt.streamId());
+        return stream == null ? receipt.streamId() : stream.leaseId();
+    }
+}
