@@ -144,7 +144,8 @@ final class BackupEndpoints {
                 command.undecidedReceipts(),
                 command.removedGateways(),
                 command.history(),
-                command.settledReceipts());
+                command.settledReceipts(),
+                command.formerAdvertisers());
     }
 
     private static boolean isConfirmed(HttpExchange exchange, Set<String> gatewayNames) {

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.saltmarsh.protocol.ledger.LeaderCommand;
 import java.io.File;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -186,6 +187,23 @@ class RestoreChangesTest extends RestoreFixture {
                         .at("/entries/0/changes")
                         .toString())
                 .isEqualTo("[{\"field\":\"budget_micros\",\"old\":400,\"new\":1000}]");
+    }
+
+    @Test
+    void keepsInvoiceRowsOfAdvertiserThatChangedAfterBackup() throws Exception {
+        openLease();
+        admin.sendRequest("PUT", SALE, admin.getJson(SALE).toString().replace("\"acme\"", "\"globex\""))
+                .expectStatus(200);
+        wallet.advanceClock(Duration.ofDays(1).toMillis());
+        admin.sendRequest("PUT", SALE, admin.getJson(SALE).toString().replace("globex", "initech"))
+                .expectStatus(200);
+        String target = "/v1/spend/daily?from=2020-01-01&to=2100-01-01";
+        String expectedRows = admin.sendGet(target).getBody();
+
+        restartFromBackup(backupBytes);
+        wallet.advanceClock(Duration.ofDays(3).toMillis());
+        sendPost(FINISH_RESTORE, 200);
+        assertThat(admin.sendGet(target).getBody()).contains("globex").isEqualTo(expectedRows);
     }
 
     private JsonNode listCampaigns() {

@@ -7,6 +7,7 @@ import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.LedgerSnapshot;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.receipt.TestNode;
+import java.io.File;
 import java.nio.file.Files;
 import java.util.List;
 import org.apache.commons.io.file.PathUtils;
@@ -97,6 +98,36 @@ class RestoreEvidenceTest extends RestoreFixture {
         sendPost(FINISH_RESTORE, 200);
         assertThat(getSpentMicros("sale")).isEqualTo(11_000);
         assertThat(getSpentMicros("alpha")).isEqualTo(1000);
+    }
+
+    @Test
+    void asksForConfirmationOnDataOfEarlierRelease() throws Exception {
+        restartFromBackupOfEarlierRelease();
+        assertThat(sendPost(FINISH_RESTORE, 409).toString()).contains("confirm_gateways=backup,gateway");
+    }
+
+    @Test
+    void refusesLogThatFollowsRestoreByEarlierRelease() throws Exception {
+        gateway.log.openLog(1_800_000_001);
+        gateway.appendBids(1_800_000_002, 0, 1);
+        restartFromBackupOfEarlierRelease();
+        assertThat(sendPost(FINISH_RESTORE + "?confirm_gateways=backup,gateway", 409)
+                        .toString())
+                .contains("an earlier release has restored");
+    }
+
+    private void restartFromBackupOfEarlierRelease() throws Exception {
+        wallet.restoreSnapshot(LedgerSnapshot.createEmpty());
+        for (TestNode node : List.of(gateway, backup)) {
+            wallet.applyCommand(new AdminCommand.RegisterNode(node.info));
+            for (File file : root.resolve(node.info.name())
+                    .resolve("receipts")
+                    .toFile()
+                    .listFiles((_, name) -> name.startsWith("membership-"))) {
+                Files.deleteIfExists(file.toPath());
+            }
+        }
+        restartFromBackup(createBackup());
     }
 
     @Test

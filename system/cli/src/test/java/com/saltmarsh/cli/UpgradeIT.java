@@ -134,7 +134,7 @@ class UpgradeIT {
 
         Path backup = directory.resolve("new.backup");
         runCommand("wallet", "backup", backup);
-        restoreBackup(backup);
+        restoreBackup(backup, "");
         assertDataIsComplete();
         assertThat(directory.resolve("wallet-2/audit/audit-1")).exists();
         receiveBid();
@@ -143,7 +143,7 @@ class UpgradeIT {
     @Test
     void restoresOldBackup() throws Exception {
         extractFixture(LoopbackPorts.reserveRange());
-        restoreBackup(directory.resolve("wallet.backup"));
+        restoreBackup(directory.resolve("wallet.backup"), "?confirm_gateways=gateway-0,gateway-1");
         assertDataIsComplete();
         receiveBid();
     }
@@ -168,7 +168,7 @@ class UpgradeIT {
         wallet = new ApiCaller(manifest.getHttpUrls(NodeRole.WALLET).getLast(), manifest.adminToken());
     }
 
-    private void restoreBackup(Path backup) throws Exception {
+    private void restoreBackup(Path backup, String query) throws Exception {
         cluster.kill();
         List<ClusterNode> replicas = cluster.readManifest().getNodes(NodeRole.WALLET);
         for (ClusterNode replica : replicas) {
@@ -179,8 +179,9 @@ class UpgradeIT {
         runCommand(
                 "wallet", "restore", backup, "--data-dir", replicas.getFirst().dataDir(), "--replicas", addresses);
         startCluster();
-        waitUntil(() ->
-                wallet.sendRequest("POST", "/v1/wallet:finish-restore", "").getStatus() == 200);
+        waitUntil(() -> wallet.sendRequest("POST", "/v1/wallet:finish-restore" + query, "")
+                        .getStatus()
+                == 200);
     }
 
     private void assertDataIsComplete() throws IOException {

@@ -50,6 +50,7 @@ class NodeRestartTest {
                 List.of(),
                 List.of(),
                 ClusterHistory.EMPTY,
+                List.of(),
                 List.of()));
         // It gets the index and the revision of the lost campaign.
         cluster.putCampaign("new", 1000, BUDGET);

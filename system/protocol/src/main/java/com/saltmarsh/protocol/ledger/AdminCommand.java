@@ -183,6 +183,7 @@ public sealed interface AdminCommand extends Command {
             List<Receipt> undecidedReceipts,
             @Since(3) List<String> removedGateways,
             @Since(3) ClusterHistory history,
-            @Since(3) List<RecoveredReceipt> settledReceipts)
+            @Since(3) List<RecoveredReceipt> settledReceipts,
+            @Since(3) List<DailySpend.FormerAdvertiser> formerAdvertisers)
             implements AdminCommand {}
 }

@@ -6,6 +6,8 @@ import com.saltmarsh.protocol.model.DailyRow;
 import com.saltmarsh.protocol.model.DailyTotals;
 import com.saltmarsh.wire.WireFormatException;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -113,19 +115,32 @@ final class DailySpendRules {
                         decodeAdvertiserId(entry.definitions().getFirst())))
                 .toList();
         if (!changes.isEmpty()) {
-            state = new DailySpend(
-                    state.revision(),
-                    state.completeFromMillis(),
-                    state.coveredMicros(),
-                    state.streams(),
-                    state.logs(),
-                    state.recentRows(),
-                    state.segments(),
-                    state.lastSegmentId(),
-                    state.acceptedLoss(),
-                    Stream.concat(state.formerAdvertisers().stream(), changes.stream())
-                            .toList());
+            setFormerAdvertisers(Stream.concat(state.formerAdvertisers().stream(), changes.stream()));
         }
+    }
+
+    /** Replaces the former advertisers of each campaign that {@code restored} names, so that the days of its changes are kept. */
+    void replaceFormerAdvertisers(List<DailySpend.FormerAdvertiser> restored) {
+        Set<Integer> indexes = restored.stream()
+                .map(DailySpend.FormerAdvertiser::campaignIndex)
+                .collect(Collectors.toSet());
+        setFormerAdvertisers(Stream.concat(
+                state.formerAdvertisers().stream().filter(former -> !indexes.contains(former.campaignIndex())),
+                restored.stream()));
+    }
+
+    private void setFormerAdvertisers(Stream<DailySpend.FormerAdvertiser> formerAdvertisers) {
+        state = new DailySpend(
+                state.revision(),
+                state.completeFromMillis(),
+                state.coveredMicros(),
+                state.streams(),
+                state.logs(),
+                state.recentRows(),
+                state.segments(),
+                state.lastSegmentId(),
+                state.acceptedLoss(),
+                formerAdvertisers.toList());
     }
 
     private static boolean replacesAdvertiser(AuditEntry entry) {

@@ -66,7 +66,7 @@ public final class Ledger {
         dailySpendRules = new DailySpendRules(snapshot.dailySpend());
         archivedExtents = snapshot.archivedExtents();
         nodes = new NodeTable(snapshot.nodes(), snapshot.clusterHistory());
-        restoreRules = new RestoreRules(snapshot.pendingRestore(), campaigns, leases, escrow, nodes);
+        restoreRules = new RestoreRules(snapshot.pendingRestore(), campaigns, leases, escrow, nodes, dailySpendRules);
     }
 
     /** Applies a committed log entry of the current format version. */
@@ -81,7 +81,9 @@ public final class Ledger {
     public CommandResult applyCommand(long index, long term, int formatVersion, Command command) {
         long auditVersion = campaigns.getAuditLog().getLastVersion();
         CommandResult result = dispatchCommand(index, term, formatVersion, command);
-        if (formatVersion >= 3 && campaigns.getAuditLog().getLastVersion() > auditVersion) {
+        if (formatVersion >= 3
+                && campaigns.getAuditLog().getLastVersion() > auditVersion
+                && !(command.unwrapCommand() instanceof AdminCommand.FinishRestore)) {
             dailySpendRules.recordAdvertiserChanges(campaigns.getAuditLog(), auditVersion, leases);
         }
         return result;

@@ -15,10 +15,17 @@ final class RestoreRules {
     private final LeaseTable leases;
     private final Escrow escrow;
     private final NodeTable nodes;
+    private final DailySpendRules dailySpendRules;
     private PendingRestore pendingRestore;
 
     RestoreRules(
-            PendingRestore pendingRestore, CampaignTable campaigns, LeaseTable leases, Escrow escrow, NodeTable nodes) {
+            PendingRestore pendingRestore,
+            CampaignTable campaigns,
+            LeaseTable leases,
+            Escrow escrow,
+            NodeTable nodes,
+            DailySpendRules dailySpendRules) {
+        this.dailySpendRules = dailySpendRules;
         this.nodes = nodes;
         this.pendingRestore = pendingRestore;
         this.campaigns = campaigns;
@@ -92,6 +99,11 @@ final class RestoreRules {
             }
         }
         changes.forEach(change -> restoreCampaign(change, command.campaigns()));
+        dailySpendRules.replaceFormerAdvertisers(command.formerAdvertisers().stream()
+                .filter(former -> (pendingRestore.editedFieldMasks().get(former.campaignIndex())
+                                & CampaignField.ADVERTISER_ID.getMask())
+                        == 0)
+                .toList());
         Accounts accounts = campaigns.getAccounts();
         for (int index = 0; index < campaigns.size(); index++) {
             // A negative adjustment lacks the spend that it offsets if the operator has accepted missing receipts.

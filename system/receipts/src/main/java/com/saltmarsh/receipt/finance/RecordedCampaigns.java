@@ -7,6 +7,7 @@ import com.saltmarsh.protocol.ledger.Accounts;
 import com.saltmarsh.protocol.ledger.AdminCommand.CampaignChange;
 import com.saltmarsh.protocol.ledger.CampaignState;
 import com.saltmarsh.protocol.ledger.CampaignTable;
+import com.saltmarsh.protocol.ledger.DailySpend.FormerAdvertiser;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.LedgerSnapshot;
 import com.saltmarsh.receipt.storage.ChangeFile;
@@ -17,16 +18,22 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** The campaigns that were created or edited after a backup, as the gateways have recorded them. */
 public final class RecordedCampaigns {
     static final String TABLE_NAME = "campaigns";
-    private static final Codec<CampaignState> CODEC =
-            Codecs.deriveCodec(CampaignState.class).withVersion(LedgerSnapshot.FORMAT_VERSION);
+    private static final Codec<StoredCampaign> CODEC =
+            Codecs.deriveCodec(StoredCampaign.class).withVersion(LedgerSnapshot.FORMAT_VERSION);
+
+    /** One entry of the table. */
+    public record StoredCampaign(CampaignState state, List<FormerAdvertiser> formerAdvertisers) {}
 
     private final CampaignTable campaigns;
+    private final List<FormerAdvertiser> formerAdvertisers = new ArrayList<>();
     private final List<CampaignChange> changes = new ArrayList<>();
     private final Set<String> createdIds = new HashSet<>();
     private final List<String> problems = new ArrayList<>();
@@ -37,7 +44,8 @@ public final class RecordedCampaigns {
         campaigns = ledger.getCampaigns();
         long sharedVersion = evidence.findSharedVersion(copy.restoreId());
         for (ChangeFile.Entry entry : copy.entries()) {
-            CampaignState state = CODEC.decode(entry.bytes());
+            StoredCampaign stored = CODEC.decode(entry.bytes());
+            CampaignState state = stored.state();
             String id = state.definition().id();
             boolean isCreated = state.campaignIndex() >= campaigns.size();
             if (isCreated) {
@@ -50,6 +58,7 @@ public final class RecordedCampaigns {
             }
             if (isCreated || state.version() > sharedVersion) {
                 changes.add(new CampaignChange(state.definition(), state.budgetMicros(), CampaignChange.ANY_VERSION));
+                formerAdvertisers.addAll(stored.formerAdvertisers());
             }
         }
         Membership latest = evidence.getLatestMembership();
@@ -67,6 +76,8 @@ public final class RecordedCampaigns {
     /** Returns the table of the campaigns of {@code ledger}, a private copy. */
     public static RestoreTable createTable(Ledger ledger) {
         CampaignTable campaigns = ledger.getCampaigns();
+        Map<Integer, List<FormerAdvertiser>> advertisersByIndex = ledger.getDailySpend().formerAdvertisers().stream()
+                .collect(Collectors.groupingBy(FormerAdvertiser::campaignIndex));
         return new RestoreTable(
                 RestoreTable.formatFileName(
                         TABLE_NAME,
@@ -79,7 +90,11 @@ public final class RecordedCampaigns {
                         .sorted(Comparator.comparingLong(CampaignState::version))
                         .toList()
                         .stream()
-                        .map(state -> new ChangeFile.Entry(state.campaignIndex(), state.version(), CODEC.encode(state)))
+                        .map(state -> new ChangeFile.Entry(
+                                state.campaignIndex(),
+                                state.version(),
+                                CODEC.encode(new StoredCampaign(
+                                        state, advertisersByIndex.getOrDefault(state.campaignIndex(), List.of())))))
                         .iterator());
     }
 
@@ -90,6 +105,11 @@ public final class RecordedCampaigns {
     /** Returns the changes in the order of the campaigns' indexes. */
     List<CampaignChange> listChanges() {
         return changes;
+    }
+
+    /** Returns all former advertisers of the changed campaigns. */
+    List<FormerAdvertiser> listFormerAdvertisers() {
+        return formerAdvertisers;
     }
 
     /** Returns how many indexes name the same campaigns after this restore as in the ledger that the backup saved. */

@@ -7,6 +7,7 @@ import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.receipt.storage.Membership;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -63,7 +64,7 @@ final class RestoreEvidence {
                 || membership.history().clusterId() == backup.history().clusterId();
     }
 
-    /** Releases before 0.3.0 recorded no history and no logs. */
+    /** Releases before 0.3.0 recorded no history and no logs, and admitted every gateway. */
     private static boolean hasHistory(Membership membership) {
         return membership.history().clusterId() != 0;
     }
@@ -82,12 +83,6 @@ final class RestoreEvidence {
         requiredNames.forEach(name -> problems.add("node=%s is unreachable".formatted(name)));
         foreignNames.forEach(
                 name -> problems.add("node=%s has the receipts of another cluster than the backup's".formatted(name)));
-        if (hasHistory(latest)
-                && !latest.equals(backup)
-                && Collections.disjoint(listAncestorIds(latest.restoreId()), listBackupAncestorIds())) {
-            problems.add(
-                    "an earlier release restored another backup since, so the receipts can name other campaigns than this backup");
-        }
         Extent.subtractExtents(
                         latest.archivedExtents(),
                         Extent.mergeExtents(
@@ -100,15 +95,27 @@ final class RestoreEvidence {
         return problems;
     }
 
+    /** Returns whether a release that recorded no restores has skipped ids between the backup and one of {@code leaseIds}. */
+    boolean hasUnrecordedRestore(Collection<Long> leaseIds) {
+        long previousId = backup.lastId();
+        for (long leaseId : new TreeSet<>(leaseIds).tailSet(previousId)) {
+            if (leaseId - previousId > RestorePlanner.ID_MARGIN
+                    && restoresByLastId.subMap(previousId + 1, leaseId).isEmpty()) {
+                return true;
+            }
+            previousId = leaseId;
+        }
+        return false;
+    }
+
     /** Returns whether the stores prove that no gateway has bid under a lease that they do not know. */
     boolean isGatewayListProven() {
         if (latest.gateways().isEmpty()) {
             return ledger.getCampaigns().size() == 0;
         }
-        return latest.isAdmissionRestricted()
-                && (!hasHistory(latest)
-                        || latest.listAdmittedGateways().stream()
-                                .allMatch(gateway -> informedNames.contains(gateway.name())));
+        return hasHistory(latest)
+                && latest.isAdmissionRestricted()
+                && latest.listAdmittedGateways().stream().allMatch(gateway -> informedNames.contains(gateway.name()));
     }
 
     /** Returns whether a lease of which no store has a record provably sent no bid. */

@@ -18,6 +18,7 @@ import com.saltmarsh.receipt.storage.LoggedReceipt;
 import com.saltmarsh.receipt.storage.Membership;
 import com.saltmarsh.receipt.storage.ReceiptFilter;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -36,7 +37,9 @@ import java.util.stream.Stream;
 /** Finds, in the receipt logs, the bids that a restored ledger lacks. */
 public final class RestorePlanner {
     /** Skipped ids, for the leases and streams that left no record. */
-    private static final long ID_MARGIN = 1_000_000;
+    static final long ID_MARGIN = 1_000_000;
+    /** A store reads the last segment of every log since the backup. */
+    private static final Duration LISTING_TIMEOUT = Duration.ofMinutes(2);
 
     private final Ledger ledger;
     private final PendingRestore restore;
@@ -125,7 +128,7 @@ public final class RestorePlanner {
                         ledger.getNodes(),
                         _ -> new StoreMessage.ListLogs(firstLeaseId),
                         StoreMessage.Logs.class,
-                        ChargedReceipts.INVENTORY_TIMEOUT)
+                        LISTING_TIMEOUT)
                 .forEach((addressee, logs) -> ledger.getNodes().stream()
                         .filter(node -> node.name().equals(logs.nodeName())
                                 && node.peerAddress().equals(addressee.peerAddress()))
@@ -146,6 +149,10 @@ public final class RestorePlanner {
     public List<String> listProblems() {
         List<String> problems = evidence.listProblems();
         problems.addAll(campaigns.listProblems());
+        if (evidence.hasUnrecordedRestore(replayPositions.keySet())) {
+            problems.add(
+                    "an earlier release has restored a backup since this one was taken, and unless it was this one, the receipts can name the wrong campaigns");
+        }
         Map<Long, Long> endPositions = new HashMap<>();
         logsByStore.values().stream()
                 .flatMap(logs -> logs.wholeLogs().stream())
@@ -207,7 +214,8 @@ public final class RestorePlanner {
                 undecidedReceipts,
                 evidence.listRemovedGateways(),
                 evidence.createHistory(campaigns.getSharedCount(), lastId),
-                settlements.listNewReceipts());
+                settlements.listNewReceipts(),
+                campaigns.listFormerAdvertisers());
     }
 
     /** Returns the ids that {@link #createCommand} gave to the campaigns that only receipts name. */
