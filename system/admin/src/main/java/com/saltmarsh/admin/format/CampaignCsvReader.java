@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CampaignCsvReader {
     private static final JsonNodeFactory JSON = JsonNodeFactory.instance;
-    private static final Pattern INTEGER = Pattern.compile("(\\d{1,9})([.,]00?)?");
+    private static final Pattern INTEGER = Pattern.compile("(\\d{1,10})([.,]00?)?");
     private static final Pattern AMOUNT = Pattern.compile("\\D*+\\d.*");
     private static final Pattern FIELD_PATH =
             Pattern.compile("(?:(?<targeting>targeting\\.)|creatives\\[(?<creative>\\d+)]\\.)?(?<field>\\w+)");
@@ -139,10 +139,58 @@ public final class CampaignCsvReader {
             rows.forEach(row -> creatives.add(readCreative(row, creativeColumns, existingCreatives)));
         }
         try {
-            batch.addCampaign(submissions.parseCampaign(rows.getFirst().number(), campaign));
+            SubmittedCampaign submission =
+                    submissions.parseCampaign(rows.getFirst().number(), campaign);
+            if (rows.stream().anyMatch(table::isShortRow)) {
+                checkMissingCells(rows, submission.definition().toCampaign(submission.budgetMicros()));
+            }
+            batch.addCampaign(submission);
         } catch (InvalidCampaignException exception) {
             exception.errors().forEach(error -> addFieldError(rows, error));
         }
+    }
+
+    /** A cell that a short row lacks can be empty or cut off, so it must neither reset a value nor skip the version check. */
+    private void checkMissingCells(List<Row> rows, Campaign campaign) {
+        Campaign existingCampaign = submissions.findCampaign(campaign.id());
+        if (existingCampaign == null || existingCampaign.equals(campaign)) {
+            return;
+        }
+        JsonNode oldTree = CampaignJson.toTree(existingCampaign);
+        JsonNode newTree = CampaignJson.toTree(campaign);
+        for (CsvColumn column : table.getColumns()) {
+            boolean isShared = column.parent != Parent.CREATIVE;
+            if (isShared && !rows.stream().allMatch(row -> table.lacksCell(row, column))) {
+                continue;
+            }
+            for (int index = 0; index < (isShared ? 1 : rows.size()); index++) {
+                String creativeId = campaign.creatives().get(index).id();
+                JsonNode oldFields = findFields(oldTree, column.parent, creativeId);
+                JsonNode newValue =
+                        findFields(newTree, column.parent, creativeId).path(column.fieldName);
+                boolean isChanged = !oldFields.isMissingNode()
+                        && !oldFields.path(column.fieldName).equals(newValue);
+                if (table.lacksCell(rows.get(index), column) && (isChanged || column == CsvColumn.VERSION)) {
+                    addError(
+                            rows.get(index),
+                            column,
+                            "the row ends before this column; add its value, or an empty cell to discard the stored one");
+                }
+            }
+        }
+    }
+
+    private static JsonNode findFields(JsonNode campaign, Parent parent, String creativeId) {
+        return switch (parent) {
+            case CAMPAIGN -> campaign;
+            case TARGETING -> campaign.path("targeting");
+            case CREATIVE ->
+                campaign.path("creatives")
+                        .valueStream()
+                        .filter(creative -> creative.path("id").asText().equals(creativeId))
+                        .findFirst()
+                        .orElse(JSON.missingNode());
+        };
     }
 
     private ObjectNode readCreative(Row row, List<CsvColumn> columns, JsonNode existingCreatives) {
@@ -251,8 +299,8 @@ public final class CampaignCsvReader {
 
     private static JsonNode parseInteger(String text) {
         Matcher integer = INTEGER.matcher(text);
-        if (!integer.matches()) {
-            throw new IllegalArgumentException("must be a whole number");
+        if (!integer.matches() || Long.parseLong(integer.group(1)) > Integer.MAX_VALUE) {
+            throw new IllegalArgumentException("must be a whole number of at most " + Integer.MAX_VALUE);
         }
         return JSON.numberNode(Integer.parseInt(integer.group(1)));
     }

@@ -28,7 +28,7 @@ final class CsvTable {
     private static final CsvColumn[] ALL_COLUMNS = CsvColumn.values();
 
     /** A row, numbered as in a spreadsheet. One string holds all its cells, which keeps a large table cheap to collect. */
-    record Row(int number, String joinedCells, int[] cellOffsets) {
+    record Row(int number, String joinedCells, int[] cellOffsets, int cellCount) {
         /** Returns an empty cell for a column that the file lacks. */
         String getCell(CsvColumn column) {
             return joinedCells.substring(cellOffsets[column.ordinal()], cellOffsets[column.ordinal() + 1]);
@@ -43,16 +43,23 @@ final class CsvTable {
     private List<String> headers = List.of();
     private boolean isCommaSeparated;
 
-    /** Reads {@code text} with the separator under which it has a header row, and adds errors to {@code batch}. */
+    /** Reads {@code text} with the separator that gives the earliest header row, and adds errors to {@code batch}. */
     CsvTable(String text, CampaignBatch batch) {
         this.batch = batch;
         for (Predicate<List<String>> headerTest : HEADER_TESTS) {
+            int headerRowNumber = MAX_HEADER_ROW + 1;
+            String headerSeparator = null;
             for (String separator : List.of(",", ";", "\t", "|")) {
-                readRecords(text, separator, headerTest);
-                if (!headers.isEmpty()) {
-                    isCommaSeparated = separator.equals(",");
-                    return;
+                int rowNumber = findHeaderRow(text, separator, headerTest, headerRowNumber);
+                if (rowNumber < headerRowNumber) {
+                    headerRowNumber = rowNumber;
+                    headerSeparator = separator;
                 }
+            }
+            if (headerSeparator != null) {
+                readRecords(text, headerSeparator, headerRowNumber);
+                isCommaSeparated = headerSeparator.equals(",");
+                return;
             }
         }
         batch.addError(1, "id", "the file needs a header row with id and at least one more of " + listHeaders());
@@ -69,6 +76,15 @@ final class CsvTable {
 
     Set<CsvColumn> getColumns() {
         return columnIndexes.keySet();
+    }
+
+    /** Returns whether {@code row} ends before {@code column}, which the file must have. */
+    boolean lacksCell(Row row, CsvColumn column) {
+        return Objects.requireNonNull(columnIndexes.get(column)) >= row.cellCount();
+    }
+
+    boolean isShortRow(Row row) {
+        return row.cellCount() < headers.size();
     }
 
     boolean hasAllColumns() {
@@ -89,17 +105,36 @@ final class CsvTable {
         return cells;
     }
 
-    private void readRecords(String text, String separator, Predicate<List<String>> headerTest) {
-        CSVFormat format = CSVFormat.EXCEL
+    /** Returns the number of the first header row before {@code endRowNumber}, or else {@code endRowNumber}. */
+    private static int findHeaderRow(
+            String text, String separator, Predicate<List<String>> headerTest, int endRowNumber) {
+        try (CSVParser parser = CSVParser.parse(text, createFormat(separator))) {
+            return parser.stream()
+                    .limit(endRowNumber - 1L)
+                    .filter(record -> headerTest.test(
+                            record.stream().map(CsvText::stripSpaces).toList()))
+                    .mapToInt(record -> (int) record.getRecordNumber())
+                    .findFirst()
+                    .orElse(endRowNumber);
+        } catch (IOException | UncheckedIOException _) {
+            return endRowNumber;
+        }
+    }
+
+    private static CSVFormat createFormat(String separator) {
+        return CSVFormat.EXCEL
                 .builder()
                 .setDelimiter(separator)
                 .setTrailingData(false)
                 .setLenientEof(false)
                 .setIgnoreSurroundingSpaces(!separator.equals("\t"))
                 .get();
+    }
+
+    private void readRecords(String text, String separator, int headerRowNumber) {
         int rowNumber = 0;
         List<List<String>> leadingRecords = new ArrayList<>();
-        try (CSVParser parser = CSVParser.parse(text, format)) {
+        try (CSVParser parser = CSVParser.parse(text, createFormat(separator))) {
             for (CSVRecord record : parser) {
                 List<String> cells = Arrays.asList(record.values());
                 cells.replaceAll(CsvText::stripSpaces);
@@ -108,12 +143,10 @@ final class CsvTable {
                     return;
                 } else if (!headers.isEmpty()) {
                     readRow(rowNumber, cells);
-                } else if (headerTest.test(cells)) {
+                } else if (rowNumber == headerRowNumber) {
                     readHeaders(rowNumber, cells);
                     leadingRecords.forEach(
                             leading -> rowsAboveHeader.add(createRow(rowsAboveHeader.size() + 1, leading)));
-                } else if (rowNumber == MAX_HEADER_ROW) {
-                    return;
                 } else {
                     leadingRecords.add(cells);
                 }
@@ -167,7 +200,7 @@ final class CsvTable {
             }
             cellOffsets[column.ordinal() + 1] = joinedCells.length();
         }
-        return new Row(rowNumber, joinedCells.toString(), cellOffsets);
+        return new Row(rowNumber, joinedCells.toString(), cellOffsets, cells.size());
     }
 
     private void addCellError(int rowNumber, int columnIndex, String cell, String rule) {

@@ -97,6 +97,9 @@ public final class CsvText {
                 elements.add(element);
             }
         }
+        if (elements.isEmpty()) {
+            throw new IllegalArgumentException("has only separators; clear the cell for an empty list");
+        }
         return elements;
     }
 

@@ -38,6 +38,13 @@ public final class TimeParser {
             "[MMMM][MMM] d[,] uuuu");
     private static final List<DateTimeFormatter> MONTH_FIRST = createFormatters("M/d/uuuu", "M-d-uuuu", "M/d/uu");
     private static final List<DateTimeFormatter> DAY_FIRST = createFormatters("d/M/uuuu", "d-M-uuuu", "d/M/uu");
+    private static final List<DateTimeFormatter> YEAR_FIRST = createFormatters("uu/M/d");
+
+    /** No campaign is this old, so {@code 15/01/27} does not start with a year. */
+    private static final Instant MIN_YEAR_FIRST_TIME = Instant.parse("2020-01-01T00:00:00Z");
+
+    /** The latest time of a campaign, at which the day 9999-12-31 therefore ends. */
+    private static final Instant MAX_TIME = Instant.parse("9999-12-31T23:59:59.999999999Z");
 
     private static final Pattern SPACES = Pattern.compile("\\h+");
 
@@ -46,11 +53,14 @@ public final class TimeParser {
 
     /** The meanings of one text under each field order. They are equal for an unambiguous format. */
     private record Readings(
-            @Nullable Interval monthFirst, @Nullable Interval dayFirst) {}
+            @Nullable Interval monthFirst,
+            @Nullable Interval dayFirst,
+            @Nullable Interval yearFirst) {}
 
     private final Map<String, Readings> readingsByText = new HashMap<>();
     private final boolean usesMonthFirst;
     private final boolean usesDayFirst;
+    private final boolean usesYearLast;
 
     TimeParser(Set<String> cells) {
         cells.forEach(cell -> readingsByText.put(cell, parseReadings(cell)));
@@ -58,6 +68,9 @@ public final class TimeParser {
                 .anyMatch(readings -> readings.monthFirst() != null && readings.dayFirst() == null);
         usesDayFirst = readingsByText.values().stream()
                 .anyMatch(readings -> readings.dayFirst() != null && readings.monthFirst() == null);
+        usesYearLast = readingsByText.values().stream()
+                .anyMatch(readings ->
+                        readings.yearFirst() == null && (readings.dayFirst() != null || readings.monthFirst() != null));
     }
 
     /** Parses a time that has no context, or throws {@link IllegalArgumentException} with the broken rule. */
@@ -79,24 +92,37 @@ public final class TimeParser {
                 throw new IllegalArgumentException(
                         "must be a date or time, such as 2027-01-31 or 2027-01-31T18:00:00Z");
             }
+            Interval yearFirst = readings.yearFirst();
+            if (yearFirst != null && !yearFirst.equals(dayFirst) && !usesYearLast) {
+                throw createAmbiguityError(yearFirst, dayFirst);
+            }
             return dayFirst;
         }
         if (dayFirst == null || dayFirst.equals(monthFirst)) {
             return monthFirst;
         }
         if (usesMonthFirst == usesDayFirst) {
-            throw new IllegalArgumentException(
-                    "can mean %s or %s; write it as year-month-day".formatted(monthFirst.start(), dayFirst.start()));
+            throw createAmbiguityError(monthFirst, dayFirst);
         }
         return usesMonthFirst ? monthFirst : dayFirst;
+    }
+
+    private static IllegalArgumentException createAmbiguityError(Interval first, Interval second) {
+        return new IllegalArgumentException(
+                "can mean %s or %s; write it as year-month-day".formatted(first.start(), second.start()));
     }
 
     private static Readings parseReadings(String cell) {
         String text = SPACES.matcher(cell).replaceAll(" ");
         Interval time = tryParse(text, UNAMBIGUOUS);
-        return time == null
-                ? new Readings(tryParse(text, MONTH_FIRST), tryParse(text, DAY_FIRST))
-                : new Readings(time, time);
+        if (time != null) {
+            return new Readings(time, time, time);
+        }
+        Interval yearFirst = tryParse(text, YEAR_FIRST);
+        return new Readings(
+                tryParse(text, MONTH_FIRST),
+                tryParse(text, DAY_FIRST),
+                yearFirst == null || yearFirst.start().isBefore(MIN_YEAR_FIRST_TIME) ? null : yearFirst);
     }
 
     private static @Nullable Interval tryParse(String text, List<DateTimeFormatter> formatters) {
@@ -109,7 +135,11 @@ public final class TimeParser {
                 Instant start = LocalDate.from(fields)
                         .atTime(Objects.requireNonNullElse(timeOfDay, LocalTime.MIN))
                         .toInstant(Objects.requireNonNullElse(fields.query(TemporalQueries.offset()), ZoneOffset.UTC));
-                return new Interval(start, timeOfDay == null ? start.plus(Duration.ofDays(1)) : start);
+                if (timeOfDay != null || start.isAfter(MAX_TIME)) {
+                    return new Interval(start, start);
+                }
+                Instant end = start.plus(Duration.ofDays(1));
+                return new Interval(start, end.isAfter(MAX_TIME) ? MAX_TIME : end);
             }
         }
         return null;

@@ -223,6 +223,67 @@ class CampaignCsvTest {
                 .containsExactly(4, 5, 6);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"status", "start_time", "countries", "advertiser_domain", "version"})
+    void refusesShortRowWhoseMissingCellWouldResetStoredValue(String column) {
+        assertThat(readBatch("id,creative_id,budget_usd,%s\nsale,x,5\n".formatted(column))
+                        .getErrors())
+                .singleElement()
+                .asString()
+                .contains(column, "the row ends before");
+    }
+
+    @Test
+    void readsShortRowWhoseMissingCellsResetNothing() {
+        assertThat(readCampaign("id,budget_usd,end_time,seat,# notes\nsale,5\n"))
+                .isEqualTo(readCampaign("id,budget_usd\nsale,5\n"));
+        assertThat(readCampaign("id,status,version\nsale,paused\n")).isEqualTo(createCampaign("sale", "x"));
+        assertThat(readCampaign("id,creative_id,status\nsale,x,active\nsale,video\n")
+                        .status())
+                .isEqualTo(Campaign.Status.ACTIVE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {";", "\t", "|"})
+    void selectsSeparatorOfEarliestHeader(String separator) {
+        String markup = "showAd(slot, id, width, height)";
+        Campaign campaign = readCampaign("id;creative_id;markup\nsale;x;".replace(";", separator) + markup);
+
+        assertThat(campaign.creatives()).map(Creative::markup).containsExactly(markup);
+    }
+
+    @Test
+    void readsLargestCodeAndLastEndDate() {
+        Campaign campaign = readCampaign("id,device_types,end_time\nsale,2147483647,9999-12-31");
+
+        assertThat(campaign.targeting().deviceTypes()).containsExactly(Integer.MAX_VALUE);
+        assertThat(campaign.endTime()).isEqualTo("9999-12-31T23:59:59.999999999Z");
+        assertThat(readBatch("id,device_types\nsale,2147483648").getErrors())
+                .singleElement()
+                .asString()
+                .contains("2147483647");
+    }
+
+    @Test
+    void refusesDateThatMayStartWithYearUnlessAnotherDateDecides() {
+        assertThat(readBatch("id,end_time\nsale,27/01/31\nother,27/02/15").getErrors())
+                .hasSize(2)
+                .first()
+                .asString()
+                .contains("2027-01-31", "2031-01-27");
+        assertThat(readCampaign("id,start_time,end_time\nsale,02/01/27,31/01/27")
+                        .endTime())
+                .isEqualTo("2027-02-01T00:00:00Z");
+    }
+
+    @Test
+    void refusesListOfOnlySeparators() {
+        assertThat(readBatch("id,countries\nsale,| |").getErrors())
+                .singleElement()
+                .asString()
+                .contains("countries", "only separators");
+    }
+
     /** Every id of lower-case letters, digits and hyphens is stored. */
     private static CampaignBatch readBatch(String csv) {
         return CampaignCsvReader.readCampaigns(
