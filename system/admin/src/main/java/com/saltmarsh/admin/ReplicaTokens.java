@@ -9,8 +9,7 @@ import com.saltmarsh.security.TokenFile;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,7 +23,15 @@ public final class ReplicaTokens {
 
     private final TokenFile file;
     private final NodeTokens nodeTokens;
-    private volatile TokenFile.Content content;
+    /** Orders this replica's reads and writes of the file. The wallet's event loop never takes it. */
+    private final Object fileMonitor = new Object();
+
+    private TokenFile.Content content;
+
+    /** The tokens that {@link #content} is known to record. */
+    private @Nullable TokenTable recordedTokens;
+
+    private volatile TokenTable fileTokens;
     private volatile TokenTable fileEdits;
     private volatile TokenTable ledgerTokens = TokenTable.EMPTY;
     private volatile boolean isCaughtUp;
@@ -37,7 +44,8 @@ public final class ReplicaTokens {
         this.file = file;
         this.nodeTokens = nodeTokens;
         content = file.readContent();
-        fileEdits = findEdits(content, content);
+        fileTokens = TokenFileEdits.createTable(content);
+        fileEdits = TokenFileEdits.findEdits(content, content);
         newTokens = TokenTable.of(List.of(), fileEdits.revokedDigests());
         publishTokens();
     }
@@ -45,10 +53,8 @@ public final class ReplicaTokens {
     public void startSyncing(WalletAccess wallet) {
         var ledgerClient = new LedgerClient(wallet);
         startRepeating("token-file-read", SYNC_INTERVAL, this::readFile);
-        startRepeating("token-commit", SYNC_INTERVAL, () -> {
-            commitEdits(ledgerClient);
-            recordRevocations();
-        });
+        startRepeating("token-file-write", SYNC_INTERVAL, this::writeFile);
+        startRepeating("token-commit", SYNC_INTERVAL, () -> commitEdits(ledgerClient));
     }
 
     /** Takes the ledger's tokens, before the result of the command that changed them is published. */
@@ -65,62 +71,91 @@ public final class ReplicaTokens {
     }
 
     void readFile() throws IOException {
-        TokenFile.Content oldContent = content;
-        TokenFile.Content newContent = file.readContent();
-        if (newContent.equals(oldContent)) {
-            return;
-        }
-        List<Token> additions = newContent.tokens().stream()
-                .filter(token -> !oldContent.tokens().contains(token))
-                .toList();
-        synchronized (this) {
-            content = newContent;
-            fileEdits = fileEdits.mergeTable(findEdits(oldContent, newContent));
-            newTokens = newTokens.mergeTable(createTable(additions, fileEdits.revokedDigests()));
-            publishTokens();
+        synchronized (fileMonitor) {
+            applyContent(file.readContent());
         }
     }
 
     void commitEdits(LedgerClient ledgerClient) {
         if (!isCaughtUp) {
             if (ledgerClient.readLedger(Ledger::getTokens).equals(TokenTable.EMPTY)) {
-                commitCommand(
-                        ledgerClient,
-                        new AdminCommand.InitializeTokens(createTable(content.tokens(), fileEdits.revokedDigests())));
+                commitCommand(ledgerClient, new AdminCommand.InitializeTokens(fileTokens.mergeTable(fileEdits)));
             }
             isCaughtUp = true;
             publishTokens();
         }
         TokenTable committedTokens = ledgerTokens;
-        if (!committedTokens.mergeTable(fileEdits).equals(committedTokens)) {
-            commitCommand(ledgerClient, new AdminCommand.MergeTokens(fileEdits));
+        TokenTable editedTokens = restrictScopes(committedTokens.mergeTable(fileEdits));
+        if (!editedTokens.equals(committedTokens)) {
+            commitCommand(ledgerClient, new AdminCommand.MergeTokens(editedTokens));
             LOG.warn("Committed the edits of the token file");
         }
     }
 
-    /** Copies the ledger's revocations to the file, which revokes them again after an older backup is restored. */
-    void recordRevocations() throws IOException {
-        List<String> digests = ledgerTokens.revokedDigests();
-        if (!content.revokedDigests().containsAll(digests)) {
-            file.revokeDigests(digests);
+    /** Records the tokens in the file, so that they can be revoked there, and changes survive a restart or a restore. */
+    void writeFile() throws IOException {
+        synchronized (fileMonitor) {
+            TokenTable tokens = getTokensToRecord();
+            if (tokens.equals(recordedTokens)) {
+                return;
+            }
+            if (content.applyUpdate(copy -> TokenFileEdits.recordTable(tokens, copy))
+                    .equals(content)) {
+                recordedTokens = tokens;
+                return;
+            }
+            file.updateContent(newContent -> {
+                // Otherwise a token that was deleted since the last read would be recorded again.
+                applyContent(newContent.copyContent(newContent.revisionId()));
+                TokenFileEdits.recordTable(getTokensToRecord(), newContent);
+            });
+            readFile();
         }
     }
 
     /** Updates the file after a committed change, for the commands that take their secret from it. */
     void recordChange(List<Token> addedTokens) {
         try {
-            recordRevocations();
+            writeFile();
             for (Token token : addedTokens) {
                 file.storeToken(token);
             }
+            readFile();
         } catch (IOException | IllegalArgumentException exception) {
             LOG.warn("The token change applies, but the token file lacks it: {}", exception.toString());
         }
     }
 
-    static TokenTable.Entry createEntry(Token token) {
-        return new TokenTable.Entry(
-                token.getDigest(), token.name(), token.scope().getLabel());
+    private void applyContent(TokenFile.Content newContent) {
+        if (newContent.equals(content)) {
+            return;
+        }
+        TokenTable edits = fileEdits.mergeTable(TokenFileEdits.findEdits(content, newContent));
+        TokenTable additions = TokenFileEdits.findNewTokens(content, newContent);
+        TokenTable newFileTokens = TokenFileEdits.createTable(newContent);
+        fileTokens.mergeTable(newFileTokens).mergeTable(edits).entries().stream()
+                .filter(token -> !newFileTokens.entries().contains(token))
+                .forEach(token -> LOG.warn(
+                        "Token name={} keeps its name and scope={}: the token file renames it, raises its scope, or is a copy that never had it",
+                        token.name(),
+                        token.scope()));
+        content = newContent;
+        recordedTokens = null;
+        synchronized (this) {
+            fileTokens = newFileTokens;
+            fileEdits = edits;
+            newTokens = newTokens.mergeTable(TokenTable.of(additions.entries(), edits.revokedDigests()));
+            publishTokens();
+        }
+    }
+
+    private TokenTable getTokensToRecord() {
+        return isCaughtUp ? ledgerTokens.mergeTable(fileEdits) : fileEdits;
+    }
+
+    /** Applies the file's scopes. They can only remove rights, so they count even if the file is an outdated copy. */
+    private TokenTable restrictScopes(TokenTable tokens) {
+        return tokens.mergeTable(fileTokens.filterEntries(tokens::hasEntry));
     }
 
     /** The commands of this class have the same effect in any order, so they need no condition. */
@@ -131,28 +166,7 @@ public final class ReplicaTokens {
     private synchronized void publishTokens() {
         boolean isLoaded = isCaughtUp;
         TokenTable tokens = isLoaded ? ledgerTokens.mergeTable(fileEdits) : newTokens;
-        nodeTokens.setTokens(tokens.mergeTable(peerRevocations), isLoaded);
-    }
-
-    /** Returns the marked edits of {@code newContent}, and the lines that were added or deleted by hand. */
-    private static TokenTable findEdits(TokenFile.Content oldContent, TokenFile.Content newContent) {
-        List<Token> additions = newContent.tokens().stream()
-                .filter(token -> newContent.addedDigests().contains(token.getDigest())
-                        || !oldContent.tokens().contains(token))
-                .toList();
-        Set<String> revokedDigests = new TreeSet<>();
-        oldContent.tokens().forEach(token -> revokedDigests.add(token.getDigest()));
-        // A token that disappears with its mark was overwritten by a copy that never had it.
-        revokedDigests.removeAll(oldContent.addedDigests());
-        revokedDigests.addAll(newContent.addedDigests());
-        newContent.tokens().forEach(token -> revokedDigests.remove(token.getDigest()));
-        revokedDigests.addAll(newContent.revokedDigests());
-        return createTable(additions, List.copyOf(revokedDigests));
-    }
-
-    private static TokenTable createTable(List<Token> tokens, List<String> revokedDigests) {
-        return TokenTable.EMPTY.mergeTable(
-                TokenTable.of(tokens.stream().map(ReplicaTokens::createEntry).toList(), revokedDigests));
+        nodeTokens.setTokens(restrictScopes(tokens).mergeTable(peerRevocations), isLoaded);
     }
 
     static void startRepeating(String name, Duration interval, Step step) {

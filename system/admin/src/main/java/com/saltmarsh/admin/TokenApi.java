@@ -77,7 +77,7 @@ public final class TokenApi {
         Token token = Exchanges.parseInput(() -> TokenFile.generateToken(
                 Exchanges.requireParameter(exchange, "name"),
                 Scope.parse(Exchanges.requireParameter(exchange, "scope"))));
-        TokenTable.Entry entry = ReplicaTokens.createEntry(token);
+        TokenTable.Entry entry = TokenFileEdits.createEntry(token);
         List<NodeInfo> nodes = listNodes();
         ledgerClient.proposeCommand(exchange, new AdminCommand.AddToken(entry));
         replicaTokens.recordChange(List.of(token));

@@ -9,6 +9,8 @@ import com.saltmarsh.wire.Codec;
 import com.saltmarsh.wire.Codecs;
 import com.saltmarsh.wire.WireFormatException;
 import com.saltmarsh.wire.WireReader;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -31,6 +33,13 @@ public final class TokenService implements ConnectionListener {
 
     public TokenService(NodeTokens tokens) {
         this.tokens = tokens;
+    }
+
+    /** Returns the revoked digests of the node at {@code peerAddress}, if it answers and has received the tokens. Blocks. */
+    public static Optional<List<String>> fetchRevocations(Transport transport, String peerAddress) {
+        return Optional.of(requestTokens(transport, peerAddress).join().tokens())
+                .filter(table -> !table.equals(TokenTable.EMPTY))
+                .map(TokenTable::revokedDigests);
     }
 
     /** Asks the node at {@code peerAddress}. A failure completes the result with an error reply. */

@@ -275,6 +275,82 @@ class TokenApiTest {
     }
 
     @Test
+    void lowersScopeOnEveryNodeAndNeverRaisesItAgain() throws IOException {
+        String header = "Bearer "
+                + addToken("name=agency&scope=admin", 201).path("secret").asText();
+        syncReplica(replicaTokens);
+
+        for (String scope : List.of("read-only", "admin")) {
+            editTokenFile("(?m)^agency \\S+", "agency " + scope);
+            syncReplica(replicaTokens);
+
+            assertThat(stores).map(store -> store.authenticate(header).scope()).containsOnly(Scope.READ_ONLY);
+            assertThat(directory.resolve("wallet-0/tokens")).content().contains("agency read-only");
+        }
+    }
+
+    @Test
+    void revokesTokenWhoseScopeIsChangedToDisjointOneWhileReplicaIsStopped() throws IOException {
+        editTokenFile("read-only read-only", "read-only bid");
+
+        restartReplica();
+
+        assertThat(listNames()).containsExactly("bid", "admin");
+    }
+
+    @Test
+    void replaysScopeChangeOfFormatVersion2WithoutEffect() {
+        var ledger = new Ledger(LedgerSnapshot.createEmpty());
+        var entries = List.of(
+                new TokenTable.Entry("digest", "agency", "admin"), new TokenTable.Entry("digest", "agency", "bid"));
+
+        entries.forEach(entry -> ledger.applyCommand(
+                ledger.getAppliedIndex() + 1,
+                1,
+                2,
+                new AdminCommand.MergeTokens(TokenTable.of(List.of(entry), List.of()))));
+
+        assertThat(ledger.getTokens().entries()).containsExactly(entries.getFirst());
+    }
+
+    @Test
+    void keepsUncommittedDeletionAfterRestart() throws IOException {
+        editTokenFile("(?m)^read-only .*", "");
+        replicaTokens.readFile();
+        replicaTokens.writeFile();
+
+        restartReplica();
+
+        assertThat(listNames()).containsExactly("bid", "admin");
+    }
+
+    @Test
+    void revokesTokenOfAnotherReplicaWithoutQuorum() throws IOException {
+        Token token = TokenFile.generateToken("leaked", Scope.ADMIN);
+        wallet.proposeCommand(new AdminCommand.AddToken(TokenFileEdits.createEntry(token)), Duration.ZERO)
+                .join();
+        syncReplica(replicaTokens);
+        assertThat(isAccepted(walletTokens, token.secret())).isTrue();
+
+        new TokenFile(directory.resolve("wallet-0")).revokeToken("leaked");
+        replicaTokens.readFile();
+
+        assertThat(isAccepted(walletTokens, token.secret())).isFalse();
+    }
+
+    @Test
+    void revokesTokenThatIsDeletedWithItsMark() throws IOException {
+        addToken("name=agency&scope=admin", 201);
+        addToken("name=exchange&scope=bid", 201);
+        syncReplica(replicaTokens);
+
+        editTokenFile("(?m)^(agency|# added) .*", "");
+        syncReplica(replicaTokens);
+
+        assertThat(listNames()).containsExactly("bid", "read-only", "admin", "exchange");
+    }
+
+    @Test
     void keepsRotationAfterRestoreOfOlderBackup() throws IOException {
         LedgerSnapshot backup = wallet.readLedger(Ledger::captureSnapshot).join();
         addToken("name=exchange&scope=bid", 201);
@@ -290,6 +366,16 @@ class TokenApiTest {
         return tokens.getStore().authenticate("Bearer " + secret) != null;
     }
 
+    private void editTokenFile(String regex, String replacement) throws IOException {
+        Path file = directory.resolve("wallet-0/tokens");
+        Files.writeString(file, Files.readString(file).replaceAll(regex, replacement));
+    }
+
+    private void restartReplica() throws IOException {
+        replicaTokens = new ReplicaTokens(new TokenFile(directory.resolve("wallet-0")), walletTokens);
+        syncReplica(replicaTokens);
+    }
+
     private TokenTable createRevocation(String name) {
         return TokenTable.of(List.of(), gatewayTokens.getTable().listDigests(name));
     }
@@ -301,6 +387,8 @@ class TokenApiTest {
     private void syncReplica(ReplicaTokens replica) throws IOException {
         replica.readFile();
         replica.commitEdits(new LedgerClient(wallet));
+        replica.writeFile();
+        replica.readFile();
     }
 
     private TokenFile copySecrets(String name) throws IOException {

@@ -15,6 +15,7 @@ import com.saltmarsh.node.bidder.HeapToucher;
 import com.saltmarsh.node.bidder.IncarnationFile;
 import com.saltmarsh.node.warmup.WarmUp;
 import com.saltmarsh.os.CompilerPriority;
+import com.saltmarsh.process.UsageException;
 import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.model.NodeInfo.Role;
 import com.saltmarsh.transport.EventLoops;
@@ -87,7 +88,7 @@ final class BidderCommand implements Callable<Integer> {
         var incarnationFile = new IncarnationFile(nodeOptions.getDataDirectory());
         incarnationFile.writeIncarnation(bidder.getIncarnation());
         var router = new Router();
-        new HealthEndpoints(process.getRegistry(), bidder::isReady).addRoutes(router);
+        new HealthEndpoints(process.getRegistry(), bidder::isReady).addRoutes(router, bidder::confirmAuthorization);
         HttpServer.start(EventLoops.createLoop("http"), process.getHttpBinding(), router, process.getTokens());
         bidder.setWarmingUp(true);
         process.drainOnSigterm(() -> {
@@ -108,7 +109,7 @@ final class BidderCommand implements Callable<Integer> {
 
     private int runProcesses(int processCount) throws IOException, InterruptedException {
         if (processCount < 1 || processCount > MAX_COUNT) {
-            throw new IllegalArgumentException("--count=%d must be from 1 to %d".formatted(processCount, MAX_COUNT));
+            throw new UsageException("--count=%d must be from 1 to %d".formatted(processCount, MAX_COUNT));
         }
         nodeOptions.validate();
         List<String> sharedArguments = spec.commandLine().getParseResult().matchedOptionsSet().stream()

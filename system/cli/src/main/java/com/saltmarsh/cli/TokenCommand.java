@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.saltmarsh.admin.TokenApi;
 import com.saltmarsh.admin.client.AdminClient;
+import com.saltmarsh.process.UsageException;
 import com.saltmarsh.security.Scope;
 import com.saltmarsh.security.Token;
 import com.saltmarsh.security.TokenFile;
@@ -58,7 +59,7 @@ final class TokenCommand {
                 return false;
             }
             if (hasAddressOption()) {
-                throw new IllegalArgumentException("--secrets-dir excludes --wallet-url and --data-dir");
+                throw new UsageException("--secrets-dir excludes --wallet-url and --data-dir");
             }
             printResult(applyToFile(new TokenFile(secretsDirectory)));
             return true;
@@ -108,7 +109,10 @@ final class TokenCommand {
         JsonNode applyToFile(TokenFile file) throws IOException {
             ObjectNode result = JsonNodeFactory.instance.objectNode();
             ArrayNode tokens = result.putArray("tokens");
-            file.readTokens().forEach(token -> tokens.add(TokenApi.describeToken(token.name(), token.scope())));
+            file.readContent()
+                    .listIdentities()
+                    .values()
+                    .forEach(token -> tokens.add(TokenApi.describeToken(token.name(), token.scope())));
             return result;
         }
 

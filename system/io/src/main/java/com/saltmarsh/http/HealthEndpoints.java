@@ -30,13 +30,21 @@ public final class HealthEndpoints {
     }
 
     public void addRoutes(Router router) {
+        addRoutes(router, () -> {});
+    }
+
+    /** {@code authorizationCheck} precedes each response that needs a token, and may throw an {@link HttpProblem}. */
+    public void addRoutes(Router router, Runnable authorizationCheck) {
         for (String path : PATHS) {
             HttpHandler handler = exchange -> {
                 Response response = createResponse(path);
                 exchange.sendResponse(response.status(), response.contentType(), response.body());
             };
             if (path.equals(METRICS_PATH)) {
-                router.addRoute("GET", path, Scope.READ_ONLY, handler);
+                router.addRoute("GET", path, Scope.READ_ONLY, exchange -> {
+                    authorizationCheck.run();
+                    handler.handle(exchange);
+                });
             } else {
                 router.addPublicRoute(path, handler);
             }

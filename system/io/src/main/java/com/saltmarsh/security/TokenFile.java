@@ -1,5 +1,6 @@
 package com.saltmarsh.security;
 
+import com.saltmarsh.security.TokenStore.Identity;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
@@ -9,17 +10,20 @@ import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * The file {@code tokens} of a secrets directory: a version line, then one {@code NAME SCOPE SECRET} per line. The
- * comments {@code # added DIGEST} and {@code # revoked DIGEST} tell an edit from an outdated copy of the file.
+ * The file {@code tokens} of a secrets directory: a version line, then one {@code NAME SCOPE SECRET} per line. Comments
+ * hold the other components of {@link Content}.
  */
 public final class TokenFile {
     private static final String VERSION_LINE = "saltmarsh-tokens 1";
@@ -28,9 +32,62 @@ public final class TokenFile {
     private static final int SECRET_BYTES = 20;
 
     private static final Pattern MARK = Pattern.compile("# (added|revoked) (\\p{XDigit}{64})");
+    private static final Pattern KNOWN_TOKEN =
+            Pattern.compile("# known (\\p{XDigit}{64}) name=(" + NAME + ") scope=(bid|read-only|admin)");
+    private static final String REVISION_PREFIX = "# revision-id ";
 
-    /** The tokens and marks of a file. */
-    public record Content(List<Token> tokens, Set<String> addedDigests, Set<String> revokedDigests) {}
+    /**
+     * The tokens and marks of a file.
+     *
+     * @param addedDigests the tokens that a command stored, unlike those that may come from an outdated copy of the file
+     * @param knownTokens by digest, the cluster's tokens whose secret the file lacks
+     * @param revisionId changes whenever a command or a replica adds a token, and is empty before that
+     */
+    public record Content(
+            List<Token> tokens,
+            Set<String> addedDigests,
+            Set<String> revokedDigests,
+            Map<String, Identity> knownTokens,
+            String revisionId) {
+        /** Returns the tokens with and without a secret, by digest. */
+        public Map<String, Identity> listIdentities() {
+            Map<String, Identity> identities = new LinkedHashMap<>();
+            tokens.forEach(
+                    token -> identities.putIfAbsent(token.getDigest(), new Identity(token.name(), token.scope())));
+            knownTokens.forEach(identities::putIfAbsent);
+            return identities;
+        }
+
+        public void revokeDigests(List<String> digests) {
+            tokens.removeIf(token -> digests.contains(token.getDigest()));
+            digests.forEach(addedDigests::remove);
+            digests.forEach(knownTokens::remove);
+            revokedDigests.addAll(digests);
+        }
+
+        /** Returns a copy with {@code update} applied. */
+        public Content applyUpdate(Consumer<Content> update) {
+            Content result = copyContent(revisionId);
+            update.accept(result);
+            boolean lacksRevisionId =
+                    revisionId.isEmpty() && !(result.addedDigests.isEmpty() && result.knownTokens.isEmpty());
+            return lacksRevisionId
+                            || !listIdentities()
+                                    .keySet()
+                                    .containsAll(result.listIdentities().keySet())
+                    ? result.copyContent(UUID.randomUUID().toString())
+                    : result;
+        }
+
+        public Content copyContent(String newRevisionId) {
+            return new Content(
+                    new ArrayList<>(tokens),
+                    new TreeSet<>(addedDigests),
+                    new TreeSet<>(revokedDigests),
+                    new LinkedHashMap<>(knownTokens),
+                    newRevisionId);
+        }
+    }
 
     private final Path secretsDirectory;
 
@@ -48,13 +105,19 @@ public final class TokenFile {
         if (lines.isEmpty() || !lines.getFirst().strip().equals(VERSION_LINE)) {
             throw new IOException("line 1 of %s must be '%s'".formatted(file, VERSION_LINE));
         }
-        var content = new Content(new ArrayList<>(), new TreeSet<>(), new TreeSet<>());
+        var content = new Content(new ArrayList<>(), new TreeSet<>(), new TreeSet<>(), new LinkedHashMap<>(), "");
         for (int index = 1; index < lines.size(); index++) {
             String line = lines.get(index).strip();
             Matcher fields = LINE.matcher(line);
             Matcher mark = MARK.matcher(line);
+            Matcher knownToken = KNOWN_TOKEN.matcher(line);
             if (mark.matches()) {
                 (mark.group(1).equals("added") ? content.addedDigests() : content.revokedDigests()).add(mark.group(2));
+            } else if (knownToken.matches()) {
+                content.knownTokens()
+                        .put(knownToken.group(1), new Identity(knownToken.group(2), Scope.parse(knownToken.group(3))));
+            } else if (line.startsWith(REVISION_PREFIX)) {
+                content = content.copyContent(line.substring(REVISION_PREFIX.length()));
             } else if (fields.matches()) {
                 content.tokens().add(new Token(fields.group(1), Scope.parse(fields.group(2)), fields.group(3)));
             } else if (!line.isEmpty() && !line.startsWith("#")) {
@@ -80,26 +143,19 @@ public final class TokenFile {
                 throw new IllegalArgumentException("a token with name=%s already exists".formatted(token.name()));
             }
             content.tokens().add(token);
+            content.knownTokens().remove(token.getDigest());
             content.addedDigests().add(token.getDigest());
         });
     }
 
     public void revokeToken(String name) throws IOException {
-        List<String> digests = readTokens().stream()
-                .filter(token -> token.name().equals(name))
-                .map(Token::getDigest)
-                .toList();
-        if (digests.isEmpty()) {
-            throw new IllegalArgumentException("no token has name=" + name);
-        }
-        revokeDigests(digests);
-    }
-
-    public void revokeDigests(List<String> digests) throws IOException {
         updateContent(content -> {
-            content.tokens().removeIf(token -> digests.contains(token.getDigest()));
-            digests.forEach(content.addedDigests()::remove);
-            content.revokedDigests().addAll(digests);
+            Map<String, Identity> identities = content.listIdentities();
+            identities.values().removeIf(token -> !token.name().equals(name));
+            if (identities.isEmpty()) {
+                throw new IllegalArgumentException("no token has name=" + name);
+            }
+            content.revokeDigests(List.copyOf(identities.keySet()));
         });
     }
 
@@ -114,7 +170,9 @@ public final class TokenFile {
 
     void writeTokens(List<Token> tokens) throws IOException {
         PrivateFiles.writeFile(
-                secretsDirectory, SecretsDirectory.TOKENS, formatContent(new Content(tokens, Set.of(), Set.of())));
+                secretsDirectory,
+                SecretsDirectory.TOKENS,
+                formatContent(new Content(tokens, Set.of(), Set.of(), Map.of(), "")));
     }
 
     private static String formatContent(Content content) {
@@ -124,17 +182,25 @@ public final class TokenFile {
                         lines.add(String.join(" ", token.name(), token.scope().getLabel(), token.secret())));
         content.addedDigests().forEach(digest -> lines.add("# added " + digest));
         content.revokedDigests().forEach(digest -> lines.add("# revoked " + digest));
+        content.knownTokens()
+                .forEach((digest, token) -> lines.add("# known %s name=%s scope=%s"
+                        .formatted(digest, token.name(), token.scope().getLabel())));
+        if (!content.revisionId().isEmpty()) {
+            lines.add(REVISION_PREFIX + content.revisionId());
+        }
         return lines.toString();
     }
 
     /** Concurrent updates lock a file that is never replaced, so that an addition cannot undo a revocation. */
-    private synchronized void updateContent(Consumer<Content> update) throws IOException {
+    public synchronized void updateContent(Consumer<Content> update) throws IOException {
         Path lockFile = SecretsDirectory.requireFile(secretsDirectory, SecretsDirectory.AUTHORITY_CERTIFICATE);
         try (FileChannel channel = FileChannel.open(lockFile, StandardOpenOption.WRITE);
                 FileLock _ = channel.lock()) {
-            Content content = readContent();
-            update.accept(content);
-            PrivateFiles.rewriteFile(secretsDirectory, SecretsDirectory.TOKENS, formatContent(content));
+            Content oldContent = readContent();
+            Content content = oldContent.applyUpdate(update);
+            if (!content.equals(oldContent)) {
+                PrivateFiles.rewriteFile(secretsDirectory, SecretsDirectory.TOKENS, formatContent(content));
+            }
         }
     }
 }

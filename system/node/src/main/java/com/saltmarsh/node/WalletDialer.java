@@ -1,5 +1,6 @@
 package com.saltmarsh.node;
 
+import com.saltmarsh.protocol.message.BidderMessage;
 import com.saltmarsh.protocol.message.Message;
 import com.saltmarsh.protocol.message.Message.ReplicaIdentity;
 import com.saltmarsh.protocol.model.TokenTable;
@@ -38,6 +39,7 @@ public final class WalletDialer implements AutoCloseable {
     private final Map<ReplicaIdentity, ReplicaHandler> handlersByReplica = new HashMap<>();
     private final Set<Address> failedAddresses = new HashSet<>();
     private final Map<Address, List<Address>> announcementsBySender = new HashMap<>();
+    private final RevocationRequester revocationRequester;
     private boolean isClosed;
 
     private WalletDialer(NodeContext context, ProtocolDriver driver) {
@@ -45,6 +47,7 @@ public final class WalletDialer implements AutoCloseable {
         this.driver = driver;
         this.tokenListener = context.tokenListener();
         this.configuredAddresses = context.walletAddresses();
+        this.revocationRequester = new RevocationRequester(context);
     }
 
     public static WalletDialer create(NodeContext context, ProtocolDriver driver) {
@@ -55,6 +58,10 @@ public final class WalletDialer implements AutoCloseable {
                 "Wallet replicas that this node is connected to",
                 dialer.handlersByReplica::size);
         return dialer;
+    }
+
+    public RevocationRequester getRevocationRequester() {
+        return revocationRequester;
     }
 
     public void startDialing() {
@@ -123,6 +130,7 @@ public final class WalletDialer implements AutoCloseable {
                 return;
             }
             handlersByReplica.put(identity, this);
+            revocationRequester.onConnected(link);
             if (failedAddresses.remove(address)) {
                 LOG.info("Connected to wallet address={}", address);
             }
@@ -137,6 +145,13 @@ public final class WalletDialer implements AutoCloseable {
             if (message instanceof Message.TokenList(TokenTable tokens)) {
                 tokenListener.accept(tokens);
                 return;
+            }
+            if (message instanceof Message.RevocationReply reply) {
+                revocationRequester.onReply(reply);
+                return;
+            }
+            if (message instanceof BidderMessage.StreamAssignment assignment) {
+                revocationRequester.setGatewayAddress(assignment.gatewayAddress());
             }
             if (message instanceof Message.ReplicaList replicas) {
                 List<Address> addresses = replicas.peerAddresses().stream()
@@ -159,6 +174,7 @@ public final class WalletDialer implements AutoCloseable {
                 }
             });
             handlersByReplica.values().remove(this);
+            revocationRequester.onClosed(link);
             driver.deliverClose(link);
             if (isClosed) {
                 return;

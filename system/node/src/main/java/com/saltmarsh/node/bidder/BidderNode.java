@@ -80,6 +80,11 @@ public final class BidderNode implements AutoCloseable {
         driver.execute(() -> bidder.setWarmingUp(warmingUp));
     }
 
+    /** See {@link com.saltmarsh.node.RevocationRequester#confirmAuthorization}. */
+    public void confirmAuthorization() {
+        walletDialer.getRevocationRequester().confirmAuthorization();
+    }
+
     public boolean isReady() {
         return driver.readState(bidder::isReady);
     }

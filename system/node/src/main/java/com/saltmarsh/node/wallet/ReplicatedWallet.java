@@ -255,6 +255,13 @@ final class ReplicatedWallet implements WalletAccess {
         @Override
         public void onMessage(WalletConnection connection, Message message) {
             metrics.countMessage(message);
+            if (message instanceof Message.RevocationRequest(long requestId)) {
+                if (lastQuorumMillis.get() > 0) {
+                    connection.send(new Message.RevocationReply(
+                            requestId, replica.getLedger().getTokens().revokedDigests()));
+                }
+                return;
+            }
             // A replica that has never had a quorum may run on another cluster's data directory.
             if (!(message instanceof Message.CatalogRequest) || log.isLeading() || lastQuorumMillis.get() > 0) {
                 replica.onMessage(connection, message);

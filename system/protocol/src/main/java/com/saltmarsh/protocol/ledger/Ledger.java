@@ -161,7 +161,7 @@ public final class Ledger {
             case AdminCommand.ConfirmLog(long leaseId) -> applyToLease(leaseId, RECOVERING, recoveryRules::confirmLog);
             case AdminCommand.InitializeTokens(var tokens) -> tokenRules.initializeTokens(tokens);
             case AdminCommand.AddToken(var token) -> tokenRules.addToken(token);
-            case AdminCommand.MergeTokens(var changes) -> tokenRules.mergeTokens(changes);
+            case AdminCommand.MergeTokens(var changes) -> tokenRules.mergeTokens(changes, formatVersion);
             case AdminCommand.RegisterNode(var node) -> {
                 Refused duplicate = formatVersion >= 3 ? checkName(node) : null;
                 if (duplicate != null) {

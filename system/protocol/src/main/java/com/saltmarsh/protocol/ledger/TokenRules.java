@@ -36,7 +36,12 @@ final class TokenRules {
         return mergeTokens(tokens.equals(TokenTable.EMPTY) ? initialTokens : TokenTable.EMPTY);
     }
 
-    CommandResult mergeTokens(TokenTable changes) {
+    /** Before format version 3, a change could not alter the scope of a valid token. */
+    CommandResult mergeTokens(TokenTable changes, int formatVersion) {
+        return mergeTokens(changes.filterEntries(digest -> formatVersion >= 3 || !tokens.hasEntry(digest)));
+    }
+
+    private CommandResult mergeTokens(TokenTable changes) {
         tokens = tokens.mergeTable(changes);
         return new CommandResult.Applied();
     }

@@ -25,6 +25,8 @@ public sealed interface Message
                 Message.ReplicaIdentity,
                 Message.ReplicaList,
                 Message.TokenList,
+                Message.RevocationRequest,
+                Message.RevocationReply,
                 Message.ReplicaProbe,
                 Message.ProbeReply,
                 Message.LatencyProbe,
@@ -41,6 +43,12 @@ public sealed interface Message
 
     /** Wallet leader to every gateway and bidder, before its {@link LeaderAnnouncement} and on a change. */
     record TokenList(TokenTable tokens) implements Message {}
+
+    /** A bidder to every replica, before it answers a call that needs a token. */
+    record RevocationRequest(long requestId) implements Message {}
+
+    /** The answer to a {@link RevocationRequest}, from a replica that has had a quorum since its start. */
+    record RevocationReply(long requestId, List<String> revokedDigests) implements Message {}
 
     /** A replica's first message on each connection. Several addresses can reach one {@code processId}. */
     record ReplicaIdentity(long processId) implements Message {}

@@ -56,7 +56,9 @@ public final class MessageCodec {
             BidderMessage.CrashedBidders.class,
             Message.ReplicaIdentity.class,
             CellMessage.DrainRequest.class,
-            CellMessage.DrainConfirmation.class));
+            CellMessage.DrainConfirmation.class,
+            Message.RevocationRequest.class,
+            Message.RevocationReply.class));
 
     private MessageCodec() {}
 }

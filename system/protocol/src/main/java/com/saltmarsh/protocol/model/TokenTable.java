@@ -5,11 +5,12 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * The cluster's bearer tokens, or a change to them. It holds only digests of secrets. A revocation is permanent, so no
- * delayed or repeated merge can undo it.
+ * The cluster's bearer tokens, or a change to them. It holds only digests of secrets. A token only ever loses rights, so
+ * no delayed or repeated merge can undo a revocation or a lower scope.
  *
  * @param revokedNames the names of revoked tokens, by which a repeated revocation is told from a mistyped one
  */
@@ -23,23 +24,48 @@ public record TokenTable(List<TokenTable.Entry> entries, List<String> revokedDig
         return new TokenTable(entries, revokedDigests, List.of());
     }
 
-    /** Returns the revocations of both tables, and their entries that neither revokes. */
+    /**
+     * Returns the revocations of both tables, and their entries that neither revokes. A token with two scopes keeps the
+     * rights that both have, and is revoked if there are none.
+     */
     public TokenTable mergeTable(TokenTable other) {
         Set<String> allRevokedDigests = new LinkedHashSet<>(revokedDigests);
         allRevokedDigests.addAll(other.revokedDigests);
         Map<String, Entry> entriesByDigest = new LinkedHashMap<>();
+        List<Entry> allEntries =
+                Stream.concat(entries.stream(), other.entries.stream()).toList();
+        for (Entry entry : allEntries) {
+            Entry first = entriesByDigest.computeIfAbsent(entry.digest(), _ -> entry);
+            if (List.of(first.scope(), entry.scope()).containsAll(List.of("admin", "read-only"))) {
+                entriesByDigest.put(entry.digest(), new Entry(entry.digest(), first.name(), "read-only"));
+            } else if (!first.scope().equals(entry.scope())) {
+                allRevokedDigests.add(entry.digest());
+            }
+        }
         Set<String> allRevokedNames = new LinkedHashSet<>(revokedNames);
         allRevokedNames.addAll(other.revokedNames);
-        for (Entry entry :
-                Stream.concat(entries.stream(), other.entries.stream()).toList()) {
+        for (Entry entry : allEntries) {
             if (allRevokedDigests.contains(entry.digest())) {
                 allRevokedNames.add(entry.name());
-            } else {
-                entriesByDigest.putIfAbsent(entry.digest(), entry);
+                entriesByDigest.remove(entry.digest());
             }
         }
         return new TokenTable(
                 List.copyOf(entriesByDigest.values()), List.copyOf(allRevokedDigests), List.copyOf(allRevokedNames));
+    }
+
+    public boolean hasEntry(String digest) {
+        return entries.stream().anyMatch(entry -> entry.digest().equals(digest));
+    }
+
+    /** Returns the revocations, and the entries whose digest matches {@code digestFilter}. */
+    public TokenTable filterEntries(Predicate<String> digestFilter) {
+        return new TokenTable(
+                entries.stream()
+                        .filter(entry -> digestFilter.test(entry.digest()))
+                        .toList(),
+                revokedDigests,
+                revokedNames);
     }
 
     public List<String> listDigests(String name) {
