@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.saltmarsh.admin.client.AdminApiException;
 import com.saltmarsh.admin.client.AdminClient;
+import com.saltmarsh.process.UsageException;
 import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -54,9 +55,8 @@ abstract class AdminApiCommand implements Callable<Integer> {
         // The JVM decodes arguments in the locale's encoding, and silently replaces what does not fit.
         if (spec.commandLine().getParseResult().originalArgs().stream()
                 .anyMatch(argument -> argument.contains("\uFFFD"))) {
-            throw new IllegalArgumentException(
-                    "an argument is not valid in the locale's encoding=%s; set LC_ALL=C.UTF-8"
-                            .formatted(System.getProperty("native.encoding")));
+            throw new UsageException("an argument is not valid in the locale's encoding=%s; set LC_ALL=C.UTF-8"
+                    .formatted(System.getProperty("native.encoding")));
         }
         try {
             if (!tryRunWithoutApi()) {
@@ -128,7 +128,7 @@ abstract class AdminApiCommand implements Callable<Integer> {
                 BiConsumer<JsonNode, JsonNode> consumer)
                 throws IOException {
             if (limit < 1) {
-                throw new IllegalArgumentException("--limit=%d must be at least 1".formatted(limit));
+                throw new UsageException("--limit=%d must be at least 1".formatted(limit));
             }
             int remainingCount = isUnlimited ? Integer.MAX_VALUE : limit;
             String pageToken = firstPageToken;

@@ -3,6 +3,7 @@ package com.saltmarsh.cli;
 import com.saltmarsh.admin.client.AdminClient;
 import com.saltmarsh.cluster.ClusterManifest;
 import com.saltmarsh.cluster.NodeRole;
+import com.saltmarsh.process.UsageException;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -45,20 +46,22 @@ final class AdminClientOptions {
 
     AdminClient createClient() throws IOException {
         if (walletUrls != null && clusterDirectory != null) {
-            throw new IllegalArgumentException("--wallet-url and --data-dir are mutually exclusive");
+            throw new UsageException("--wallet-url and --data-dir are mutually exclusive");
         }
         Optional<String> token = tokenFile == null ? Optional.empty() : Optional.of(Files.readString(tokenFile));
+        if (clusterDirectory == null) {
+            token = token.or(() -> getVariable("SALTMARSH_ADMIN_TOKEN"));
+        }
         Optional<String> urls = Optional.ofNullable(walletUrls).or(() -> getVariable("SALTMARSH_WALLET_URL"));
         if (clusterDirectory == null && urls.isPresent()) {
             return createClient(
                     List.of(urls.get().split(",")),
-                    token.or(() -> getVariable("SALTMARSH_ADMIN_TOKEN"))
-                            .orElseThrow(() -> new IllegalArgumentException(
-                                    "no token; set SALTMARSH_ADMIN_TOKEN, or give --token-file")));
+                    token.orElseThrow(
+                            () -> new UsageException("no token; set SALTMARSH_ADMIN_TOKEN, or give --token-file")));
         }
         String directory = Optional.ofNullable(clusterDirectory)
                 .or(() -> getVariable("SALTMARSH_DATA_DIR"))
-                .orElseThrow(() -> new IllegalArgumentException(
+                .orElseThrow(() -> new UsageException(
                         "no wallet address; set SALTMARSH_WALLET_URL, or give --wallet-url or --data-dir"));
         ClusterManifest manifest = ClusterManifest.read(Path.of(directory));
         return createClient(manifest.getHttpUrls(NodeRole.WALLET), token.orElse(manifest.adminToken()));

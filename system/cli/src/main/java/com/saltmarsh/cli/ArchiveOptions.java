@@ -1,5 +1,6 @@
 package com.saltmarsh.cli;
 
+import com.saltmarsh.process.UsageException;
 import com.saltmarsh.receipt.archive.ArchiveConfig;
 import com.saltmarsh.receipt.archive.S3ObjectStore;
 import com.saltmarsh.receipt.storage.DirectoryObjectStore;
@@ -43,22 +44,21 @@ final class ArchiveOptions {
     @Nullable
     ArchiveConfig createConfig() throws IOException {
         if (minimumAgeHours < 0) {
-            throw new IllegalArgumentException(
-                    "--archive-after-hours=%d must not be negative".formatted(minimumAgeHours));
+            throw new UsageException("--archive-after-hours=%d must not be negative".formatted(minimumAgeHours));
         }
         Duration minimumAge = Duration.ofHours(minimumAgeHours);
         if (location != null && location.contains("://")) {
             if (credentialsFile == null) {
-                throw new IllegalArgumentException(
+                throw new UsageException(
                         "--archive with a URL, of the form https://HOST/BUCKET[/PREFIX], needs --archive-credentials");
             }
             return new ArchiveConfig(new S3ObjectStore(location, region, credentialsFile), minimumAge);
         }
         if (credentialsFile != null) {
-            throw new IllegalArgumentException("--archive-credentials needs --archive=https://HOST/BUCKET[/PREFIX]");
+            throw new UsageException("--archive-credentials needs --archive=https://HOST/BUCKET[/PREFIX]");
         }
         if (location != null && !Path.of(location).isAbsolute()) {
-            throw new IllegalArgumentException(
+            throw new UsageException(
                     "--archive=%s must be an absolute path, or a URL of the form https://HOST/BUCKET[/PREFIX]"
                             .formatted(location));
         }

@@ -3,6 +3,7 @@ package com.saltmarsh.cli;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.saltmarsh.admin.client.AdminClient;
+import com.saltmarsh.process.UsageException;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Objects;
@@ -41,7 +42,7 @@ final class CampaignEditCommands {
                     fields.applyOptions(JsonNodeFactory.instance.objectNode().put("id", campaignId));
             if (!Stream.of("advertiser_id", "budget_micros", "bid_price_micros", "creatives")
                     .allMatch(campaign::has)) {
-                throw new IllegalArgumentException(
+                throw new UsageException(
                         "a new campaign needs --advertiser, --budget, --bid-cpm, --size and --markup, or their fields in --file");
             }
             Map<String, String> headers = Map.of("Content-Type", "application/json", "If-None-Match", "*");

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.saltmarsh.admin.format.CampaignPatch;
 import com.saltmarsh.admin.format.TimeParser;
 import com.saltmarsh.campaign.Dollars;
+import com.saltmarsh.process.UsageException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -157,6 +158,12 @@ final class CampaignFieldOptions {
             return JSON.createObjectNode();
         }
         if (JSON.readTree(Files.readAllBytes(file)) instanceof ObjectNode fields) {
+            if ((fields.hasNonNull("targeting") && !fields.path("targeting").isObject())
+                    || (fields.hasNonNull("creatives")
+                            && !fields.path("creatives").isArray())) {
+                throw new IllegalArgumentException(
+                        "--file=%s must hold targeting as an object, and creatives as an array".formatted(file));
+            }
             return fields;
         }
         throw new IllegalArgumentException("--file=%s must hold one JSON object".formatted(file));
@@ -166,7 +173,7 @@ final class CampaignFieldOptions {
         ObjectNode patch = JSON.createObjectNode();
         if (size != null) {
             if (!size.matches("\\d{1,5}[xX]\\d{1,5}")) {
-                throw new IllegalArgumentException("--size=%s must be WIDTHxHEIGHT, such as 300x250".formatted(size));
+                throw new UsageException("--size=%s must be WIDTHxHEIGHT, such as 300x250".formatted(size));
             }
             String[] dimensions = size.split("[xX]", 2);
             patch.put("width", Integer.parseInt(dimensions[0])).put("height", Integer.parseInt(dimensions[1]));
@@ -185,7 +192,7 @@ final class CampaignFieldOptions {
 
     private ObjectNode selectCreative(ArrayNode creatives) {
         if (creativeId == null && creatives.size() > 1) {
-            throw new IllegalArgumentException(
+            throw new UsageException(
                     "--creative-id is required; the creatives are " + creatives.findValuesAsText("id"));
         }
         for (JsonNode creative : creatives) {
@@ -206,7 +213,7 @@ final class CampaignFieldOptions {
         try {
             parent.set(field, text.isEmpty() ? JSON.nullNode() : JSON.valueToTree(parser.apply(text)));
         } catch (IllegalArgumentException exception) {
-            throw new IllegalArgumentException("%s=%s %s".formatted(option, text, exception.getMessage()), exception);
+            throw new UsageException("%s=%s %s".formatted(option, text, exception.getMessage()), exception);
         }
     }
 
@@ -219,6 +226,9 @@ final class CampaignFieldOptions {
     }
 
     private static List<String> splitList(String text) {
+        if (text.replace(',', ' ').isBlank()) {
+            throw new IllegalArgumentException("has only separators; give '' for an empty list");
+        }
         return Arrays.stream(text.split(",")).map(String::strip).toList();
     }
 
@@ -228,6 +238,6 @@ final class CampaignFieldOptions {
 
     /** Returns a number, or else the text, which the API resolves as a name or refuses. */
     private static Object parseCode(String text) {
-        return text.matches("\\d{1,9}") ? Integer.valueOf(text) : text;
+        return text.matches("\\d{1,10}") && Long.parseLong(text) <= Integer.MAX_VALUE ? Integer.valueOf(text) : text;
     }
 }

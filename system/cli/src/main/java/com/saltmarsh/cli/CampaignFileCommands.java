@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.saltmarsh.admin.client.AdminApiException;
 import com.saltmarsh.admin.client.AdminClient;
 import com.saltmarsh.admin.format.CampaignBatch;
+import com.saltmarsh.process.UsageException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -38,14 +39,14 @@ final class CampaignFileCommands {
 
         static void refuseWorkbookName(String file) {
             if (file.toLowerCase(Locale.ROOT).matches(".*\\.(xls[xmb]?|ods|numbers)")) {
-                throw new IllegalArgumentException(
+                throw new UsageException(
                         "cannot write the workbook %s; export to a .csv file, which spreadsheets open".formatted(file));
             }
         }
 
-        /** With a file, {@code --json} selects the form of the summary and not that of the content. */
+        /** {@code --json} selects the format only on standard output, and without {@code --format}. */
         String selectExportFormat(String file) {
-            return isCsv(file) && !(isJson && file.equals(STANDARD_STREAM)) ? "csv" : "ndjson";
+            return isCsv(file) && !(format == null && isJson && file.equals(STANDARD_STREAM)) ? "csv" : "ndjson";
         }
 
         boolean isCsv(String file) {

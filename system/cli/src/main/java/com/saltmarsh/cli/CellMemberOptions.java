@@ -1,5 +1,6 @@
 package com.saltmarsh.cli;
 
+import com.saltmarsh.process.UsageException;
 import com.saltmarsh.transport.Address;
 import java.time.Duration;
 import java.util.List;
@@ -49,7 +50,7 @@ final class CellMemberOptions {
 
     static Duration toDuration(String optionName, long millis, long minMillis) {
         if (millis < minMillis || millis > MAX_MILLIS) {
-            throw new IllegalArgumentException(
+            throw new UsageException(
                     "%s=%d must be from %d to %d".formatted(optionName, millis, minMillis, MAX_MILLIS));
         }
         return Duration.ofMillis(millis);

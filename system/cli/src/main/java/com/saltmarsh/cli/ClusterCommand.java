@@ -11,6 +11,7 @@ import com.saltmarsh.cluster.LocalCluster.NodeStatus;
 import com.saltmarsh.cluster.NodeRole;
 import com.saltmarsh.os.CpuSet;
 import com.saltmarsh.os.TimeSlices;
+import com.saltmarsh.process.UsageException;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -175,7 +176,7 @@ final class ClusterCommand {
             Map<NodeRole, List<String>> optionsByRole = new EnumMap<>(NodeRole.class);
             for (String option : options) {
                 if (!option.matches("(wallet|gateway|bidder):-[-XD].+")) {
-                    throw new IllegalArgumentException(
+                    throw new UsageException(
                             "--node-option=%s must be wallet, gateway or bidder, then :--NAME=VALUE, :-X... or :-D..."
                                     .formatted(option));
                 }
@@ -204,7 +205,7 @@ final class ClusterCommand {
         @Override
         public Integer call() throws IOException, InterruptedException {
             if (gatewayCount == null && bidderCount == null) {
-                throw new IllegalArgumentException("--bidders or --gateways is required");
+                throw new UsageException("--bidders or --gateways is required");
             }
             LocalCluster cluster = openCluster();
             cluster.scale(gatewayCount, bidderCount);

@@ -2,6 +2,7 @@ package com.saltmarsh.cli;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.saltmarsh.campaign.JsonErrors;
+import com.saltmarsh.process.UsageException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
@@ -39,6 +40,9 @@ final class ErrorPrinter {
                         || (exception instanceof UncheckedIOException
                                 && cause.toString().equals(exception.getMessage())))) {
             return printFailure(cause, command);
+        }
+        if (exception instanceof UsageException) {
+            return printUsageError(new ParameterException(command, exception.getMessage()));
         }
         command.getErr().println("error: " + describeException(exception));
         if (isProgrammingError(exception) || System.getenv("SALTMARSH_DEBUG") != null) {

@@ -1,6 +1,7 @@
 package com.saltmarsh.cli;
 
 import com.saltmarsh.load.LoadTarget;
+import com.saltmarsh.process.UsageException;
 import com.saltmarsh.security.Scope;
 import com.saltmarsh.security.Token;
 import com.saltmarsh.security.TokenFile;
@@ -47,7 +48,7 @@ final class LoadTargetOptions {
     LoadTarget createTarget() throws IOException {
         boolean hasUrls = !gatewayUrls.isEmpty() || !walletUrls.isEmpty();
         if (hasUrls == (clusterDirectory != null)) {
-            throw new IllegalArgumentException("give either --data-dir, or the URLs in --wallets and --gateways");
+            throw new UsageException("give either --data-dir, or the URLs in --wallets and --gateways");
         }
         LoadTarget target = clusterDirectory != null
                 ? LoadTarget.forLocalCluster(clusterDirectory)
@@ -67,7 +68,7 @@ final class LoadTargetOptions {
         }
         List<Token> tokens = secretsDirectory == null ? List.of() : new TokenFile(secretsDirectory).readTokens();
         return Token.findSecret(tokens, scope)
-                .orElseThrow(() -> new IllegalArgumentException(
+                .orElseThrow(() -> new UsageException(
                         "no %s token; set %s, or give --secrets-dir".formatted(scope.getLabel(), variable)));
     }
 }

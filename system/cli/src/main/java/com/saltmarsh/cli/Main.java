@@ -55,6 +55,7 @@ public final class Main {
                 .registerConverter(CpuSet.class, createConverter(CpuSet::parse))
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
+                .setPosixClusteredShortOptionsAllowed(false)
                 .setExecutionStrategy(Main::runCommand)
                 .setParameterExceptionHandler((exception, _) -> ErrorPrinter.printUsageError(exception))
                 .setExecutionExceptionHandler((exception, command, _) -> ErrorPrinter.printFailure(exception, command));

@@ -6,6 +6,7 @@ import com.saltmarsh.admin.ReplicaAdministrator;
 import com.saltmarsh.admin.ReplicaAdministrator.MemberChange;
 import com.saltmarsh.admin.client.AdminClient;
 import com.saltmarsh.process.DataDirectory;
+import com.saltmarsh.process.UsageException;
 import com.saltmarsh.raft.ClusterIdentity;
 import com.saltmarsh.raft.RaftTransport;
 import com.saltmarsh.security.ClusterTls;
@@ -111,7 +112,7 @@ final class ReplicaCommands {
                 return false;
             }
             if (secretsDirectory == null) {
-                throw new IllegalArgumentException("--replicas needs --secrets-dir; or give --wallet-url");
+                throw new UsageException("--replicas needs --secrets-dir; or give --wallet-url");
             }
             var administrator =
                     new ReplicaAdministrator(new RaftTransport(ClusterTls.load(secretsDirectory)), raftAddresses);

@@ -85,7 +85,7 @@ class ClusterIT {
                 .doesNotContain("no_traffic");
 
         Path workbook = directory.resolve("campaigns.xlsx");
-        assertThat(runCommand("campaign export", workbook).expectFailure()).contains(".csv");
+        assertThat(runCommand("campaign export", workbook).expectUsageError()).contains(".csv");
         assertThat(workbook).doesNotExist();
         Path file = directory.resolve("campaigns.csv");
         runCommand("campaign export", file).expectSuccess();

@@ -50,6 +50,12 @@ record CommandRun(int exitStatus, String output, String errors) {
     }
 
     /** Returns standard error. */
+    String expectUsageError() {
+        assertThat(exitStatus).as("%s%s", output, errors).isEqualTo(2);
+        return errors;
+    }
+
+    /** Returns standard error. */
     String expectFailure() {
         assertThat(exitStatus).as("%s%s", output, errors).isEqualTo(1);
         return errors;

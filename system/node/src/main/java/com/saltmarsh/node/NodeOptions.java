@@ -1,6 +1,7 @@
 package com.saltmarsh.node;
 
 import com.saltmarsh.http.HttpBinding;
+import com.saltmarsh.process.UsageException;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.security.Certificates;
 import com.saltmarsh.transport.Address;
@@ -189,17 +190,17 @@ public final class NodeOptions {
     public void validate() {
         cpuOptions.validate();
         if (!NAME.matcher(name).matches()) {
-            throw new IllegalArgumentException("--name='%s' must match %s".formatted(name, NAME));
+            throw new UsageException("--name='%s' must match %s".formatted(name, NAME));
         }
         InetAddress listenAddress = getPeerListenAddress().resolve().getAddress();
         if (listenAddress == null) {
             throw new IllegalArgumentException("--listen-host=%s cannot be resolved".formatted(listenHost));
         }
         if ((httpsCertificate == null) != (httpsKey == null)) {
-            throw new IllegalArgumentException("--https-certificate and --https-key must be given together");
+            throw new UsageException("--https-certificate and --https-key must be given together");
         }
         if (httpsCertificate == null && !isPlainHttpAllowed && !listenAddress.isLoopbackAddress()) {
-            throw new IllegalArgumentException(
+            throw new UsageException(
                     "--listen-host=%s is not loopback, so it needs --https-certificate and --https-key, or --allow-plain-http"
                             .formatted(listenHost));
         }
@@ -210,7 +211,7 @@ public final class NodeOptions {
                     "--advertise-host=%s is a wildcard, which no other node can reach".formatted(advertiseHost));
         }
         if (listenAddress.isAnyLocalAddress() && advertiseHost == null) {
-            throw new IllegalArgumentException(
+            throw new UsageException(
                     "--listen-host=%s is a wildcard, so it needs --advertise-host".formatted(listenHost));
         }
     }

@@ -1,5 +1,6 @@
 package com.saltmarsh.node;
 
+import com.saltmarsh.process.UsageException;
 import com.saltmarsh.protocol.model.WitnessPolicy;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -25,12 +26,11 @@ public final class WitnessOptions {
 
     public WitnessPolicy toPolicy() {
         if (witnessCount < 0 || witnessCount > MAX_WITNESS_COUNT) {
-            throw new IllegalArgumentException(
-                    "--witnesses=%d must be from 0 to %d".formatted(witnessCount, MAX_WITNESS_COUNT));
+            throw new UsageException("--witnesses=%d must be from 0 to %d".formatted(witnessCount, MAX_WITNESS_COUNT));
         }
         int minAckCount = Math.min(1, witnessCount);
         if (ackCount != null && (ackCount < minAckCount || ackCount > witnessCount)) {
-            throw new IllegalArgumentException("--witness-acks=%d must be from %d to --witnesses=%d"
+            throw new UsageException("--witness-acks=%d must be from %d to --witnesses=%d"
                     .formatted(ackCount, minAckCount, witnessCount));
         }
         return new WitnessPolicy(witnessCount, Objects.requireNonNullElse(ackCount, Math.ceilDiv(witnessCount, 2)));

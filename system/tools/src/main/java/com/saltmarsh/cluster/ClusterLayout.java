@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toSet;
 import com.saltmarsh.admin.client.AdminClient;
 import com.saltmarsh.os.CpuSet;
 import com.saltmarsh.process.JvmCommand;
+import com.saltmarsh.process.UsageException;
 import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -128,8 +129,7 @@ final class ClusterLayout {
         int nameIndex = 0;
         for (int addedCount = 0; addedCount < nodeCount; ) {
             if (port + role.getPortCount() - 1 > MAX_PORT) {
-                throw new IllegalArgumentException(
-                        "--base-port=%d leaves too few ports up to %d".formatted(basePort, MAX_PORT));
+                throw new UsageException("--base-port=%d leaves too few ports up to %d".formatted(basePort, MAX_PORT));
             }
             String name = role.getLabel() + "-" + nameIndex;
             if (nodesByName.containsKey(name)) {

@@ -3,6 +3,7 @@ package com.saltmarsh.cluster;
 import com.saltmarsh.admin.client.AdminClient;
 import com.saltmarsh.os.CpuSet;
 import com.saltmarsh.process.LoopbackPorts;
+import com.saltmarsh.process.UsageException;
 import com.saltmarsh.security.SecretsDirectory;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -44,7 +45,7 @@ public final class LocalCluster {
             Path directory, int walletCount, int gatewayCount, int bidderCount, int basePort, Consumer<String> progress)
             throws IOException {
         if (walletCount < 1 || walletCount % 2 == 0) {
-            throw new IllegalArgumentException("--wallets=%d must be odd and positive".formatted(walletCount));
+            throw new UsageException("--wallets=%d must be odd and positive".formatted(walletCount));
         }
         requireAtLeast("--gateways", gatewayCount, 1);
         requireAtLeast("--bidders", bidderCount, 0);
@@ -239,7 +240,7 @@ public final class LocalCluster {
 
     private static void requireAtLeast(String option, @Nullable Integer value, int minimum) {
         if (value != null && value < minimum) {
-            throw new IllegalArgumentException("%s=%d must be at least %d".formatted(option, value, minimum));
+            throw new UsageException("%s=%d must be at least %d".formatted(option, value, minimum));
         }
     }
 }

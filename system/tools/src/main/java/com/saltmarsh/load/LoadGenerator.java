@@ -5,6 +5,7 @@ import com.saltmarsh.load.record.RunHeader;
 import com.saltmarsh.load.workload.Workload;
 import com.saltmarsh.load.workload.WorkloadSpec;
 import com.saltmarsh.os.FileDescriptors;
+import com.saltmarsh.process.UsageException;
 import com.saltmarsh.security.Certificates;
 import com.saltmarsh.transport.EventLoops;
 import io.netty.channel.EventLoop;
@@ -52,8 +53,7 @@ public final class LoadGenerator {
         WorkloadSpec.requireRange("generatorIndex", options.generatorIndex(), 0, spec.generatorCount() - 1);
         WorkloadSpec.requireRange("warmupSeconds", options.warmupSeconds(), 0, spec.durationSeconds() - 1);
         if (spec.generatorCount() > 1 && options.startTime() == null) {
-            throw new IllegalArgumentException(
-                    "generatorCount=%d needs a common start time".formatted(spec.generatorCount()));
+            throw new UsageException("generatorCount=%d needs a common start time".formatted(spec.generatorCount()));
         }
         requestsPerSecond = workload.getRequestsPerSecond(options.generatorIndex());
         usesWallet = options.generatorIndex() == 0 && !target.walletUrls().isEmpty();

@@ -3,6 +3,7 @@ package com.saltmarsh.load;
 import com.saltmarsh.cluster.ClusterManifest;
 import com.saltmarsh.cluster.ClusterNode;
 import com.saltmarsh.cluster.NodeRole;
+import com.saltmarsh.process.UsageException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -66,7 +67,7 @@ public record LoadTarget(
     /** Returns {@code url} without surrounding spaces or a trailing slash. */
     public static String normalizeUrl(String url) {
         if (!url.strip().matches("https?://[^\\s/]+/?")) {
-            throw new IllegalArgumentException("url='%s' must be http://HOST:PORT or https://HOST:PORT".formatted(url));
+            throw new UsageException("url='%s' must be http://HOST:PORT or https://HOST:PORT".formatted(url));
         }
         return url.strip().replaceFirst("/$", "");
     }

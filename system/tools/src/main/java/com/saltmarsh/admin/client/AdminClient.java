@@ -2,6 +2,7 @@ package com.saltmarsh.admin.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.saltmarsh.http.ApiJson;
+import com.saltmarsh.process.UsageException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ConnectException;
@@ -231,7 +232,7 @@ public final class AdminClient implements AutoCloseable {
 
     private static String normalizeUrl(String url) {
         if (!url.strip().matches("https?://\\S+")) {
-            throw new IllegalArgumentException("wallet URL '%s' must start with http:// or https://".formatted(url));
+            throw new UsageException("wallet URL '%s' must start with http:// or https://".formatted(url));
         }
         return url.strip().replaceFirst("/+$", "");
     }

@@ -1,5 +1,6 @@
 package com.saltmarsh.load.workload;
 
+import com.saltmarsh.process.UsageException;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -48,7 +49,7 @@ public record WorkloadSpec(
 
     public WorkloadSpec {
         if (!idPrefix.matches("[a-z0-9][a-z0-9-]{0,19}")) {
-            throw new IllegalArgumentException(
+            throw new UsageException(
                     "idPrefix='%s' must be 1 to 20 lower-case letters, digits or hyphens".formatted(idPrefix));
         }
         requireRange("campaignCount", campaignCount, 2, 4_000_000);
@@ -150,7 +151,7 @@ public record WorkloadSpec(
 
     public static void requireRange(String name, Number value, long minimum, long maximum) {
         if (!(value.doubleValue() >= minimum && value.doubleValue() <= maximum)) {
-            throw new IllegalArgumentException("%s=%s must be from %d to %d".formatted(name, value, minimum, maximum));
+            throw new UsageException("%s=%s must be from %d to %d".formatted(name, value, minimum, maximum));
         }
     }
 }

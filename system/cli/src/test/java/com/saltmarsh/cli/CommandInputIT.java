@@ -1,0 +1,80 @@
+package com.saltmarsh.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.saltmarsh.process.LoopbackPorts;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Commands use or refuse each of their arguments and environment variables. */
+class CommandInputIT {
+    @TempDir
+    private static Path directory;
+
+    @BeforeAll
+    static void startCluster() throws IOException {
+        runCommand(
+                        "cluster up --wallets 1 --gateways 1 --bidders 0 --node-option=gateway:--warm-up-ms=0 --base-port",
+                        LoopbackPorts.reserveRange())
+                .expectSuccess();
+        runCommand("campaign create sale --advertiser acme --budget 5 --bid-cpm 2 --size 300x250 --markup x")
+                .expectSuccess();
+    }
+
+    @AfterAll
+    static void stopCluster() throws IOException {
+        runCommand("cluster down").expectSuccess();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            campaign create new | --advertiser
+            campaign update sale --budget abc | --budget=abc
+            campaign update sale --size big | --size=big
+            campaign update sale --countries , | --countries=,
+            campaign list --limit 0 | --limit=0
+            campaign pause -holiday | ID
+            cluster scale | --bidders
+            """)
+    void exitsWithStatus2OnUsageError(String words, String expectedText) throws IOException {
+        assertThat(runCommand(words).expectUsageError()).contains(expectedText);
+    }
+
+    @Test
+    void prefersTokenVariableToTokenOfDataDirectoryVariable() throws IOException {
+        String secret = runCommand("token add viewer --scope read-only").expectSuccess();
+        var environment = Map.of("SALTMARSH_DATA_DIR", directory.toString(), "SALTMARSH_ADMIN_TOKEN", secret);
+
+        CommandRun run = CommandRun.runProcess(
+                environment, CommandRun.createCommand("campaign pause sale").toArray());
+
+        assertThat(run.expectFailure()).contains("name=viewer has scope=read-only");
+    }
+
+    @Test
+    void prefersFormatOptionToJsonOption() throws IOException {
+        assertThat(runCommand("campaign export --format csv --json").expectSuccess())
+                .contains("id,advertiser_id,");
+    }
+
+    @Test
+    void namesFieldOfWrongTypeInFile() throws IOException {
+        Path file = Files.writeString(directory.resolve("fields.json"), "{\"targeting\": []}");
+
+        assertThat(runCommand("campaign update sale --file", file).expectFailure())
+                .contains("targeting")
+                .doesNotContain("Exception");
+    }
+
+    private static CommandRun runCommand(String words, Object... arguments) throws IOException {
+        return CommandRun.runSaltmarsh(directory, words, arguments);
+    }
+}
