@@ -11,9 +11,9 @@ partition. It also repeated a superseded write for 5 s. Both relied on an open s
 **Fix.** The precondition is the count at the request's arrival, however long the barrier, the parsing or the staging takes.
 
 - Each replica records its write count over time (`WriteCountHistory`).
-- The HTTP loop ticks every 25 ms, and a request counts from the fourth last tick (`ArrivalClock`). One that waited in the
-  socket of a paused process therefore counts from before the pause.
-- Writes that the replica learns of within 300 ms of that tick still count as earlier, while the caller is connected. A
+- Every 25 ms the HTTP loop looks for a moment at which its accept queue and sockets are empty, and a request counts from the last
+  one (`ArrivalClock`). One that waited in the socket of a paused process therefore counts from before the pause.
+- Writes that the replica learns of within 300 ms of that moment still count as earlier, while the caller is connected. A
   follower learns of a commit after the leader has answered it, so without this window a caller's own previous write could
   supersede its next one, and so could any concurrent writer.
 - The command line reads the count first and sends it as `X-Write-Count`, which needs no clock and has no window. It repeats
@@ -23,14 +23,21 @@ partition. It also repeated a superseded write for 5 s. Both relied on an open s
 
 **Not chosen.** `If-Match` in the command line: a later write that changes nothing keeps the entity tag.
 
+**What failed.** A model that tested the first fix broke it in three ways.
+
+- Requests counted from the fourth last tick of a timer. Behind 100 health checks in the accept queue, a raise was read later than that.
+- With `X-Write-Count`, the command line lost every race against four closed loops. Their writes now wait up to 200 ms for its retry.
+- A count that was read during an [open import](bug-import-refused-during-edits.md) included that import. A caller's count is now
+  also compared with the import's commit.
+
 **Limit.** No server can order a request by a delay before its arrival. Without `X-Write-Count`, a write can still follow a
 later one that was committed before it reached the replica's machine, or within the window. A request that is pipelined in a later
 packet than its predecessor counts from that one's response.
 
-**Tests.** `AbandonedWriteTest` and `AdminClientTest`. On processes, 8 requests waited in the sockets of replicas that were paused for
+**Tests.** `AbandonedWriteTest`, `ArrivalClockTest` and `AdminClientTest`. On processes, 8 requests waited in the sockets of replicas that were paused for
 0.5 to 3 s, and a proxy held 2 of the command line. All 10 undid a later write in 0.2.0, and none does now (one run each).
 
 **Cost.** A write that loses races for its target for the whole window, or that waits through a fault while its target is
-written, gets 503 and must be repeated. With 16 closed loops on one campaign and the cluster on 4 CPUs, 176 of 1,600 writes did
-(0.2.0: none); of 1,000 sequential writes over three replicas, none. The command line makes one more call per write. A wallet's HTTP loop wakes 40 times a
+written, gets 503 and must be repeated. With 16 closed loops on one campaign and the cluster on 4 CPUs, 176 and 96 of 1,600 writes did
+(0.2.0: none); of 1,000 sequential writes over three replicas, none. The command line makes one more call per write. A wallet's HTTP loop probes 40 times a
 second. The ledger's format changes.

@@ -11,11 +11,14 @@ campaign changed during each of 10 attempts.
 after a later write was answered. Skipping the rows would acknowledge changes that were never applied. Only refusing would
 starve imports under any steady flow of edits.
 
-**Fix.** An import of 16 KiB or more takes its write number when its upload ends (`OpenImport`). Campaign writes that arrive later wait for
+**Fix.** An import of 16 KiB or more takes its write number when its headers arrive (`OpenImport`). Campaign writes that arrive later wait for
 it, and are then applied on top. They wait for at most 4 s; if one overtakes the import, the import gets 503. A failed import's
 staged changes are dropped.
+
+**What failed.** The number was first taken after the upload, and an upload of 1 s then never succeeded under four pauses a second. Skipped
+rows were recorded under a new number, which superseded the waiting pauses. A model that tested the fix found both.
 
 **Test.** `AbandonedWriteTest.appliesPauseAfterTheImportDuringWhichItArrived`.
 
 **Cost.** Any campaign write, a pause included, can take up to 4 s longer during an import. An import still gets 503 if one of its
-campaigns is written during a slow upload, or after those 4 s.
+campaigns is written after those 4 s, so under steady edits a slower one must be split.

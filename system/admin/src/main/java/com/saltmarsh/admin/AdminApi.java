@@ -71,7 +71,7 @@ public final class AdminApi {
                         "/v1/campaigns:import{?dry_run,overwrite,confirm_high_price}",
                         ADMIN,
                         CampaignBatch.MAX_FILE_BYTES,
-                        imports::importCampaigns)
+                        imports)
                 .addRoute(
                         "GET",
                         "/v1/campaigns:export{?format,advertiser_id,status}",

@@ -7,6 +7,7 @@ import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.AdminCommand.CampaignChange;
 import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.CommandResult.CampaignsPut;
+import com.saltmarsh.protocol.ledger.WriteOrder;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -31,6 +32,9 @@ final class CampaignWriter {
     /** How long after its arrival an import can delay later writes. After that they proceed, and may supersede it. */
     private static final Duration IMPORT_TIMEOUT = Duration.ofSeconds(4);
 
+    /** How long the writes of a campaign wait for the retry of a superseded one that had a caller's count. */
+    private static final Duration RETRY_TIMEOUT = Duration.ofMillis(200);
+
     private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
 
     private final LedgerClient ledgerClient;
@@ -50,15 +54,17 @@ final class CampaignWriter {
         return new Write(exchange).applyChanges(() -> List.of(planner.get()));
     }
 
-    /** Like {@link #writeChange}, for changes that take long to read. Writes that arrive meanwhile wait for them. */
-    CampaignsPut writeImport(HttpExchange exchange, Supplier<List<CampaignChange>> planner)
-            throws InterruptedException {
+    /** Starts an import whose body has not arrived yet, without blocking. Writes that arrive later wait for a large one. */
+    Write startImport(HttpExchange exchange) {
         var write = new Write(exchange);
-        if (exchange.getBody().length >= MIN_OPEN_IMPORT_BYTES) {
-            LedgerClient.awaitProposal(
-                    write.startPreparation(new AdminCommand.OpenImport(write.importId, clock.getEpochMillis())));
+        String length = exchange.getHeader("Content-Length");
+        if (length == null || Long.parseLong(length) >= MIN_OPEN_IMPORT_BYTES) {
+            var command = new AdminCommand.OpenImport(write.importId, clock.getEpochMillis());
+            write.isPrepared = true;
+            write.opening = CompletableFuture.completedFuture(command)
+                    .thenComposeAsync(ledgerClient::startProposal, Thread::startVirtualThread);
         }
-        return write.applyChanges(planner);
+        return write;
     }
 
     private void awaitBinding(List<CampaignChange> changes, CampaignsPut result) throws InterruptedException {
@@ -75,18 +81,29 @@ final class CampaignWriter {
     }
 
     /** The write of one request. */
-    private final class Write {
-        private final long importId = ThreadLocalRandom.current().nextLong(Long.MAX_VALUE);
+    final class Write {
+        private final long importId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
         private final HttpExchange exchange;
         /** Whether the ledger may hold state under {@link #importId}. */
         private boolean isPrepared;
+
+        private @Nullable CompletableFuture<CommandResult> opening;
 
         Write(HttpExchange exchange) {
             this.exchange = exchange;
         }
 
+        /** Orders this request's answer about campaigns that it does not change. */
+        void recordRefusal(List<String> campaignIds) {
+            ledgerClient.recordRefusal(WriteOrder.TargetKind.CAMPAIGN, campaignIds, importId);
+        }
+
+        /** See {@link #writeChange}. */
         CampaignsPut applyChanges(Supplier<List<CampaignChange>> planner) throws InterruptedException {
             try {
+                if (opening != null) {
+                    LedgerClient.awaitProposal(opening);
+                }
                 for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
                     List<CampaignChange> changes = planner.get();
                     CampaignsPut result = commitChanges(changes);
@@ -110,8 +127,14 @@ final class CampaignWriter {
 
         /** Returns null if a campaign no longer has the version or revision that its change expects. */
         private @Nullable CampaignsPut commitChanges(List<CampaignChange> changes) throws InterruptedException {
-            AdminCommand command = stageChanges(changes);
-            awaitEarlierImports();
+            int stagedCount = stageChanges(changes);
+            awaitEarlierWrites(changes);
+            var command = new AdminCommand.PutCampaigns(
+                    importId,
+                    stagedCount,
+                    changes.subList(stagedCount, changes.size()),
+                    exchange.getTokenName(),
+                    clock.getEpochMillis());
             try {
                 return (CampaignsPut) ledgerClient.proposeCommand(exchange, command);
             } catch (HttpProblem problem) {
@@ -123,10 +146,10 @@ final class CampaignWriter {
         }
 
         /**
-         * Returns the command that applies {@code changes}. Those of a large or open import are all staged, so a duplicate of
+         * Returns the number of staged {@code changes}. Those of a large or open import are all staged, so a duplicate of
          * its command finds nothing to apply.
          */
-        private AdminCommand stageChanges(List<CampaignChange> changes) {
+        private int stageChanges(List<CampaignChange> changes) {
             Queue<CompletableFuture<CommandResult>> stages = new ArrayDeque<>();
             int stagedCount = 0;
             int byteCount = 0;
@@ -144,25 +167,33 @@ final class CampaignWriter {
                 }
             }
             stages.forEach(LedgerClient::awaitProposal);
-            return new AdminCommand.PutCampaigns(
-                    importId,
-                    stagedCount,
-                    changes.subList(stagedCount, changes.size()),
-                    exchange.getTokenName(),
-                    clock.getEpochMillis());
+            return stagedCount;
         }
 
-        CompletableFuture<CommandResult> startPreparation(AdminCommand command) {
+        private CompletableFuture<CommandResult> startPreparation(AdminCommand command) {
             isPrepared = true;
             return ledgerClient.startProposal(command);
         }
 
-        /** Without this wait, a steady flow of edits would supersede every large import. No guarantee depends on it. */
-        private void awaitEarlierImports() throws InterruptedException {
+        /** Without this wait, a steady flow of edits would supersede every large import and every retry. No guarantee depends on it. */
+        private void awaitEarlierWrites(List<CampaignChange> changes) throws InterruptedException {
             long startNanos = clock.getNanos();
-            while (hasEarlierImport() && clock.getNanos() - startNanos < IMPORT_TIMEOUT.toNanos()) {
+            while ((hasEarlierImport() || isRetryExpected(changes))
+                    && clock.getNanos() - startNanos < IMPORT_TIMEOUT.toNanos()) {
                 Thread.sleep(POLL_INTERVAL);
             }
+        }
+
+        private boolean isRetryExpected(List<CampaignChange> changes) {
+            return changes.size() == 1
+                    && !LedgerClient.hasCallerCount(exchange)
+                    && ledgerClient.readLocalLedger(ledger -> {
+                        WriteOrder.ExpectedRetry retry = ledger.getWriteOrder().findExpectedRetry();
+                        return retry != null
+                                && retry.campaignId()
+                                        .equals(changes.getFirst().definition().id())
+                                && Math.abs(clock.getEpochMillis() - retry.timeMillis()) < RETRY_TIMEOUT.toMillis();
+                    });
         }
 
         private boolean hasEarlierImport() {

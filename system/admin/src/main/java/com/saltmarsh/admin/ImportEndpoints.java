@@ -15,13 +15,13 @@ import com.saltmarsh.admin.format.SubmittedCampaign;
 import com.saltmarsh.admin.format.SubmittedCampaign.Freshness;
 import com.saltmarsh.campaign.Campaign;
 import com.saltmarsh.http.HttpExchange;
+import com.saltmarsh.http.HttpHandler;
 import com.saltmarsh.http.HttpProblem;
 import com.saltmarsh.protocol.ledger.Accounts.Field;
 import com.saltmarsh.protocol.ledger.AdminCommand.CampaignChange;
 import com.saltmarsh.protocol.ledger.CampaignTable;
 import com.saltmarsh.protocol.ledger.CommandResult.CampaignsPut;
 import com.saltmarsh.protocol.ledger.CommandResult.Refused;
-import com.saltmarsh.protocol.ledger.WriteOrder.TargetKind;
 import io.netty.handler.codec.http.HttpUtil;
 import java.io.BufferedWriter;
 import java.io.IOException;
@@ -39,7 +39,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The import and export of many campaigns, as NDJSON or CSV. */
-final class ImportEndpoints {
+final class ImportEndpoints implements HttpHandler {
     private static final List<String> NDJSON_TYPES =
             List.of(Exchanges.NDJSON, "application/ndjson", "application/jsonl", "application/json");
 
@@ -55,19 +55,28 @@ final class ImportEndpoints {
         this.writer = writer;
     }
 
-    void importCampaigns(HttpExchange exchange) throws InterruptedException, IOException {
+    @Override
+    public HttpHandler prepareRequest(HttpExchange exchange) {
         if (Exchanges.getBoolean(exchange, "dry_run")) {
-            previewImport(exchange);
-            return;
+            return this::previewImport;
         }
+        CampaignWriter.Write write = writer.startImport(exchange);
+        return _ -> applyImport(exchange, write);
+    }
+
+    @Override
+    public void handle(HttpExchange exchange) throws Exception {
+        prepareRequest(exchange).handle(exchange);
+    }
+
+    private void applyImport(HttpExchange exchange, CampaignWriter.Write write) throws InterruptedException {
         List<String> skippedIds = new ArrayList<>();
-        CampaignsPut result = writer.writeImport(exchange, () -> {
+        CampaignsPut result = write.applyChanges(() -> {
             CampaignTable campaigns = ledgerClient.copyLedger().getCampaigns();
             ImportFile file = readFile(exchange, campaigns);
             skippedIds.clear();
             skippedIds.addAll(file.skippedIds());
-            ledgerClient.recordRefusal(
-                    TargetKind.CAMPAIGN, file.conflicts().isEmpty() ? file.skippedIds() : file.ids());
+            write.recordRefusal(file.conflicts().isEmpty() ? file.skippedIds() : file.ids());
             refuseErrors(409, file.conflicts());
             // Unchanged campaigns are written too, which supersedes delayed edits of them.
             return file.changes().stream().map(campaigns::compactChange).toList();

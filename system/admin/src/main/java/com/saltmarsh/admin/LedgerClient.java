@@ -55,11 +55,15 @@ public final class LedgerClient {
         while (true) {
             long writeCount = getArrivalWriteCount(exchange);
             Exchanges.requireCaller(exchange);
-            var proposal = startProposal(new AdminCommand.Conditional(writeCount, command));
+            var proposal = startProposal(new AdminCommand.Conditional(writeCount, command, hasCallerCount(exchange)));
             if (!isRefused(proposal, CommandResult.Reason.SUPERSEDED) || getArrivalWriteCount(exchange) <= writeCount) {
                 return awaitProposal(proposal);
             }
         }
+    }
+
+    static boolean hasCallerCount(HttpExchange exchange) {
+        return exchange.getHeader(WRITE_COUNT_HEADER) != null;
     }
 
     /** Returns the number of writes that a request may overwrite. Neither a later read nor an open socket raises it. */
@@ -90,9 +94,13 @@ public final class LedgerClient {
 
     /** Supersedes every delayed write to the named targets. */
     void recordRefusal(TargetKind kind, List<String> names) {
+        recordRefusal(kind, names, 0);
+    }
+
+    void recordRefusal(TargetKind kind, List<String> names, long importId) {
         names.stream()
                 .gather(Gatherers.windowFixed(MAX_NAMES_PER_ENTRY))
-                .forEach(part -> awaitProposal(startProposal(new AdminCommand.RecordWrite(kind, part))));
+                .forEach(part -> awaitProposal(startProposal(new AdminCommand.RecordWrite(kind, part, importId))));
     }
 
     /** Waits for {@code proposal}, and returns whether the ledger refused it for {@code reason}. */

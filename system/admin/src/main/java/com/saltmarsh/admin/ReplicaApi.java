@@ -26,7 +26,7 @@ public final class ReplicaApi {
     private static final Duration BARRIER_TIMEOUT = Duration.ofSeconds(5);
     /** The search for the leader can outlast the caller, so the ledger orders each change by its request's arrival. */
     private static final AdminCommand MEMBERS_WRITE =
-            new AdminCommand.RecordWrite(TargetKind.CLUSTER, List.of("the wallet's members"));
+            new AdminCommand.RecordWrite(TargetKind.CLUSTER, List.of("the wallet's members"), 0);
 
     private final ReplicaAdministrator administrator;
     private final LedgerClient ledgerClient;

@@ -61,32 +61,63 @@ class AbandonedWriteTest extends AdminApiFixture {
 
     @Test
     void appliesPauseAfterTheImportDuringWhichItArrived() {
-        var isPauseWaiting = new CompletableFuture<Boolean>();
-        var importReply = new CompletableFuture<Reply>();
-        var pauseReply = new CompletableFuture<Reply>();
-        wallet.afterProposal = _ -> {
-            wallet.afterProposal = _ -> {};
-            var readCount = new AtomicInteger();
-            wallet.ledgerListener = _ -> {
-                if (!Thread.holdsLock(wallet) && readCount.incrementAndGet() == 3) {
-                    isPauseWaiting.complete(true);
-                    importReply.join();
-                }
-            };
-            Thread.startVirtualThread(() -> {
-                pauseReply.complete(sendLater(() -> sendAction("pause")));
-                wallet.ledgerListener = _ -> {};
-                isPauseWaiting.complete(false);
-            });
-            isPauseWaiting.join();
-        };
+        pauseDuringImport(this::sendLargeImport);
 
-        importReply.complete(sendLargeImport());
-
-        importReply.join().expectStatus(200);
-        pauseReply.join().expectStatus(200);
         assertThat(getStoredNumber("budget_micros")).isEqualTo(9_000_000);
         assertThat(getStoredText("status")).isEqualTo("paused");
+    }
+
+    @Test
+    void appliesPauseAfterTheImportThatSkipsItsCampaign() {
+        String export = admin.sendGet("/v1/campaigns:export").getBody() + "\n".repeat(20_000);
+        putBudget(2_000_000).expectStatus(200);
+
+        pauseDuringImport(() -> admin.sendRequest("POST", "/v1/campaigns:import", export));
+
+        assertThat(getStoredText("status")).isEqualTo("paused");
+    }
+
+    @Test
+    void refusesWriteWhoseCountWasReadBeforeTheCommitOfAnOpenImport() {
+        var count = sendBefore(AdminCommand.Conditional.class, () -> admin.sendGet("/v1/cluster/write-count"));
+        sendLargeImport().expectStatus(200);
+
+        assertSuperseded(putBudget(
+                50_000_000,
+                "X-Write-Count",
+                count.join().expectStatus(200).required("write_count").asText()));
+    }
+
+    @Test
+    void opensImportBeforeItsUploadEnds() throws Exception {
+        var command = new CompletableFuture<AdminCommand>();
+        wallet.afterProposal = command::complete;
+        URI server = URI.create(admin.baseUrl());
+        try (var socket = new Socket(server.getHost(), server.getPort())) {
+            String headers =
+                    "POST /v1/campaigns:import HTTP/1.1\r\nAuthorization: Bearer %s\r\nContent-Length: 99999\r\n\r\n"
+                            .formatted(admin.token());
+            socket.getOutputStream().write(headers.getBytes(UTF_8));
+
+            assertThat(command).succeedsWithin(Duration.ofSeconds(60)).isInstanceOf(AdminCommand.OpenImport.class);
+        }
+    }
+
+    @Test
+    void delaysOtherWritesUntilSupersededCallerHasRetried() {
+        assertSuperseded(sendAction("pause", "X-Write-Count", "0"));
+        var retry = new CompletableFuture<Reply>();
+        var barrierCount = new AtomicInteger();
+        wallet.ledgerListener = _ -> {
+            // A write that does not wait has two barriers.
+            if (!Thread.holdsLock(wallet) && barrierCount.incrementAndGet() == 3) {
+                retry.complete(sendAction("pause", "X-Write-Count", "1"));
+            }
+        };
+
+        putBudget(2_000_000).expectStatus(200);
+
+        assertThat(retry).isCompletedWithValueMatching(reply -> reply.getStatus() == 200);
     }
 
     @Test
@@ -191,6 +222,34 @@ class AbandonedWriteTest extends AdminApiFixture {
         var pause = CampaignChange.ofStatus("sale", Campaign.Status.PAUSED);
         wallet.applyCommand(
                 new AdminCommand.Conditional(1, new AdminCommand.PutCampaigns(0, 0, List.of(pause), "other", 0)));
+    }
+
+    /** Sends a pause once the import has its number, and expects status 200 for both. */
+    private void pauseDuringImport(Supplier<Reply> importer) {
+        var isPauseWaiting = new CompletableFuture<Boolean>();
+        var importReply = new CompletableFuture<Reply>();
+        var pauseReply = new CompletableFuture<Reply>();
+        wallet.afterProposal = _ -> {
+            wallet.afterProposal = _ -> {};
+            var readCount = new AtomicInteger();
+            wallet.ledgerListener = _ -> {
+                if (!Thread.holdsLock(wallet) && readCount.incrementAndGet() == 3) {
+                    isPauseWaiting.complete(true);
+                    importReply.join();
+                }
+            };
+            Thread.startVirtualThread(() -> {
+                pauseReply.complete(sendLater(() -> sendAction("pause")));
+                wallet.ledgerListener = _ -> {};
+                isPauseWaiting.complete(false);
+            });
+            isPauseWaiting.join();
+        };
+
+        importReply.complete(importer.get());
+
+        importReply.join().expectStatus(200);
+        pauseReply.join().expectStatus(200);
     }
 
     private Reply sendLargeImport() {

@@ -5,4 +5,9 @@ package com.saltmarsh.http;
 public interface HttpHandler {
     /** Sends a response or throws {@link HttpProblem}. Any other exception is logged and answered with status 500. */
     void handle(HttpExchange exchange) throws Exception;
+
+    /** Runs on the event loop when the headers of an authorized request arrive. Returns the handler of that request. */
+    default HttpHandler prepareRequest(HttpExchange exchange) {
+        return this;
+    }
 }

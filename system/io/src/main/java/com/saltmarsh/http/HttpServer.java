@@ -9,8 +9,7 @@ import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
 import io.netty.handler.flow.FlowControlHandler;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
-import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** The HTTP/1.1 server of the admin API and the health endpoints. */
 public final class HttpServer {
@@ -21,31 +20,29 @@ public final class HttpServer {
     /** Blocks until the server listens. */
     public static ServerSocket start(EventLoopGroup group, HttpBinding binding, Router router, TokenStore tokens)
             throws IOException {
-        return start(group, binding, router, tokens, System::nanoTime);
+        return start(group, binding, router, tokens, null);
     }
 
     /** Starts a server whose {@link HttpExchange#getArrivalNanos} also holds after a pause. It wakes {@code loop} often. */
     public static ServerSocket startWithArrivalClock(
             EventLoop loop, HttpBinding binding, Router router, TokenStore tokens) throws IOException {
-        var clock = new ArrivalClock(System.nanoTime());
-        var _ = loop.scheduleWithFixedDelay(
-                () -> clock.recordTick(System.nanoTime()),
-                0,
-                ArrivalClock.TICK_INTERVAL.toNanos(),
-                TimeUnit.NANOSECONDS);
-        return start(loop, binding, router, tokens, clock::getEarliestArrivalNanos);
+        return start(loop, binding, router, tokens, ArrivalClock.start(loop));
     }
 
     private static ServerSocket start(
-            EventLoopGroup group, HttpBinding binding, Router router, TokenStore tokens, LongSupplier arrivalClock)
+            EventLoopGroup group, HttpBinding binding, Router router, TokenStore tokens, @Nullable ArrivalClock clock)
             throws IOException {
-        return binding.listen(
-                group,
-                pipeline -> pipeline.addLast(
-                        new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS),
-                        new HttpServerCodec(),
-                        new FlowControlHandler(),
-                        new HttpServerKeepAliveHandler(),
-                        new RequestDispatcher(router, tokens, arrivalClock)));
+        return binding.listen(group, pipeline -> {
+            if (clock != null) {
+                pipeline.addFirst(clock);
+            }
+            pipeline.addLast(
+                    new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS),
+                    new HttpServerCodec(),
+                    new FlowControlHandler(),
+                    new HttpServerKeepAliveHandler(),
+                    new RequestDispatcher(
+                            router, tokens, clock == null ? System::nanoTime : clock::getEarliestArrivalNanos));
+        });
     }
 }

@@ -29,7 +29,8 @@ import org.slf4j.LoggerFactory;
 final class RequestDispatcher extends SimpleChannelInboundHandler<HttpObject> {
     private static final Logger LOG = LoggerFactory.getLogger(RequestDispatcher.class);
 
-    private record AcceptedRequest(HttpExchange exchange, Route route, ByteArrayOutputStream body) {}
+    private record AcceptedRequest(
+            HttpExchange exchange, Route route, HttpHandler handler, ByteArrayOutputStream body) {}
 
     private final Router router;
     private final TokenStore tokens;
@@ -83,8 +84,9 @@ final class RequestDispatcher extends SimpleChannelInboundHandler<HttpObject> {
         var exchange = new HttpExchange(context.channel(), request, lastArrivalNanos);
         boolean isContinueExpected = HttpUtil.is100ContinueExpected(request);
         try {
-            acceptedRequest =
-                    new AcceptedRequest(exchange, selectRoute(exchange, request), new ByteArrayOutputStream());
+            Route route = selectRoute(exchange, request);
+            acceptedRequest = new AcceptedRequest(
+                    exchange, route, route.handler().prepareRequest(exchange), new ByteArrayOutputStream());
             if (isContinueExpected) {
                 context.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
             }
@@ -155,7 +157,7 @@ final class RequestDispatcher extends SimpleChannelInboundHandler<HttpObject> {
             exchange.setAuthorizationCheck(authorizationCheck);
             return ScopedValue.where(CallerAuthorization.CHECK, authorizationCheck)
                     .call(() -> {
-                        request.route().handler().handle(exchange);
+                        request.handler().handle(exchange);
                         lastResponseNanos = System.nanoTime();
                         return exchange.finishResponse();
                     });

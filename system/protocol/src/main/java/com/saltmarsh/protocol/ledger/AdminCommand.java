@@ -66,21 +66,31 @@ public sealed interface AdminCommand extends Command {
      * The form in which every write is proposed. See {@link WriteOrder}.
      *
      * @param readWriteCount the ledger's write count when the request arrived
+     * @param isCallerCount whether the caller read that count before it sent the request
      */
-    record Conditional(long readWriteCount, AdminCommand command) implements AdminCommand, Writable {
+    record Conditional(long readWriteCount, AdminCommand command, boolean isCallerCount)
+            implements AdminCommand, Writable {
+        public Conditional(long readWriteCount, AdminCommand command) {
+            this(readWriteCount, command, false);
+        }
+
         @Override
         public void write(WireWriter output) {
             output.writeLong(readWriteCount);
             CommandCodec.INSTANCE.write(command, output);
+            output.writeBoolean(isCallerCount);
         }
 
         public static Conditional read(WireReader input) {
-            return new Conditional(input.readLong(), (AdminCommand) CommandCodec.INSTANCE.read(input));
+            return new Conditional(
+                    input.readLong(),
+                    (AdminCommand) CommandCodec.INSTANCE.read(input),
+                    input.getFormatVersion() >= 3 && input.readBoolean());
         }
     }
 
-    /** Counts as a write of each named target, for a request that is answered without another command. */
-    record RecordWrite(WriteOrder.TargetKind kind, List<String> names) implements AdminCommand {}
+    /** Counts as a write of each named target, for a request that is answered without another command. It has the number of the open import {@code importId}, unless that is 0. */
+    record RecordWrite(WriteOrder.TargetKind kind, List<String> names, long importId) implements AdminCommand {}
 
     /** Gives a large import its number in the {@link WriteOrder} before its campaigns are known. */
     record OpenImport(long importId, long timeMillis) implements AdminCommand {}

@@ -50,7 +50,8 @@ public record LedgerSnapshot(
             long writeCount,
             LongColumn lastWrites,
             @Since(3) LongColumn lastWritesByHash,
-            @Since(3) List<WriteOrder.Import> openImports) {}
+            @Since(3) List<WriteOrder.Import> openImports,
+            @Since(3) LongColumn importCommits) {}
 
     /**
      * The state of a {@link LeaseTable}.
@@ -100,7 +101,7 @@ public record LedgerSnapshot(
                         new AuditLog(new LongColumn(), 0, List.of()),
                         List.of(),
                         List.of()),
-                new Writes(0, new LongColumn(), new LongColumn(), List.of()),
+                new Writes(0, new LongColumn(), new LongColumn(), List.of(), new LongColumn()),
                 new Leases(0, List.of(), List.of(), 0, ClosedStreamTable.Archive.EMPTY),
                 List.of(),
                 List.of(),

@@ -7,6 +7,7 @@ import com.saltmarsh.protocol.model.TokenTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Numbers the admin writes, and refuses one whose target was written after its request arrived. A delayed or duplicated
@@ -35,6 +36,9 @@ public final class WriteOrder {
     /** An import that has its write number, and is neither applied nor dropped. */
     public record Import(long importId, long writeNumber, long timeMillis) {}
 
+    /** A superseded write whose caller must read the count again, and would lose each race against other writers. */
+    public record ExpectedRetry(String campaignId, long timeMillis) {}
+
     private record Targets(TargetKind kind, List<String> names) {
         static final Targets DEFAULT = new Targets(TargetKind.CLUSTER, List.of("the cluster's state"));
     }
@@ -51,7 +55,12 @@ public final class WriteOrder {
     private final LongColumn lastWrites;
     private final LongColumn lastWritesByHash;
     private final List<Import> openImports;
+    /** For each campaign, the number of the last commit of an open import, which is above that import's own. */
+    private final LongColumn importCommits;
+
     private long writeCount;
+    /** No command's result depends on it, so a snapshot omits it. */
+    private @Nullable ExpectedRetry expectedRetry;
 
     WriteOrder(LedgerSnapshot.Writes snapshot, CampaignTable campaigns, Supplier<TokenTable> tokens) {
         this.campaigns = campaigns;
@@ -59,6 +68,7 @@ public final class WriteOrder {
         this.lastWrites = snapshot.lastWrites().copy();
         this.lastWritesByHash = snapshot.lastWritesByHash().copy();
         this.openImports = new ArrayList<>(snapshot.openImports());
+        this.importCommits = snapshot.importCommits().copy();
         this.writeCount = snapshot.writeCount();
     }
 
@@ -71,13 +81,21 @@ public final class WriteOrder {
         return List.copyOf(openImports);
     }
 
+    public @Nullable ExpectedRetry findExpectedRetry() {
+        return expectedRetry;
+    }
+
     CommandResult applyWrite(AdminCommand.Conditional write, int formatVersion, Supplier<CommandResult> action) {
         Targets targets = listTargets(write.command());
         if (formatVersion < 3 && targets.names().isEmpty()) {
             targets = Targets.DEFAULT;
         }
         for (String name : targets.names()) {
-            if (findSlot(targets.kind(), name, formatVersion).getWriteNumber() > write.readWriteCount()) {
+            if (findSlot(targets.kind(), name, formatVersion).getWriteNumber() > write.readWriteCount()
+                    || isImportedSinceCallerRead(write, targets.kind(), name)) {
+                if (write.isCallerCount() && write.command() instanceof AdminCommand.PutCampaigns put) {
+                    expectedRetry = new ExpectedRetry(name, put.timeMillis());
+                }
                 // The loser of a race between conditional edits gains nothing from repeating its own.
                 if (formatVersion >= 3
                         && write.command() instanceof AdminCommand.PutCampaigns put
@@ -100,12 +118,31 @@ public final class WriteOrder {
             // The proposer reads again, and then repeats the write or records its refusal.
             return result;
         }
-        recordWrite(targets, assignWriteNumber(write.command()), formatVersion);
+        if (write.isCallerCount()) {
+            expectedRetry = null;
+        }
+        writeCount++;
+        Import open = write.command() instanceof AdminCommand.PutCampaigns put ? findOpenImport(put.importId()) : null;
+        if (open == null) {
+            recordWrite(targets, writeCount, formatVersion);
+        } else {
+            // With the number of its arrival, it does not supersede the writes that arrived while it was read.
+            recordWrite(targets, open.writeNumber(), formatVersion);
+            targets.names().stream()
+                    .mapToInt(campaigns::findIndex)
+                    .filter(index -> index >= 0)
+                    .forEach(index -> importCommits.set(index, writeCount));
+            openImports.remove(open);
+        }
         return result;
     }
 
     CommandResult recordWrite(AdminCommand.RecordWrite command) {
-        recordWrite(new Targets(command.kind(), command.names()), ++writeCount, LedgerSnapshot.FORMAT_VERSION);
+        Import open = findOpenImport(command.importId());
+        recordWrite(
+                new Targets(command.kind(), command.names()),
+                open == null ? ++writeCount : open.writeNumber(),
+                LedgerSnapshot.FORMAT_VERSION);
         return new CommandResult.Applied();
     }
 
@@ -124,18 +161,20 @@ public final class WriteOrder {
     }
 
     LedgerSnapshot.Writes captureSnapshot() {
-        return new LedgerSnapshot.Writes(writeCount, lastWrites.copy(), lastWritesByHash.copy(), listOpenImports());
+        return new LedgerSnapshot.Writes(
+                writeCount, lastWrites.copy(), lastWritesByHash.copy(), listOpenImports(), importCommits.copy());
     }
 
-    /** An open import has the number of its arrival, so it does not supersede the writes that arrived while it was read. */
-    private long assignWriteNumber(AdminCommand command) {
-        for (int index = 0; index < openImports.size(); index++) {
-            if (command instanceof AdminCommand.PutCampaigns put
-                    && put.importId() == openImports.get(index).importId()) {
-                return openImports.remove(index).writeNumber();
-            }
-        }
-        return ++writeCount;
+    private @Nullable Import findOpenImport(long importId) {
+        return openImports.stream()
+                .filter(open -> open.importId() == importId)
+                .findFirst()
+                .orElse(null);
+    }
+
+    private boolean isImportedSinceCallerRead(AdminCommand.Conditional write, TargetKind kind, String name) {
+        int index = write.isCallerCount() && kind == TargetKind.CAMPAIGN ? campaigns.findIndex(name) : -1;
+        return index >= 0 && importCommits.get(index) > write.readWriteCount();
     }
 
     private void recordWrite(Targets targets, long writeNumber, int formatVersion) {
