@@ -170,6 +170,27 @@ class Http2ConnectionTest {
     }
 
     @Test
+    void freesStreamsThatAreRefusedWhileTheyAwaitContinue() throws Exception {
+        HttpRequest request = HttpRequest.newBuilder(URI.create(httpsUrl + BidServer.BID_PATH))
+                .expectContinue(true)
+                .POST(BodyPublishers.ofString("echo"))
+                .build();
+        assertThat(client.sendAsync(request, BodyHandlers.discarding())
+                        .get(30, SECONDS)
+                        .statusCode())
+                .isEqualTo(401);
+
+        for (int streamId = 1; streamId < 600; streamId += 2) {
+            writeFrame(
+                    HEADERS,
+                    END_HEADERS,
+                    streamId,
+                    BID_HEADERS.replace("secret", "absent") + "\0\6expect\014100-continue");
+            assertThat(readFrame(HEADERS).streamId()).isEqualTo(streamId);
+        }
+    }
+
+    @Test
     void keepsConnectionAfterManyResets() throws Exception {
         for (int streamId = 1; streamId < 2000; streamId += 2) {
             writeRequest(streamId, streamId % 4 == 1 ? "echo-hold" : "ec", streamId % 4 == 1);
@@ -277,10 +298,12 @@ class Http2ConnectionTest {
     @Test
     void acceptsNoBidAfterTlsHalfCloseAndDeliversEarlierOnes() throws Exception {
         socket.close();
-        socket = client.sslContext()
-                .getSocketFactory()
-                .createSocket(
-                        InetAddress.getLoopbackAddress(), URI.create(httpsUrl).getPort());
+        int port = URI.create(httpsUrl).getPort();
+        var tcpSocket = new Socket(InetAddress.getLoopbackAddress(), port) {
+            @Override
+            public void shutdownOutput() {} // Only the alert ends the input.
+        };
+        socket = client.sslContext().getSocketFactory().createSocket(tcpSocket, "127.0.0.1", port, true);
         writePreface();
         writeRequest(1, "echo-hold", true);
         writeRequest(3, "echo", true);
