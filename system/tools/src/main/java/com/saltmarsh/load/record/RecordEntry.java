@@ -59,7 +59,7 @@ record RecordEntry(EntryType type, List<byte[]> compressedColumns) {
         if (revision > 0) {
             return CampaignJson.format(campaign);
         }
-        String text = campaign.toString().replace(", seat=", "");
+        String text = campaign.toString().replaceFirst(", seat=[^]]*]$", "]");
         for (Creative creative : campaign.creatives()) {
             text = text.replace(", metadata=%s, facts=%s".formatted(creative.metadata(), creative.facts()), "");
         }
