@@ -10,10 +10,12 @@ import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.receipt.TestNode;
 import java.nio.file.Files;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Receipts on nodes that are stopped, or that have lost their disk. */
 class ReceiptLossTest extends ReceiptApiFixture {
@@ -147,5 +149,19 @@ class ReceiptLossTest extends ReceiptApiFixture {
                         .mapPositionsByLease()
                         .get(LEASE_ID))
                 .isLessThanOrEqualTo(backupPosition);
+    }
+
+    @Test
+    @ExpectedToFail("The wallet cannot know that a written-off lease has further receipts, or what was exported")
+    void keepsWrittenOffBidThatReturnsBetweenExportAndPrune() throws Exception {
+        gateway.assignBackups(List.of());
+        gateway.appendBids(STREAM_ID, 10, 11);
+        gateway.close();
+        writeOffLease();
+        List<String> bids = new ArrayList<>(exportBids("to=" + getBidTime(1000)));
+        gateway = startNode("gateway");
+        sendPost("/v1/receipts:prune?before=" + getBidTime(1000), 200);
+        bids.addAll(exportBids(""));
+        assertThat(bids).contains("bid-2-10 confirmed");
     }
 }

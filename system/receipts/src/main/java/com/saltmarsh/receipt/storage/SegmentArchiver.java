@@ -104,7 +104,7 @@ public final class SegmentArchiver {
 
     public void deleteProbe(String probeName, boolean isShared) throws IOException {
         if (!isShared) {
-            recordFailure("too few nodes find what this node writes to its archive; start the stopped nodes, "
+            recordFailure("too few nodes find what this node writes to its archive; start or remove the stopped nodes, "
                     + ArchiveEvidence.REMEDY);
         }
         objects.deleteObject(ArchiveEvidence.PROBE_DIRECTORY, probeName);

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The appender is never closed in these tests, which leaves the files as a crash does. */
 class LogRecoveryTest {
@@ -215,5 +216,16 @@ class LogRecoveryTest {
         appendBlock(LogRecord::writeClosing);
         copy.storeBlocks(LEASE_ID, store.readBlocks(LEASE_ID, position));
         assertThat(LogRecovery.createReport(copy, LEASE_ID, 0, 0).origin()).isEqualTo(LogOrigin.COPY);
+    }
+
+    @Test
+    @ExpectedToFail("A whole disk that is rolled back has the bytes of a gateway that crashed earlier")
+    void refusesDiskThatWasRolledBackWithItsSyncedPosition() throws IOException {
+        byte[] bytes = Files.readAllBytes(getLastSegment().getFile());
+        byte[] watermark = Files.readAllBytes(directory.resolve("synced-position"));
+        appendBlock(output -> LogRecord.writeReceipt(createReceipt(6, 3), output));
+        Files.write(getLastSegment().getFile(), bytes);
+        Files.write(directory.resolve("synced-position"), watermark);
+        assertThat(recoverLog().origin()).isNotEqualTo(LogOrigin.ORIGINAL);
     }
 }
