@@ -7,6 +7,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
+import java.nio.channels.NotYetConnectedException;
 import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -99,7 +100,9 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
                         cause.getMessage());
             case WireFormatException _, DecoderException _ ->
                 LOG.warn("Closing connection to peer={}: {}", connection, cause.getMessage());
-            case IOException _ -> LOG.debug("Lost connection to peer={}: {}", connection, cause.getMessage());
+            // Netty reports ENOTCONN as a NotYetConnectedException.
+            case IOException _, NotYetConnectedException _ ->
+                LOG.debug("Lost connection to peer={}: {}", connection, cause.getMessage());
             default -> reportUncaughtException(cause);
         }
         connection.close();

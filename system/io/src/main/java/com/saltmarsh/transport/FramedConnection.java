@@ -27,6 +27,9 @@ public final class FramedConnection {
     private @Nullable ByteBuf batch;
     private long pendingBytes;
     private boolean isFlushScheduled;
+    /** The channel takes no write yet, so {@link #batch} grows. */
+    private boolean isRegistrationPending;
+
     private volatile EventLoop loop;
     private volatile boolean isClosed;
 
@@ -115,6 +118,20 @@ public final class FramedConnection {
         return peerDescription;
     }
 
+    /**
+     * Registers a new channel after the loop's current batch of events, and then runs {@code continuation}. Netty dispatches
+     * epoll events by descriptor, so the batch can hold one for a closed socket whose descriptor this channel has reused.
+     */
+    void registerChannel(Runnable continuation) {
+        isRegistrationPending = true;
+        loop.execute(() -> {
+            loop.register(channel);
+            isRegistrationPending = false;
+            flush();
+            continuation.run();
+        });
+    }
+
     void setService(Service service) {
         maxPendingBytes = service.maxPendingBytes();
     }
@@ -145,7 +162,7 @@ public final class FramedConnection {
             return;
         }
         int frameBytes = Integer.BYTES + length;
-        if (batch == null || batch.writableBytes() < frameBytes) {
+        if (batch == null || (batch.writableBytes() < frameBytes && !isRegistrationPending)) {
             writeBatch();
             batch = channel.alloc().directBuffer(Math.max(frameBytes, BATCH_BYTES));
         }
@@ -159,7 +176,7 @@ public final class FramedConnection {
 
     private void writeBatch() {
         ByteBuf fullBatch = batch;
-        if (fullBatch != null) {
+        if (fullBatch != null && !isRegistrationPending) {
             batch = null;
             int batchBytes = fullBatch.readableBytes();
             channel.write(fullBatch).addListener(_ -> pendingBytes -= batchBytes);

@@ -92,11 +92,10 @@ public final class Transport {
             return listener;
         });
         channel.pipeline().addLast(createTlsHandler(tls.clientContext(), channel), handler);
-        loop.register(channel);
-        SETUP_EXECUTOR.execute(() -> Address.tryParse(address)
+        connection.registerChannel(() -> SETUP_EXECUTOR.execute(() -> Address.tryParse(address)
                 .ifPresentOrElse(
                         parsed -> channel.connect(parsed.resolve()).addListener(ChannelFutureListener.CLOSE_ON_FAILURE),
-                        connection::close));
+                        connection::close)));
 
         var hello = new WireWriter();
         hello.writeString(servicePrefix + service.name());
