@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiPredicate;
+import java.util.function.BinaryOperator;
 
 /** The reachability and the delay between nodes. */
 public final class Network {
@@ -14,6 +15,8 @@ public final class Network {
     private final Latencies.Distribution latency;
     private final List<BiPredicate<SimulatedNode, SimulatedNode>> partitions = new ArrayList<>();
     private final List<Congestion> congestions = new ArrayList<>();
+
+    private BinaryOperator<SimulatedNode> resolver = (_, target) -> target;
 
     Network(Scheduler scheduler, Latencies.Distribution latency) {
         this.scheduler = scheduler;
@@ -42,6 +45,15 @@ public final class Network {
         var congestion = new Congestion(node, maxDelay.toNanos());
         congestions.add(congestion);
         return () -> congestions.remove(congestion);
+    }
+
+    /** {@code resolver} maps a client and the node whose address it dials to the node that it reaches. */
+    public void setResolver(BinaryOperator<SimulatedNode> resolver) {
+        this.resolver = resolver;
+    }
+
+    SimulatedNode resolveTarget(SimulatedNode client, SimulatedNode target) {
+        return resolver.apply(client, target);
     }
 
     boolean isReachable(SimulatedNode source, SimulatedNode destination) {

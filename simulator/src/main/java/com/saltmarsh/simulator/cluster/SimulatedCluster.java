@@ -69,8 +69,12 @@ public final class SimulatedCluster {
 
     /** Adds a node with an empty disk, and starts its process. */
     public SimulatedNode addNode(Role role, String hostId) {
+        return addNode(role, hostId, "");
+    }
+
+    public SimulatedNode addNode(Role role, String hostId, String zone) {
         List<SimulatedNode> peers = listNodes(role);
-        var node = new SimulatedNode(role, role.name().toLowerCase(Locale.ROOT) + "-" + peers.size(), hostId);
+        var node = new SimulatedNode(role, role.name().toLowerCase(Locale.ROOT) + "-" + peers.size(), hostId, zone);
         nodesByName.put(node.getName(), node);
         nodesByRole.put(role, Stream.concat(peers.stream(), Stream.of(node)).toList());
         startNode(node);

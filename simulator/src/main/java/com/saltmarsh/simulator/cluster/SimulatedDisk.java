@@ -26,6 +26,7 @@ public final class SimulatedDisk {
     private final Map<Long, Long> highestPositions = new HashMap<>();
     private long maxExtraDelayNanos;
     private long stallEndNanos;
+    long logWriteDelayNanos;
 
     byte @Nullable [] ledgerSnapshot;
 
@@ -45,6 +46,11 @@ public final class SimulatedDisk {
 
     public void stallUntil(long timeNanos) {
         stallEndNanos = timeNanos;
+    }
+
+    /** From now on no write to a receipt log completes, but Raft continues, as on a replica whose disk is nearly full. */
+    public void blockLogWrites() {
+        logWriteDelayNanos = Duration.ofDays(1).toNanos();
     }
 
     public Image captureImage() {

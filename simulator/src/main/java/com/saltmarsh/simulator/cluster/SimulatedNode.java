@@ -16,6 +16,7 @@ public final class SimulatedNode {
     private final Role role;
     private final String name;
     private final String hostId;
+    private final String zone;
     private final SimulatedDisk disk = new SimulatedDisk();
 
     @Nullable
@@ -33,10 +34,11 @@ public final class SimulatedNode {
 
     long extraWalletDelayNanos;
 
-    SimulatedNode(Role role, String name, String hostId) {
+    SimulatedNode(Role role, String name, String hostId, String zone) {
         this.role = role;
         this.name = name;
         this.hostId = hostId;
+        this.zone = zone;
     }
 
     public Role getRole() {
@@ -92,7 +94,7 @@ public final class SimulatedNode {
     }
 
     NodeInfo createInfo(long incarnation) {
-        return new NodeInfo(role, name, incarnation, hostId, "", name, "");
+        return new NodeInfo(role, name, incarnation, hostId, zone, name, "");
     }
 
     @Override

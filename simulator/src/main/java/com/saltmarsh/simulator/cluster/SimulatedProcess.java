@@ -126,7 +126,7 @@ public abstract sealed class SimulatedProcess permits WalletProcess, GatewayProc
     }
 
     Connection dialNode(SimulatedNode target) {
-        return SimulatedConnection.dial(this, target);
+        return SimulatedConnection.dial(this, cluster.getNetwork().resolveTarget(node, target));
     }
 
     void onAccepted(SimulatedConnection connection) {}

@@ -228,6 +228,7 @@ final class SimulatedReceiptLog implements ReceiptLog {
 
     private long sampleSyncNanos(SimulatedDisk target) {
         return cluster.getConfig().latencies().sync().sampleNanos(scheduler.getRandom())
-                + target.sampleExtraDelayNanos(scheduler);
+                + target.sampleExtraDelayNanos(scheduler)
+                + target.logWriteDelayNanos;
     }
 }

@@ -62,11 +62,14 @@ public final class FaultSimulation {
     private final DurabilityChecker receiptChecker;
     private final RandomWorkload workload;
     private final FaultScheduler injector;
+    /** 0 if the hosts have no zones. */
+    private final int zoneCount;
 
     /** Prepares the run of {@code seed}. Each line of its trace goes to {@code traceOutput}, if there is one. */
     public FaultSimulation(long seed, @Nullable Consumer<String> traceOutput) {
         scheduler = new Scheduler(seed);
         random = scheduler.getRandom();
+        zoneCount = Math.floorMod(seed, 4);
         var config = new ClusterConfig(
                 random.nextInt(8) == 0 ? 5 : 3,
                 random.nextInt(3) == 0 ? Durability.QUORUM : Durability.LOCAL,
@@ -129,18 +132,22 @@ public final class FaultSimulation {
         workload.createCampaigns();
         int gatewayCount = random.nextInt(1, 4);
         for (int index = 0; index < gatewayCount; index++) {
-            cluster.addNode(Role.GATEWAY, "host-" + index);
+            addNode(Role.GATEWAY, index);
         }
         for (int remaining = gatewayCount + random.nextInt(random.nextInt(4) == 0 ? 10 : 4);
                 remaining > 0;
                 remaining--) {
-            cluster.addNode(Role.BIDDER, "host-" + random.nextInt(6));
+            addNode(Role.BIDDER, random.nextInt(6));
         }
         scheduler.runUntil(
                 "the campaigns exist",
                 PROGRESS_TIMEOUT,
                 () -> cluster.getLedger().getCampaigns().size() > 0);
         workload.startTraffic();
+    }
+
+    private void addNode(Role role, int hostIndex) {
+        cluster.addNode(role, "host-" + hostIndex, zoneCount == 0 ? "" : "zone-" + hostIndex % zoneCount);
     }
 
     private void runFaults() {
