@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /** Chooses the witnesses of a stream among the other bidders of its cell, each on a host of its own. */
 final class WitnessSelector {
@@ -19,6 +20,7 @@ final class WitnessSelector {
 
     private final List<BidderStream> streams;
     private final int witnessCount;
+    private final int ackCount;
     private final NodeInfo gateway;
     private final Ticker ticker;
     private final Comparator<BidderStream> preference;
@@ -27,6 +29,7 @@ final class WitnessSelector {
         this.ticker = ticker;
         this.streams = streams;
         this.witnessCount = terms.witnesses().witnessCount();
+        this.ackCount = terms.witnesses().ackCount();
         this.gateway = terms.gateway();
         this.preference = Comparator.<BidderStream>comparingInt(
                         candidate -> gateway.rankSharedFailure(candidate.getBidder()))
@@ -37,19 +40,41 @@ final class WitnessSelector {
 
     /** Keeps the present witnesses that are still eligible, and adds others while there are too few. */
     List<BidderStream> selectWitnesses(BidderStream stream) {
-        List<BidderStream> selected = new ArrayList<>(stream.chain.current.witnesses.getMembers());
-        selected.removeIf(witness -> !isEligible(witness, stream));
+        int localLimit = computeLocalWitnessLimit(stream);
+        List<BidderStream> selected = new ArrayList<>();
+        Predicate<BidderStream> canAdd = candidate -> isEligible(candidate, stream)
+                && selected.stream().noneMatch(other -> isOnHost(candidate, other.getBidder()))
+                && (!isLocal(candidate)
+                        || selected.stream().filter(this::isLocal).count() < localLimit);
+        for (BidderStream witness : stream.chain.current.witnesses.getMembers()) {
+            if (canAdd.test(witness)) {
+                selected.add(witness);
+            }
+        }
         while (selected.size() < witnessCount) {
-            Optional<BidderStream> best = streams.stream()
-                    .filter(candidate -> isEligible(candidate, stream)
-                            && selected.stream().noneMatch(other -> isOnHost(candidate, other.getBidder())))
-                    .min(preference);
+            Optional<BidderStream> best = streams.stream().filter(canAdd).min(preference);
             if (best.isEmpty()) {
                 break;
             }
             selected.add(best.get());
         }
         return selected;
+    }
+
+    /**
+     * A local bidder gets fewer than {@link #ackCount} local witnesses. Each bid then waits for a copy in another zone, and
+     * the witnesses outside the gateway's zone suffice to close the stream.
+     */
+    private int computeLocalWitnessLimit(BidderStream stream) {
+        return isLocal(stream)
+                        && streams.stream().anyMatch(candidate -> isEligible(candidate, stream) && !isLocal(candidate))
+                ? ackCount - 1
+                : witnessCount;
+    }
+
+    /** Returns whether the bidder is in the gateway's zone or on its host. */
+    private boolean isLocal(BidderStream stream) {
+        return gateway.rankSharedFailure(stream.getBidder()) > 0;
     }
 
     boolean isEligible(BidderStream candidate, BidderStream stream) {
