@@ -75,7 +75,7 @@ class BidderMoveTest {
             highestStreamId = Math.max(highestStreamId, activeStreamId);
             BidderPhase phase = activeStreamId == 0 ? BidderPhase.STARTING : BidderPhase.READY;
             wallet.replica.onMessage(
-                    connection, new BidderStatus(node, phase, activeStreamId, highestStreamId, List.of(), 0));
+                    connection, new BidderStatus(node, phase, activeStreamId, highestStreamId, List.of(), List.of()));
         }
     }
 }

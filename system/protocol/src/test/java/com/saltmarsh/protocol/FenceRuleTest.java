@@ -32,7 +32,7 @@ class FenceRuleTest {
             bidderConnections.add(new RecordingConnection());
             wallet.replica.onMessage(
                     bidderConnections.getLast(),
-                    new BidderStatus(stream.getBidder(), BidderPhase.READY, stream.getId(), 0, List.of(), 0));
+                    new BidderStatus(stream.getBidder(), BidderPhase.READY, stream.getId(), 0, List.of(), List.of()));
         }
         runReporting(3, 500);
     }

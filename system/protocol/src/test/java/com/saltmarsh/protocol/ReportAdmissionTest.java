@@ -48,7 +48,8 @@ class ReportAdmissionTest {
         gateway.sendHello();
         sendMessage(
                 bidder,
-                new BidderStatus(stream.getBidder(), BidderPhase.READY, stream.getId(), stream.getId(), List.of(), 0));
+                new BidderStatus(
+                        stream.getBidder(), BidderPhase.READY, stream.getId(), stream.getId(), List.of(), List.of()));
     }
 
     static List<Message> listInvalidMessages() {

@@ -164,7 +164,8 @@ final class WalletFixture {
     RecordingConnection restartBidder(String name) {
         var connection = new RecordingConnection();
         replica.onMessage(
-                connection, new BidderStatus(createNode(Role.BIDDER, name), BidderPhase.STARTING, 0, 0, List.of(), 0));
+                connection,
+                new BidderStatus(createNode(Role.BIDDER, name), BidderPhase.STARTING, 0, 0, List.of(), List.of()));
         return connection;
     }
 

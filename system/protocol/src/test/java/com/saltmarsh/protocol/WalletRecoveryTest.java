@@ -125,7 +125,7 @@ class WalletRecoveryTest {
         connectRestartedGateway();
         wallet.replica.onMessage(
                 new RecordingConnection(),
-                new BidderStatus(first.getBidder(), BidderPhase.STARTING, 0, 0, List.of(), 0));
+                new BidderStatus(first.getBidder(), BidderPhase.STARTING, 0, 0, List.of(), List.of()));
         reportCrashes(first.getBidder().incarnation(), second.getBidder().incarnation());
         assertThat(restarted.connection.takeMessages(LogRequest.class)).isEmpty();
 

@@ -81,7 +81,7 @@ public final class WalletWarmUp implements Connection {
         replica.onLeaderStart(TERM);
         deliverMessage(new CellHello(TERM, terms, leaseId));
         for (int index = 0; index < GRANT_COUNT; index++) {
-            deliverMessage(new BidderStatus(bidder, BidderPhase.READY, streamId, streamId, List.of(), 0));
+            deliverMessage(new BidderStatus(bidder, BidderPhase.READY, streamId, streamId, List.of(), List.of()));
             exhaustCampaign(leaseId, streamId, index);
         }
         return receivedGrantCount;

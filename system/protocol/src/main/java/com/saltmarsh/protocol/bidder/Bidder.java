@@ -38,7 +38,6 @@ import org.jspecify.annotations.Nullable;
 /** One bidder incarnation: at most one active stream, and the ended streams that the wallet has not released yet. */
 public final class Bidder implements ProtocolNode {
     private static final Duration HEARTBEAT_INTERVAL = Duration.ofNanos(Timeouts.HEARTBEAT_NANOS);
-    private static final Duration UNREACHABLE_TIMEOUT = Duration.ofSeconds(5);
     /** A draining bidder serves for this long, while the wallet moves other bidders into a cell that would be empty. */
     private static final Duration DRAIN_DELAY = Duration.ofMillis(500);
 
@@ -67,12 +66,11 @@ public final class Bidder implements ProtocolNode {
     private final Map<Long, RetainedOffers> endedStreams = new TreeMap<>();
 
     private final Witness witness;
+    private final UnreachableLeases unreachableLeases;
     private @Nullable ActiveStream stream;
     /** The highest stream that was assigned or reported. Ids only increase, so this also fences delayed assignments. */
     private long highestStreamId;
 
-    private long unreachableLeaseId;
-    private long unreachableNanos;
     private long lastStatusNanos;
     private long lastConnectedNanos;
     private long drainStartNanos;
@@ -98,6 +96,7 @@ public final class Bidder implements ProtocolNode {
         this.ticker = new Ticker(clock, Ticker.IDLE_INTERVAL_NANOS);
         this.prober = new ReplicaProber(node, clock);
         this.witness = new Witness(dialer, ticker);
+        this.unreachableLeases = new UnreachableLeases(ticker);
         this.catalog = new CatalogFollower(this::putCampaign);
     }
 
@@ -117,7 +116,7 @@ public final class Bidder implements ProtocolNode {
         } else if (message instanceof OfferCopy copy) {
             witness.onOfferCopy(connection, copy, clock.getEpochMillis());
         } else if (message instanceof CopyRequest request) {
-            if (stream == null) {
+            if (stream == null || request.bidderIncarnation() != node.incarnation()) {
                 connection.close();
             } else {
                 stream.publisher.addWitness(connection, request);
@@ -244,6 +243,9 @@ public final class Bidder implements ProtocolNode {
             }
             stream.publisher.onTick();
             witness.redialBidders();
+            if (stream.isReady()) {
+                unreachableLeases.onServing(stream.assignment.leaseId());
+            }
         }
         if (wallet.isConnected()) {
             lastConnectedNanos = ticker.getRunningNanos();
@@ -321,8 +323,7 @@ public final class Bidder implements ProtocolNode {
         streamIds.forEach(endedId -> endedStreams.put(endedId, ended.retainedOffers));
         listener.onEvent(Event.STREAM_ENDED, "streamId=%d: %s".formatted(streamId, cause));
         if (!ended.hasAnswered() || ended.isSilent(timeouts.streamTimeout())) {
-            unreachableLeaseId = ended.assignment.leaseId();
-            unreachableNanos = ticker.getRunningNanos();
+            unreachableLeases.recordFailure(ended.assignment.leaseId());
         }
         if (ended.isFenced()) {
             streamIds.forEach(endedId -> sendRecoveryReport(endedId, 0));
@@ -368,7 +369,7 @@ public final class Bidder implements ProtocolNode {
                 highestStreamId,
                 List.copyOf(endedStreams.keySet()),
                 witness.listEndedStreamIds(),
-                ticker.hasElapsed(unreachableNanos, UNREACHABLE_TIMEOUT) ? 0 : unreachableLeaseId);
+                unreachableLeases.listLeaseIds());
         isSteady = status.isSteady();
         wallet.send(status);
     }

@@ -143,6 +143,7 @@ final class Witness {
         copy.lastContactNanos = copy.dialNanos;
         byConnection.put(connection, copy);
         connection.send(new CopyRequest(
+                copy.start.bidderIncarnation(),
                 copy.start.streamId(),
                 copy.start.witnessIndex(),
                 copy.offers.getNextSequence(),

@@ -185,7 +185,10 @@ final class WitnessTable {
                 for (int index = 0; index < members.size(); index++) {
                     members.get(index)
                             .send(new StartCopy(
-                                    streamId, index, stream.getBidder().peerAddress()));
+                                    streamId,
+                                    index,
+                                    stream.getBidder().peerAddress(),
+                                    stream.getBidder().incarnation()));
                 }
                 switchIfConnected(stream);
             }

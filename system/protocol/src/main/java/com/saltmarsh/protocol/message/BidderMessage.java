@@ -25,7 +25,7 @@ public sealed interface BidderMessage extends Message {
      * @param highestStreamId the bidder refuses every assignment at or below it
      * @param endedStreamIds streams that make no more offers, and whose offers the bidder still retains
      * @param witnessedStreamIds streams of which the bidder retains a copy that it no longer acknowledges
-     * @param unreachableLeaseId a cell whose gateway recently did not answer this bidder, or 0
+     * @param unreachableLeaseIds the cells whose gateways recently did not answer this bidder, oldest failure first
      */
     record BidderStatus(
             NodeInfo bidder,
@@ -34,7 +34,7 @@ public sealed interface BidderMessage extends Message {
             long highestStreamId,
             List<Long> endedStreamIds,
             List<Long> witnessedStreamIds,
-            long unreachableLeaseId)
+            List<Long> unreachableLeaseIds)
             implements BidderMessage {
         /** Creates the status of a bidder that retains no copy. */
         public BidderStatus(
@@ -43,8 +43,8 @@ public sealed interface BidderMessage extends Message {
                 long activeStreamId,
                 long highestStreamId,
                 List<Long> endedStreamIds,
-                long unreachableLeaseId) {
-            this(bidder, phase, activeStreamId, highestStreamId, endedStreamIds, List.of(), unreachableLeaseId);
+                List<Long> unreachableLeaseIds) {
+            this(bidder, phase, activeStreamId, highestStreamId, endedStreamIds, List.of(), unreachableLeaseIds);
         }
 
         /** Returns whether the bidder only serves its stream. The wallet then expects no message until it asks for one. */
@@ -52,7 +52,7 @@ public sealed interface BidderMessage extends Message {
             return phase == BidderPhase.READY
                     && endedStreamIds.isEmpty()
                     && witnessedStreamIds.isEmpty()
-                    && unreachableLeaseId == 0;
+                    && unreachableLeaseIds.isEmpty();
         }
     }
 

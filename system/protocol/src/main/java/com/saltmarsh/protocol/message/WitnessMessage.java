@@ -13,7 +13,8 @@ import java.util.List;
  */
 public sealed interface WitnessMessage extends Message {
     /** Gateway to witness: the wallet has committed {@code streamId} with this witness. */
-    record StartCopy(long streamId, int witnessIndex, String bidderAddress) implements WitnessMessage {}
+    record StartCopy(long streamId, int witnessIndex, String bidderAddress, long bidderIncarnation)
+            implements WitnessMessage {}
 
     /** Gateway to bidder: only the witnesses whose index has a bit in {@code indexMask} get the stream's offers. */
     record ActiveWitnesses(long streamId, int indexMask) implements WitnessMessage {}
@@ -21,8 +22,11 @@ public sealed interface WitnessMessage extends Message {
     /** Gateway or wallet to witness: the stream's close, or the witness's report, is committed, so it may drop its copy. */
     record StopCopy(long streamId) implements WitnessMessage {}
 
-    /** Witness to bidder: asks for the offers from {@code nextSequence} on, and the outcomes from {@code decidedSequence} on. */
-    record CopyRequest(long streamId, int witnessIndex, long nextSequence, long decidedSequence)
+    /**
+     * Witness to bidder: asks for the offers from {@code nextSequence} on, and the outcomes from {@code decidedSequence} on.
+     * Only {@code bidderIncarnation} answers, because the bidder's address can lead to another process.
+     */
+    record CopyRequest(long bidderIncarnation, long streamId, int witnessIndex, long nextSequence, long decidedSequence)
             implements WitnessMessage {}
 
     /**
