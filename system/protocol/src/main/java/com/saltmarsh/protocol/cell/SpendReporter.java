@@ -219,7 +219,8 @@ final class SpendReporter {
             for (OfferStream stream : bidder.chain.openStreams) {
                 StreamRange range = stream.unreported.takeRange(
                         stream.replaced || bidder.state == BidderStream.State.ENDED,
-                        config.terms().durability() == LeaseTerms.Durability.QUORUM);
+                        config.terms().durability() == LeaseTerms.Durability.QUORUM,
+                        sendNanos);
                 if (range.closed() || range.toSequence() > range.fromSequence()) {
                     ranges.add(range);
                 }

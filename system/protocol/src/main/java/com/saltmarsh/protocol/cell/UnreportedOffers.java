@@ -16,6 +16,8 @@ final class UnreportedOffers {
     /** Offers below {@code sequence} are replicated once every backup reaches {@code logPosition}. */
     private record Checkpoint(long sequence, long logPosition) {}
 
+    private static final long REPLICATION_TIMEOUT_NANOS = 500_000_000;
+
     private final long streamId;
     private final LeaseLog log;
     private final ArrayDeque<PendingOffer> offers = new ArrayDeque<>();
@@ -38,6 +40,10 @@ final class UnreportedOffers {
     private long sentSequence;
 
     private long barrierSequence;
+    /** The synced outcome of this offer has waited for a second node since {@link #blockedNanos}. */
+    private long blockedSequence = -1;
+
+    private long blockedNanos;
 
     UnreportedOffers(long streamId, LeaseLog log) {
         this.streamId = streamId;
@@ -72,16 +78,9 @@ final class UnreportedOffers {
     }
 
     /** Removes the longest reportable prefix, and returns its spend. */
-    StreamRange takeRange(boolean streamEnded, boolean quorumDurability) {
+    StreamRange takeRange(boolean streamEnded, boolean quorumDurability, long nowNanos) {
         sumReplicatedOffers();
-        List<Receipt> unsyncedBids = new ArrayList<>();
-        // A stalled disk must not hide sent bids from spend reports. Their receipts are synced already.
-        while (log.isStalled() && summedSequence < Math.min(acknowledgedSequence, sentSequence)) {
-            PendingOffer pending = sumOldestOffer();
-            if (pending.funding != null && pending.outcomePosition > log.getSyncedPosition()) {
-                unsyncedBids.add(Objects.requireNonNull(pending.receipt));
-            }
-        }
+        List<Receipt> unsyncedBids = log.isStalled() || isReplicationOverdue(nowNanos) ? sumDecidedOffers() : List.of();
         boolean closed = streamEnded && offers.isEmpty() && summedPosition <= log.getBackedUpPosition();
         var range = new StreamRange(
                 streamId,
@@ -99,6 +98,34 @@ final class UnreportedOffers {
         sliceSpend = new Amounts();
         grantSpend = new Amounts();
         return range;
+    }
+
+    private boolean isReplicationOverdue(long nowNanos) {
+        PendingOffer oldest = offers.peekFirst();
+        if (oldest == null || !oldest.decided || oldest.outcomePosition > log.getSyncedPosition()) {
+            return false;
+        }
+        if (blockedSequence != summedSequence) {
+            blockedSequence = summedSequence;
+            blockedNanos = nowNanos;
+        }
+        return nowNanos - blockedNanos >= REPLICATION_TIMEOUT_NANOS;
+    }
+
+    /**
+     * Makes the ledger the second node for outcomes that would otherwise stop spend reports, or be presumed by a fence.
+     * Returns the sent bids among them, whose receipts are synced already. A reported offer with no sent outcome is void.
+     */
+    private List<Receipt> sumDecidedOffers() {
+        List<Receipt> sentBids = new ArrayList<>();
+        while (!offers.isEmpty() && offers.getFirst().decided) {
+            PendingOffer pending = offers.getFirst();
+            if (pending.funding != null && !isOutcomeReplicated(pending)) {
+                sentBids.add(Objects.requireNonNull(pending.receipt));
+            }
+            sumOldestOffer();
+        }
+        return sentBids;
     }
 
     /** Returns a sequence below which the backup has every receipt and outcome. */
@@ -120,12 +147,8 @@ final class UnreportedOffers {
         return pending.decided && pending.outcomePosition <= storedPosition;
     }
 
-    private PendingOffer sumOldestOffer() {
+    private void sumOldestOffer() {
         PendingOffer pending = offers.remove();
-        if (!pending.decided) {
-            throw new InvariantViolation(
-                    "streamId=%d: sequence=%d is acknowledged, but undecided".formatted(streamId, summedSequence));
-        }
         summedSequence++;
         summedPosition = Math.max(summedPosition, pending.outcomePosition);
         PendingOffer.Funding funding = pending.funding;
@@ -135,7 +158,6 @@ final class UnreportedOffers {
         } else if (pending.receiptPosition != 0) {
             voidSequences.add(pending.offer.sequence());
         }
-        return pending;
     }
 
     void onReportCommitted() {

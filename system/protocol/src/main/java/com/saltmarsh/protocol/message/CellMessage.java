@@ -31,7 +31,7 @@ public sealed interface CellMessage extends Message {
     /**
      * The spend of the offers from {@code fromSequence} up to, and excluding, {@code toSequence}.
      *
-     * @param unsyncedBids the sent bids whose outcome is not on the gateway's disk, which the ledger therefore stores
+     * @param unsyncedBids the sent bids whose outcome is not on a disk and on a second node, which the ledger therefore stores
      * @param closed the stream has no later offer, and all of its receipts and outcomes are on two disks
      * @param unreplicatedCount under quorum durability, the backup may lack this many offers before {@code toSequence},
      *     so the ledger keeps their pending receipts
