@@ -57,6 +57,7 @@ public final class MoneyChecker implements ClusterObserver {
     private final List<SentBid> unsettledBids = new ArrayList<>();
     private final Set<OfferId> confirmedBids = new HashSet<>();
     private final Map<OfferId, List<Receipt>> recoveredReceipts = new HashMap<>();
+    private final Map<Long, Long> writeOffMicrosByLease = new HashMap<>();
     private int recoveredCount;
 
     /** How far any leader's clock has been ahead of the true time. {@code as_of} is in the leader's time. */
@@ -112,6 +113,17 @@ public final class MoneyChecker implements ClusterObserver {
             recordRecoveredReceipt(recovered.get(recoveredCount++));
         }
         checkLedger();
+        leases.getLeases().stream().filter(lease -> !lease.isOpen()).forEach(this::checkWriteOff);
+    }
+
+    private void checkWriteOff(CellLease lease) {
+        long micros = ledger.computeWriteOffMicros(lease);
+        Long previousMicros = writeOffMicrosByLease.put(lease.getId(), micros);
+        if (previousMicros != null && micros > previousMicros) {
+            throw new CheckFailure(
+                    "write-off: the charge of leaseId=%d rose from %d to %d micros after its fence",
+                    lease.getId(), previousMicros, micros);
+        }
     }
 
     private void recordClockLead(SimulatedProcess process) {

@@ -8,6 +8,7 @@ import com.saltmarsh.protocol.ledger.AdminCommand.CampaignChange;
 import com.saltmarsh.protocol.ledger.AdminCommand.PutCampaigns;
 import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerSnapshot;
 import com.saltmarsh.protocol.ledger.LedgerStream;
 import com.saltmarsh.protocol.message.CellMessage.BudgetNotice;
 import com.saltmarsh.protocol.model.CampaignDefinition;
@@ -167,6 +168,67 @@ class AllowanceTest {
         assertThat(IntStream.range(0, 4)
                         .mapToLong(index -> ledger.getSpendReport(index, 0).spentMicros()))
                 .containsExactly(64 * PRICE, 0L, 0L, 0L);
+    }
+
+    @Test
+    void holdbackTakesNoTopUpAfterASecondElection() {
+        wallet.replica.onLeaderStop();
+        live.leaseSlice(190 * PRICE, 1);
+        wallet.startTerm();
+        wallet.setBudget(230 * PRICE);
+        runLiveCell(Duration.ofSeconds(3));
+
+        wallet.startTerm();
+
+        assertThat(exhaustBudget()).isEqualTo(30);
+    }
+
+    @Test
+    void writeOffAmountFollowsNeitherReturnsNorTopUpsNorASnapshot() {
+        wallet.replica.onLeaderStop();
+        live.leaseSlice(190 * PRICE, 1);
+        wallet.startTerm();
+        lost.sendSwitchReport(List.of());
+        runLiveCell(TICK);
+        List<Grant> lostGrants = live.requestGrants(liveStream, 4);
+        wallet.startTerm();
+        live.sendSwitchReport(lostGrants);
+        runLiveCell(Duration.ofSeconds(14));
+        Ledger ledger = wallet.replica.getLedger();
+        assertThat(ledger.computeWriteOffMicros(lost.lease)).isEqualTo(6 * PRICE);
+
+        live.returnSlice(20 * PRICE);
+        runLiveCell(TICK);
+        wallet.setBudget(230 * PRICE);
+
+        var reloaded = new Ledger(LedgerSnapshot.CODEC.decode(LedgerSnapshot.CODEC.encode(ledger.captureSnapshot())));
+        assertThat(reloaded.computeWriteOffMicros(reloaded.getLeaseTable().findLease(lost.lease.getId())))
+                .isEqualTo(6 * PRICE);
+        assertThat(wallet.applyCommand(new AdminCommand.WriteOffLease(lost.lease.getId(), 6 * PRICE)))
+                .isInstanceOf(CommandResult.Applied.class);
+        assertThat(wallet.getSpend().spentMicros()).isEqualTo(6 * PRICE);
+    }
+
+    @Test
+    void writeOffsOfOneElectionTogetherTakeNoTopUp() {
+        wallet.replica.onLeaderStop();
+        WalletFixture.Gateway other = wallet.openLease("other", GrantMode.MEMORY);
+        other.openStream("other-bidder");
+        live.leaseSlice(190 * PRICE, 1);
+        wallet.startTerm();
+        List.of(lost, other).forEach(gateway -> gateway.sendSwitchReport(List.of()));
+        runLiveCell(TICK);
+        wallet.startTerm();
+        runLiveCell(Duration.ofSeconds(22));
+        wallet.setBudget(230 * PRICE);
+
+        for (WalletFixture.Gateway gateway : List.of(lost, other)) {
+            long expectedMicros = wallet.replica.getLedger().computeWriteOffMicros(gateway.lease);
+            assertThat(wallet.applyCommand(new AdminCommand.WriteOffLease(gateway.lease.getId(), expectedMicros)))
+                    .isInstanceOf(CommandResult.Applied.class);
+        }
+
+        assertThat(wallet.getSpend().availableMicros()).isEqualTo(30 * PRICE);
     }
 
     @Test

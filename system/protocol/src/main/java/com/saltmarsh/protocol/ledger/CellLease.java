@@ -13,6 +13,7 @@ import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** A cell lease as the ledger knows it. Its id is its epoch: ids only increase. */
 public final class CellLease {
@@ -44,6 +45,13 @@ public final class CellLease {
     LongColumn fenceAllowances;
     /** A lease TTL has passed since the fence, so the cell can no longer bid. */
     boolean expired;
+    /**
+     * By campaign, the least money that has been available since {@link #grantTerm} ended; null until then. Leaders grant
+     * only available money, and a lost grant stays part of it, so this bounds the lost grants of all leases of that term
+     * and earlier ones together.
+     */
+    @Nullable
+    LongColumn lostGrantLimits;
 
     CellLease(LedgerSnapshot.Lease snapshot) {
         id = snapshot.id();
@@ -58,6 +66,8 @@ public final class CellLease {
         usesAllowances = snapshot.usesAllowances();
         fenceAllowances = snapshot.fenceAllowances().copy();
         expired = snapshot.expired();
+        lostGrantLimits =
+                snapshot.hasLostGrantLimits() ? snapshot.lostGrantLimits().copy() : null;
         snapshot.streams().forEach(stream -> streams.put(stream.id(), new LedgerStream(this, stream)));
     }
 
@@ -103,7 +113,17 @@ public final class CellLease {
         if (grantTerm == 0) {
             return 0;
         }
-        return getAllowanceMicros(campaignIndex, accounts) - overdrafts.get(campaignIndex);
+        return Math.min(
+                getAllowanceMicros(campaignIndex, accounts) - overdrafts.get(campaignIndex),
+                getLostGrantLimitMicros(campaignIndex, accounts));
+    }
+
+    /** Returns a bound on the uncharged lost grants of all leases whose grant term is this lease's or an earlier one. */
+    public long getLostGrantLimitMicros(int campaignIndex, Accounts accounts) {
+        long availableMicros = accounts.getAvailableMicros(campaignIndex);
+        return lostGrantLimits == null
+                ? availableMicros
+                : Math.min(availableMicros, lostGrantLimits.get(campaignIndex));
     }
 
     private long getAllowanceMicros(int campaignIndex, Accounts accounts) {
@@ -169,7 +189,9 @@ public final class CellLease {
                 streams.values().stream().map(LedgerStream::captureSnapshot).toList(),
                 usesAllowances,
                 fenceAllowances.copy(),
-                expired);
+                expired,
+                lostGrantLimits != null,
+                lostGrantLimits == null ? new LongColumn() : lostGrantLimits.copy());
     }
 
     /** A timestamp from a leader whose clock was ahead proves nothing about {@code nowMillis}, and counts as 0. */

@@ -11,12 +11,14 @@ import java.util.function.IntConsumer;
 
 /** Every movement of money between a campaign's account and a cell lease. */
 final class Escrow {
+    final LostGrantLimiter lostGrantLimiter;
     private final Accounts accounts;
     private final List<RecoveredReceipt> recoveredReceipts;
     private final IntConsumer releaseListener;
 
     Escrow(Accounts accounts, List<RecoveredReceipt> recoveredReceipts, IntConsumer releaseListener) {
         this.accounts = accounts;
+        this.lostGrantLimiter = new LostGrantLimiter(accounts);
         this.recoveredReceipts = recoveredReceipts;
         this.releaseListener = releaseListener;
     }
@@ -25,6 +27,7 @@ final class Escrow {
     long leaseMoney(CellLease lease, int campaignIndex, long micros) {
         long leasedMicros = Math.min(micros, accounts.getAvailableMicros(campaignIndex));
         changeHolding(lease, campaignIndex, leasedMicros);
+        lostGrantLimiter.lowerLimits(campaignIndex);
         return leasedMicros;
     }
 
@@ -50,6 +53,7 @@ final class Escrow {
     void chargeGrantSpend(CellLease lease, int campaignIndex, long micros) {
         long chargedMicros = Math.min(micros, accounts.getAvailableMicros(campaignIndex));
         accounts.add(campaignIndex, Field.SPENT, chargedMicros);
+        lostGrantLimiter.lowerLimits(campaignIndex);
         adjustPresumed(lease, campaignIndex, chargedMicros - micros);
     }
 
@@ -74,10 +78,7 @@ final class Escrow {
 
     /** Returns the most that recovery can still charge to a fenced lease. */
     long getChargeableMicros(CellLease lease, int campaignIndex) {
-        return lease.getHeldMicros(campaignIndex)
-                + Math.min(
-                        lease.getOverdraftLimitMicros(campaignIndex, accounts),
-                        accounts.getAvailableMicros(campaignIndex));
+        return lease.getHeldMicros(campaignIndex) + lease.getOverdraftLimitMicros(campaignIndex, accounts);
     }
 
     /** The sum saturates at {@link Long#MAX_VALUE}. */
@@ -93,7 +94,7 @@ final class Escrow {
     void markFenced(CellLease lease, long term) {
         lease.state = LeaseState.FENCED;
         if (lease.grantTerm == term) {
-            lease.grantTerm = 0;
+            lostGrantLimiter.setGrantTerm(lease, 0);
         } else if (lease.grantTerm != 0) {
             lease.fenceAllowances = accounts.copyAllowances();
         }
@@ -108,9 +109,9 @@ final class Escrow {
     private long chargeUpToLimit(CellLease lease, int campaignIndex, long micros) {
         long shortfallMicros = micros - lease.getHeldMicros(campaignIndex);
         if (shortfallMicros > 0) {
-            long allowedMicros = lease.getOverdraftLimitMicros(campaignIndex, accounts);
-            lease.overdrafts.add(
-                    campaignIndex, leaseMoney(lease, campaignIndex, Math.min(shortfallMicros, allowedMicros)));
+            long overdraftMicros = Math.min(shortfallMicros, lease.getOverdraftLimitMicros(campaignIndex, accounts));
+            lostGrantLimiter.deductOverdraft(lease.grantTerm, campaignIndex, overdraftMicros);
+            lease.overdrafts.add(campaignIndex, leaseMoney(lease, campaignIndex, overdraftMicros));
         }
         long chargedMicros = Math.min(micros, lease.getHeldMicros(campaignIndex));
         chargeHolding(lease, campaignIndex, chargedMicros);

@@ -115,7 +115,9 @@ public final class LeaseTable {
                 List.of(),
                 usesAllowances,
                 new LongColumn(),
-                false));
+                false,
+                false,
+                new LongColumn()));
         leases.put(lease.id, lease);
         publishEvent(Event.LEASE_OPENED, lease);
         return lease.id;

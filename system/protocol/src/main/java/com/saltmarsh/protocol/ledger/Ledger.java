@@ -91,6 +91,9 @@ public final class Ledger {
 
     private CommandResult dispatchCommand(long index, long term, int formatVersion, Command command) {
         appliedIndex = index;
+        if (formatVersion >= 3) {
+            escrow.lostGrantLimiter.startEntry(term, leases.getLeases(), campaigns.size());
+        }
         // The leader has checked the report too, but without the entries that were uncommitted then.
         Refused invalid = formatVersion >= 2 ? validator.checkCommand(command) : null;
         if (invalid != null) {

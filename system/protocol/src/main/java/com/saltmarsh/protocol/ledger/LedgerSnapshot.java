@@ -79,7 +79,9 @@ public record LedgerSnapshot(
             List<Stream> streams,
             @Since(2) boolean usesAllowances,
             @Since(2) LongColumn fenceAllowances,
-            @Since(2) boolean expired) {}
+            @Since(2) boolean expired,
+            @Since(3) boolean hasLostGrantLimits,
+            @Since(3) LongColumn lostGrantLimits) {}
 
     /** The state of a {@link LedgerStream}. */
     public record Stream(

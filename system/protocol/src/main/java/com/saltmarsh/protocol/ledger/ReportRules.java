@@ -47,7 +47,7 @@ final class ReportRules {
             report.receivedGrants().stream()
                     .filter(grant -> !grant.isCancellation())
                     .forEach(grant -> tryRecordGrant(lease, grant, true));
-            lease.grantTerm = report.grantTerm();
+            escrow.lostGrantLimiter.setGrantTerm(lease, report.grantTerm());
             report.returns().forEach((campaignIndex, micros) -> escrow.releaseMoney(lease, campaignIndex, micros));
             refills.forEach((campaignIndex, micros) -> {
                 if (!campaigns.getDefinition(campaignIndex).isPaused()) {

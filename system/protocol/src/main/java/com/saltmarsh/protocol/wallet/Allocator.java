@@ -34,11 +34,6 @@ final class Allocator {
     private final LongColumn uncommittedReturns = new LongColumn();
     /** Leases that may hold grants of an earlier leader which are not in the ledger. */
     private final List<CellLease> unswitchedLeases;
-    /**
-     * The least money that was seen available in this term. Earlier leaders granted only available money, and a lost grant
-     * stays part of it, so this bounds the lost grants of all leases together.
-     */
-    private final LongColumn holdbackLimits = new LongColumn();
 
     Allocator(Ledger ledger, CommandPipeline pipeline, Clock clock) {
         this.campaigns = ledger.getCampaigns();
@@ -48,9 +43,6 @@ final class Allocator {
         this.clock = clock;
         this.unswitchedLeases = new ArrayList<>(leases.getLeases());
         this.allowances = new Allowances(campaigns, this, pipeline);
-        for (int campaignIndex = 0; campaignIndex < campaigns.size(); campaignIndex++) {
-            holdbackLimits.set(campaignIndex, accounts.getAvailableMicros(campaignIndex));
-        }
     }
 
     /** Returns the committed money that is neither promised nor held back for lost grants. */
@@ -65,13 +57,13 @@ final class Allocator {
             return 0;
         }
         long totalMicros = 0;
+        long limitMicros = 0;
         for (CellLease lease : unswitchedLeases) {
             if (filter.test(lease)) {
                 totalMicros = Math.addExact(totalMicros, lease.getOverdraftLimitMicros(campaignIndex, accounts));
+                limitMicros = Math.max(limitMicros, lease.getLostGrantLimitMicros(campaignIndex, accounts));
             }
         }
-        long limitMicros = Math.min(holdbackLimits.get(campaignIndex), accounts.getAvailableMicros(campaignIndex));
-        holdbackLimits.set(campaignIndex, limitMicros);
         return Math.min(totalMicros, limitMicros);
     }
 

@@ -1,0 +1,83 @@
+package com.saltmarsh.protocol.ledger;
+
+import com.saltmarsh.protocol.model.LeaseState;
+import com.saltmarsh.protocol.model.LongColumn;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+
+/** Maintains each lease's {@link CellLease#lostGrantLimits}. Its own fields are caches, which no snapshot needs. */
+final class LostGrantLimiter {
+    private static final long NO_TERM = -1;
+
+    private final Accounts accounts;
+    private final List<CellLease> limitedLeases = new ArrayList<>();
+    /** Every lease with grants of another term is in {@link #limitedLeases}. */
+    private long checkedTerm = NO_TERM;
+
+    LostGrantLimiter(Accounts accounts) {
+        this.accounts = accounts;
+    }
+
+    /** Precedes each entry of {@code term}. Gives limits to the leases whose grant term has ended. */
+    void startEntry(long term, Collection<CellLease> leases, int campaignCount) {
+        if (term == checkedTerm) {
+            limitedLeases.removeIf(lease -> lease.state == LeaseState.CLOSED);
+            return;
+        }
+        checkedTerm = term;
+        limitedLeases.clear();
+        LongColumn availableMicros = null;
+        for (CellLease lease : leases) {
+            if (lease.lostGrantLimits == null && lease.grantTerm != 0 && lease.grantTerm != term) {
+                if (availableMicros == null) {
+                    availableMicros = copyAvailableMicros(campaignCount);
+                }
+                lease.lostGrantLimits = availableMicros.copy();
+            }
+            if (lease.lostGrantLimits != null) {
+                limitedLeases.add(lease);
+            }
+        }
+    }
+
+    private LongColumn copyAvailableMicros(int campaignCount) {
+        var column = new LongColumn();
+        for (int campaignIndex = 0; campaignIndex < campaignCount; campaignIndex++) {
+            column.set(campaignIndex, accounts.getAvailableMicros(campaignIndex));
+        }
+        return column;
+    }
+
+    /** If {@code grantTerm} is new, the ledger must have every grant of the lease's previous term. */
+    void setGrantTerm(CellLease lease, long grantTerm) {
+        if (lease.grantTerm != grantTerm) {
+            lease.grantTerm = grantTerm;
+            lease.lostGrantLimits = null;
+            limitedLeases.remove(lease);
+            checkedTerm = NO_TERM; // A resent report can name a term that has ended.
+        }
+    }
+
+    /** Follows each payment from the campaign's available money to a lease. */
+    void lowerLimits(int campaignIndex) {
+        for (int index = 0; index < limitedLeases.size(); index++) {
+            LongColumn limits = Objects.requireNonNull(limitedLeases.get(index).lostGrantLimits);
+            long availableMicros = accounts.getAvailableMicros(campaignIndex);
+            if (availableMicros < limits.get(campaignIndex)) {
+                limits.set(campaignIndex, availableMicros);
+            }
+        }
+    }
+
+    /** Precedes the payment of {@code micros} for lost grants of {@code grantTerm}, whose leases share one limit. */
+    void deductOverdraft(long grantTerm, int campaignIndex, long micros) {
+        for (CellLease lease : limitedLeases) {
+            if (lease.grantTerm == grantTerm) {
+                LongColumn limits = Objects.requireNonNull(lease.lostGrantLimits);
+                limits.set(campaignIndex, Math.max(0, limits.get(campaignIndex) - micros));
+            }
+        }
+    }
+}
