@@ -66,7 +66,7 @@ class FinalDayTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"3, 0, 1", "3, 200000000, 1", "2, 200000000, 200000000"})
+    @CsvSource({"3, 0, 1", "3, 500, 500", "3, 200000000, 1", "2, 200000000, 200000000"})
     void ignoresBiddersClockInPresumedReceipt(int formatVersion, long bidderMillis, long expectedMillis) {
         var wallet = new WalletFixture(100 * WalletFixture.PRICE);
         WalletFixture.Gateway gateway = wallet.openLease("gateway", LeaseTerms.GrantMode.MEMORY);

@@ -18,6 +18,8 @@ import java.util.List;
 
 /** Fences a lease and settles it without its gateway's reports. Money returns only when every stream is closed. */
 final class RecoveryRules {
+    private static final long MAX_OFFER_DELAY_MILLIS = 60_000;
+
     private final LeaseTable leases;
     private final Escrow escrow;
     private final EventListener listener;
@@ -134,7 +136,7 @@ final class RecoveryRules {
 
     /** Charges the unreported offers, and stores the receipts of the reported bids. */
     private void chargeStagedReceipts(LedgerStream stream, int formatVersion) {
-        // A presumed receipt can be on a bidder's clock, so it takes the time of the confirmed one before it.
+        // A presumed receipt can be on a bidder's clock, so the confirmed one before it bounds its time.
         long gatewayMillis = 0;
         for (RecoveredReceipt recovered : stream.stagedReceipts.listReceipts()) {
             boolean isReported = recovered.receipt().sequence() < stream.reportedSequence;
@@ -151,10 +153,15 @@ final class RecoveryRules {
         }
     }
 
-    /** The days before the lease's last report are final, so they get no further row. */
+    /**
+     * The days before the lease's last report are final, so they get no further row. A time that precedes what the gateway
+     * is known to have done, or follows it by over {@link #MAX_OFFER_DELAY_MILLIS}, is from a wrong clock and is replaced.
+     */
     private void chargePresumed(CellLease lease, Receipt receipt, long gatewayMillis, int formatVersion) {
-        long timeMillis =
-                formatVersion >= 3 ? Math.max(gatewayMillis, lease.progress.asOfMillis()) : receipt.timeMillis();
+        long earliestMillis = Math.max(gatewayMillis, lease.progress.asOfMillis());
+        boolean isPlausible = receipt.timeMillis() >= earliestMillis
+                && receipt.timeMillis() - earliestMillis <= MAX_OFFER_DELAY_MILLIS;
+        long timeMillis = formatVersion < 3 || isPlausible ? receipt.timeMillis() : earliestMillis;
         escrow.chargeRecovered(lease, new RecoveredReceipt(Kind.PRESUMED, receipt.withTime(timeMillis)));
     }
 
