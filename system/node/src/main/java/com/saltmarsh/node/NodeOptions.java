@@ -177,7 +177,7 @@ public final class NodeOptions {
 
     public Address getAdvertisedPeerAddress() {
         if (getPeerListenAddress().port() == 0) {
-            throw new IllegalArgumentException("--peer-port=0 is valid only for a bidder");
+            throw new UsageException("--peer-port=0 is valid only for a bidder");
         }
         return new Address(getAdvertiseHost(), getPeerListenAddress().port());
     }
@@ -207,7 +207,7 @@ public final class NodeOptions {
         InetAddress advertisedAddress =
                 advertiseHost == null ? null : NetUtil.createInetAddressFromIpAddressString(advertiseHost);
         if (advertisedAddress != null && advertisedAddress.isAnyLocalAddress()) {
-            throw new IllegalArgumentException(
+            throw new UsageException(
                     "--advertise-host=%s is a wildcard, which no other node can reach".formatted(advertiseHost));
         }
         if (listenAddress.isAnyLocalAddress() && advertiseHost == null) {
