@@ -89,9 +89,13 @@ final class SpendPoller {
 
     private SpendPoll pollSpend(Scope scope, String path, Duration timeout) throws IOException, InterruptedException {
         long sentMicros = clock.getMicros();
-        Reply reply = wallet.getResource(path, timeout);
+        WalletClient.PollResult result = wallet.pollResource(path, timeout, clock);
+        Reply reply = result.reply();
+        if (result.hasRefusal() && reply.isSuccess()) {
+            writer.writePoll(new SpendPoll(scope, sentMicros, result.receivedMicros(), List.of()));
+        }
         SpendPoll poll = new SpendPoll(
-                scope, sentMicros, clock.getMicros(), reply.isSuccess() ? parseReports(reply.body()) : List.of());
+                scope, sentMicros, result.receivedMicros(), reply.isSuccess() ? parseReports(reply.body()) : List.of());
         writer.writePoll(poll);
         return poll;
     }

@@ -10,8 +10,12 @@ import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
@@ -24,6 +28,10 @@ final class WalletClient {
     /** Longer than the 5 s for which the wallet waits for an edit to bind. */
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(7);
 
+    /** {@code hasRefusal} tells whether a replica failed that was serving before the call, and ready after it. */
+    record PollResult(Reply reply, long receivedMicros, boolean hasRefusal) {}
+
+    private final Set<String> servingUrls = ConcurrentHashMap.newKeySet();
     private final BlockingHttpClient httpClient;
     private final List<String> urls;
     private final String token;
@@ -72,8 +80,28 @@ final class WalletClient {
         return sendRequest(request, "/v1/campaigns/" + campaign.id(), CALL_TIMEOUT);
     }
 
-    Reply getResource(String path, Duration timeoutPerReplica) throws InterruptedException {
+    private Reply getResource(String path, Duration timeoutPerReplica) throws InterruptedException {
         return sendRequest(HttpRequest.newBuilder(), path, timeoutPerReplica);
+    }
+
+    /** Like {@link #getResource}, and tells a refusal from the failure of a replica that is draining or starting. */
+    PollResult pollResource(String path, Duration timeoutPerReplica, RunClock clock) throws InterruptedException {
+        Set<String> initialServingUrls = Set.copyOf(servingUrls);
+        List<String> failedUrls = new ArrayList<>();
+        Reply reply = sendRequest(HttpRequest.newBuilder(), path, timeoutPerReplica, failedUrls::add);
+        long receivedMicros = clock.getMicros();
+        boolean hasRefusal = false;
+        for (String url : failedUrls) {
+            HttpRequest probe =
+                    HttpRequest.newBuilder(URI.create(url + "/readyz")).build();
+            if (httpClient.sendRequest(probe, timeoutPerReplica).isSuccess()) {
+                servingUrls.add(url);
+                hasRefusal |= initialServingUrls.contains(url);
+            } else {
+                servingUrls.remove(url);
+            }
+        }
+        return new PollResult(reply, receivedMicros, hasRefusal);
     }
 
     private JSONObject fetchCluster() throws IOException, InterruptedException {
@@ -83,11 +111,23 @@ final class WalletClient {
     }
 
     private Reply sendRequest(HttpRequest.Builder request, String path, Duration timeout) throws InterruptedException {
+        return sendRequest(request, path, timeout, _ -> {});
+    }
+
+    private Reply sendRequest(
+            HttpRequest.Builder request, String path, Duration timeout, Consumer<String> failedUrlListener)
+            throws InterruptedException {
         request.header("Authorization", "Bearer " + token);
         int firstIndex = callCount.getAndIncrement();
         for (int attempt = 1; ; attempt++) {
-            URI uri = URI.create(urls.get((firstIndex + attempt) % urls.size()) + path);
-            Reply reply = httpClient.sendRequest(request.uri(uri).build(), timeout);
+            String url = urls.get((firstIndex + attempt) % urls.size());
+            Reply reply =
+                    httpClient.sendRequest(request.uri(URI.create(url + path)).build(), timeout);
+            if (reply.isServerFailure()) {
+                failedUrlListener.accept(url);
+            } else {
+                servingUrls.add(url);
+            }
             if (!reply.isServerFailure() || attempt == urls.size()) {
                 return reply;
             }

@@ -50,10 +50,13 @@ public final class CampaignHistory {
     private long unseenMicros;
 
     private long depletionMicros = NEVER;
+    /** Includes the budgets of refused edits. */
+    private long minBudgetMicros;
 
     private CampaignHistory(int index, Campaign campaign) {
         this.index = index;
         this.campaign = campaign;
+        minBudgetMicros = campaign.budgetMicros();
         versions.add(new Version(campaign.budgetMicros(), true, -NEVER, -NEVER, -NEVER));
     }
 
@@ -102,8 +105,6 @@ public final class CampaignHistory {
 
     /** Called once, between the last bid or edit and the first query. */
     public void finishRecording() {
-        long minBudgetMicros =
-                versions.stream().mapToLong(Version::budgetMicros).min().orElseThrow();
         // A query asks for at most 5% of a budget, or for one maximum price.
         if (spend.getTotalMicros() + unseenMicros >= minBudgetMicros / 2 - campaign.maxBidPriceMicros()) {
             earliestSpend = spend.createEarlierCopy(latenciesMicros);
@@ -203,7 +204,11 @@ public final class CampaignHistory {
         };
         long decidedMicros =
                 result.status() == EditResult.Status.UNKNOWN ? NEVER : result.receivedMicros() + clockSkewMicros;
-        boolean bindsAtOnce = edit.kind() == CampaignEdit.Kind.PAUSE || edit.kind() == CampaignEdit.Kind.LOWER_BUDGET;
+        boolean bindsAtOnce = switch (edit.kind()) {
+            case PAUSE, END, LOWER_BUDGET -> true;
+            case RESUME, RAISE_BUDGET -> false;
+        };
+        minBudgetMicros = Math.min(minBudgetMicros, edit.budgetMicros());
         versions.add(new Version(
                 isRefused ? last.budgetMicros() : edit.budgetMicros(),
                 isRefused ? last.isActive() : isActive,

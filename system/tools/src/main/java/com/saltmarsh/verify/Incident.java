@@ -31,9 +31,6 @@ record Incident(List<Fault> faults) {
     }
 
     long computeWindowEndMicros() {
-        if (exceedsFaultModel() && faults.stream().allMatch(fault -> fault.repairMicros() == NEVER)) {
-            return NEVER;
-        }
         return faults.stream().mapToLong(Fault::getEndMicros).max().orElseThrow() + RECOVERY_MICROS;
     }
 

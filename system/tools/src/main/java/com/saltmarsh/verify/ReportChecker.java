@@ -7,6 +7,7 @@ import com.saltmarsh.load.record.History;
 import com.saltmarsh.load.record.SpendPoll;
 import com.saltmarsh.load.record.SpendPoll.Report;
 import com.saltmarsh.load.record.SpendPoll.Scope;
+import com.saltmarsh.load.workload.CampaignEdit;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -80,7 +81,8 @@ final class ReportChecker {
         for (EditResult result : history.getEditResults()) {
             if (result.status() == EditResult.Status.ACKNOWLEDGED) {
                 acknowledgedCount++;
-            } else if (schedule.isHealthy(result.sentMicros(), result.receivedMicros())) {
+            } else if (schedule.isHealthy(result.sentMicros(), result.receivedMicros())
+                    && !isRefusalJustified(result)) {
                 violations.addViolation("%s ended as %s"
                         .formatted(history.getWorkload().getEdits().get(result.editIndex()), result));
             }
@@ -101,6 +103,19 @@ final class ReportChecker {
                 acknowledgedCount > 0,
                 "%d of %d edits acknowledged"
                         .formatted(acknowledgedCount, history.getEditResults().size()));
+    }
+
+    /** Whether the edit's budget may have been below the spend. */
+    private boolean isRefusalJustified(EditResult result) {
+        CampaignEdit edit = history.getWorkload().getEdits().get(result.editIndex());
+        return result.status() == EditResult.Status.REFUSED
+                && edit.kind() == CampaignEdit.Kind.LOWER_BUDGET
+                && !campaigns
+                        .get(edit.campaignIndex())
+                        .isChargedAtMost(
+                                edit.budgetMicros(),
+                                result.receivedMicros() + clockSkewMicros,
+                                /* includesBidsInFlight= */ true);
     }
 
     /** Returns the longest time from a poll during the traffic until that poll or a later one got a current report. */

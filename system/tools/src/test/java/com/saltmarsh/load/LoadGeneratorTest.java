@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import com.saltmarsh.load.record.Exchange;
 import com.saltmarsh.load.record.History;
 import com.saltmarsh.load.record.RequestOutcome;
+import com.saltmarsh.load.record.SpendPoll;
 import com.saltmarsh.load.workload.Workload;
 import com.saltmarsh.load.workload.WorkloadSpec;
 import com.saltmarsh.openrtb.BidResponseWriter;
@@ -19,6 +20,7 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -128,6 +130,46 @@ class LoadGeneratorTest {
         new LoadGenerator(new Workload(WorkloadSpec.createZipf(1, 200, 60, 2)), target, options, _ -> {}).runLoad(null);
 
         assertThat(callerPorts).hasSizeBetween(minUsedCount, maxUsedCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"200, true", "503, false"})
+    void recordsRefusedReportOnlyOfReadyReplica(int readinessStatus, boolean isRefusalExpected) throws Exception {
+        var target = LoadTarget.forUrls(
+                List.of(startGateway(Behavior.HEALTHY)),
+                "token",
+                List.of(startReplica(200, 200), startReplica(readinessStatus, 503)),
+                "token");
+        Path file = directory.resolve("run.record");
+
+        new LoadGenerator(new Workload(WorkloadSpec.createZipf(1, 200, 60, 2)), target, LoadOptions.DEFAULTS, _ -> {})
+                .runLoad(file);
+
+        List<SpendPoll> polls = History.readRecords(List.of(file)).getPolls();
+        assertThat(polls).anyMatch(SpendPoll::isCurrent);
+        assertThat(polls.stream().anyMatch(poll -> poll.reports().isEmpty())).isEqualTo(isRefusalExpected);
+    }
+
+    private String startReplica(int readinessStatus, int spendStatus) throws IOException {
+        HttpServer server =
+                HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
+                    try (exchange) {
+                        exchange.getRequestBody().readAllBytes();
+                        String path = exchange.getRequestURI().getPath();
+                        int status = switch (path) {
+                            case "/readyz" -> readinessStatus;
+                            case "/v1/campaigns/w-c0" -> 404;
+                            default -> path.endsWith("/spend") ? spendStatus : 200;
+                        };
+                        exchange.sendResponseHeaders(status, 0);
+                        exchange.getResponseBody()
+                                .write("{\"lease_ttl_ms\": 2000, \"campaign_id\": \"w-c0\"}"
+                                        .getBytes(StandardCharsets.UTF_8));
+                    }
+                });
+        servers.add(server);
+        server.start();
+        return "http://127.0.0.1:" + server.getAddress().getPort();
     }
 
     private long getElapsedSeconds() {

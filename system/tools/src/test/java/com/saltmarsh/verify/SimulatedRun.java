@@ -21,6 +21,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -46,10 +47,13 @@ final class SimulatedRun {
     UnaryOperator<String> requestFilter = json -> json;
     Predicate<Integer> refusesReports = _ -> false;
     Predicate<CampaignEdit> appliesEdit = _ -> true;
+    Predicate<CampaignEdit> refusesEdit = _ -> false;
+    Duration endDelay = Duration.ZERO;
     EditResult.Status editStatus = EditResult.Status.ACKNOWLEDGED;
     IntFunction<Long> bidIdHash = second -> (long) second;
 
     final List<String> receiptLines = new ArrayList<>();
+    int refusedEditCount;
 
     private record Arrival(int generator, int index, long offsetNanos) {}
 
@@ -166,13 +170,21 @@ final class SimulatedRun {
         for (int index = 0; index < edits.size(); index++) {
             CampaignEdit edit = edits.get(index);
             if (edit.offsetMillis() / 1_000 == second) {
-                if (appliesEdit.test(edit)) {
+                boolean isRefused =
+                        refusesEdit.test(edit) || edit.budgetMicros() < auction.spentMicros[edit.campaignIndex()];
+                if (isRefused) {
+                    refusedEditCount++;
+                } else if (appliesEdit.test(edit)) {
                     auction.putCampaign(
-                            edit.campaignIndex(), edit.applyTo(auction.campaigns[edit.campaignIndex()], START_TIME));
+                            edit.campaignIndex(),
+                            edit.applyTo(auction.campaigns[edit.campaignIndex()], START_TIME.plus(endDelay)));
                 }
                 writers.getFirst()
-                        .writeEdit(
-                                new EditResult(index, second * 1_000_000L, second * 1_000_000L + 50_000, editStatus));
+                        .writeEdit(new EditResult(
+                                index,
+                                second * 1_000_000L,
+                                second * 1_000_000L + 50_000,
+                                isRefused ? EditResult.Status.REFUSED : editStatus));
             }
         }
     }

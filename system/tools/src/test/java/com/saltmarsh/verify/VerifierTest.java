@@ -17,10 +17,14 @@ import com.saltmarsh.load.workload.WorkloadSpec;
 import com.saltmarsh.verify.Check.Name;
 import com.saltmarsh.verify.FaultEvent.Kind;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class VerifierTest {
     private static final int DURATION_SECONDS = 40;
@@ -196,6 +200,43 @@ class VerifierTest {
         assertValid();
         assertThat(report.faults()).hasSize(1);
         assertThat(report.faults().getFirst().longestReportRefusalMillis()).isEqualTo(23_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"gateway-0 bidder-0", "b1-0"})
+    void endsWindowOfKillsWithoutRepair(String nodeNames) throws Exception {
+        List.of(nodeNames.split(" ")).forEach(name -> run.addEvent(2, Kind.KILL, name));
+        run.reportFilter = (second, original) -> second > 2 ? adjustReport(original, 0, 0, 1, 0) : original;
+        assertViolated(Name.P3, "still in doubt at 35.000 s");
+        assertThat(report.getCheck(Name.P4).examples().getFirst()).contains("from 8.000 s");
+    }
+
+    @Test
+    void detectsBidsInTheSecondAfterAcknowledgedEnd() throws Exception {
+        run.endDelay = Duration.ofSeconds(1);
+        assertViolated(Name.ANSWERS, "paused or has ended");
+    }
+
+    @Test
+    void allowsRefusedDecreaseOnlyBelowSpend() throws Exception {
+        run.refusesEdit = edit -> edit.kind() == CampaignEdit.Kind.LOWER_BUDGET;
+        assertViolated(Name.EDITS, "REFUSED");
+
+        // With 4 requests each, some campaigns pass 60% of their expected demand early.
+        var sparseRun = new SimulatedRun(
+                WorkloadSpec.createZipf(1, 300, 80, 20).withPhases(new Phase(Phase.Kind.EDITS, 0, 20, 1, 400, 0)));
+        Check check = sparseRun.verifyRun(directory).getCheck(Name.EDITS);
+        assertThat(sparseRun.refusedEditCount).isPositive();
+        assertThat(check.verdict()).isEqualTo(PASSED);
+    }
+
+    @Test
+    void derivesEditedBudgetsFromTrafficShare() throws Exception {
+        var busyRun = new SimulatedRun(
+                WorkloadSpec.createZipf(1, 300, 500, 20).withPhases(new Phase(Phase.Kind.EDITS, 0, 20, 1, 4, 0)));
+
+        assertThat(busyRun.verifyRun(directory).isValid()).isTrue();
+        assertThat(busyRun.refusedEditCount).isZero();
     }
 
     @Test

@@ -56,7 +56,7 @@ final class PhaseInventory {
                             dealId,
                             drawSmallBudgetMicros(random),
                             2 * BACKFILL_PRICE_MICROS + phase.campaignCount() - index);
-                case EDITS -> addEditedCampaign(id, dealId, index % 4);
+                case EDITS -> addEditedCampaign(id, dealId, index % 4, computeDemandMicros(spec));
                 case MOVING -> addCampaign(id, dealId, drawSmallBudgetMicros(random), PRICE_MICROS);
                 case FLOORS ->
                     addCampaign(id, dealId, drawSmallBudgetMicros(random), MIN_FLOOR_MICROS, MAX_FLOOR_MICROS);
@@ -76,9 +76,16 @@ final class PhaseInventory {
         return Sampling.drawLogUniform(random, 2_000_000, 20_000_000);
     }
 
+    /** Returns the price of the requests that one campaign gets during the phase. */
+    private long computeDemandMicros(WorkloadSpec spec) {
+        double requestsPerSecond = phase.trafficShare() == 0 || spec.revision() < 2
+                ? Phase.PACED_REQUESTS_PER_SECOND
+                : phase.trafficShare() * spec.requestsPerSecond() / phase.campaignCount();
+        return PRICE_MICROS * (long) Math.ceil(requestsPerSecond * durationSeconds);
+    }
+
     /** Both budget edits set 60% of the phase's demand, so that the new budget is reached. */
-    private void addEditedCampaign(String id, String dealId, int variant) {
-        long demandMicros = PRICE_MICROS * Phase.PACED_REQUESTS_PER_SECOND * durationSeconds;
+    private void addEditedCampaign(String id, String dealId, int variant, long demandMicros) {
         long budgetMicros = variant == 0 ? demandMicros / 4 : demandMicros * 100;
         addCampaign(id, dealId, budgetMicros, PRICE_MICROS);
         switch (variant) {

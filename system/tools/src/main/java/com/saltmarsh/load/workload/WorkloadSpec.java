@@ -15,7 +15,8 @@ import java.util.function.Consumer;
  * @param restrictedShare the share of the requests under Zipf demand that have {@link Restrictions}. Above 0, markup
  *     also varies in what they restrict.
  * @param metadataShare the share of those campaigns that declare a seat and creative metadata
- * @param revision of the generator; 0 in the records of release 0.1.0, whose VAST documents state no linearity
+ * @param revision of the generator; 0 in the records of release 0.1.0, whose VAST documents state no linearity, and
+ *     1 in those of 0.2.0, whose edited budgets ignore the phase's traffic share
  */
 public record WorkloadSpec(
         long seed,
@@ -32,7 +33,7 @@ public record WorkloadSpec(
         double metadataShare,
         int revision) {
 
-    public static final int CURRENT_REVISION = 1;
+    public static final int CURRENT_REVISION = 2;
 
     /** The default of {@code saltmarsh load} for both shares. */
     public static final double DEFAULT_RESTRICTED_SHARE = 0.5;
