@@ -139,12 +139,12 @@ public final class Cell implements ProtocolNode {
 
     private void sendHello() {
         if (lease != null) {
-            link.send(new CellHello(link.getTerm(), config.terms(), lease.id));
+            link.send(new CellHello(link.getTerm(), config.terms(), lease.id, config.canAwaitRecall()));
             lease.reporter.resendReport();
             lease.recorder.resendPendingReceipts();
         } else if (canTakeLease() && !isLeaseRequested) {
             isLeaseRequested = true;
-            link.send(new CellHello(link.getTerm(), config.terms(), 0));
+            link.send(new CellHello(link.getTerm(), config.terms(), 0, config.canAwaitRecall()));
         } else if (draining) {
             link.send(new DrainRequest(config.terms().gateway().name()));
         }

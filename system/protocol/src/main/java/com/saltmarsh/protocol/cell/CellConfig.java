@@ -9,4 +9,9 @@ import java.time.Duration;
  *
  * @param deadline the longest time from a request's arrival to its answer
  */
-public record CellConfig(LeaseTerms terms, Duration deadline, Timeouts timeouts) {}
+public record CellConfig(LeaseTerms terms, Duration deadline, Timeouts timeouts) {
+    /** A recall takes a tick, an urgent report and its commit, about 25 ms, and may use half of the deadline. */
+    boolean canAwaitRecall() {
+        return deadline.toMillis() >= 50;
+    }
+}

@@ -16,8 +16,16 @@ import java.util.List;
 
 /** Messages between a gateway and the wallet. */
 public sealed interface CellMessage extends Message {
-    /** A gateway's first message to each leader. It resumes {@code leaseId}, or asks for a new lease if that is 0. */
-    record CellHello(long term, LeaseTerms terms, long leaseId) implements CellMessage {}
+    /**
+     * A gateway's first message to each leader. It resumes {@code leaseId}, or asks for a new lease if that is 0.
+     *
+     * @param canAwaitRecall the gateway's deadline lets a grant request wait for a recall from other cells
+     */
+    record CellHello(long term, LeaseTerms terms, long leaseId, boolean canAwaitRecall) implements CellMessage {
+        public CellHello(long term, LeaseTerms terms, long leaseId) {
+            this(term, terms, leaseId, false);
+        }
+    }
 
     /** The lease is committed. Its first report starts its validity. */
     record LeaseOpened(long leaseId) implements CellMessage {}

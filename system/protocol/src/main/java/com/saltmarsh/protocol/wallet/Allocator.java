@@ -80,16 +80,20 @@ final class Allocator {
         return Math.max(0, getUnreservedMicros(campaignIndex) - getUnreservedDecreaseMicros(campaignIndex));
     }
 
-    /** Returns the lowest price that the wallet cannot grant, or 0 if it can grant any. Cells may still hold slices. */
-    long getRefusedPriceMicros(int campaignIndex) {
+    /** Returns the lowest price that the wallet cannot grant after a recall of {@code recalledMicros}, or 0 if there is none. */
+    long getRefusedPriceMicros(int campaignIndex, long recalledMicros) {
         return RefusedPrices.computeRefusedPrice(
-                getUnpromisedMicros(campaignIndex),
+                getUnpromisedMicros(campaignIndex) + recalledMicros,
                 campaigns.getDefinition(campaignIndex).maxPriceMicros());
     }
 
     /** Returns the unspent budget, of which the cells hold {@code sliceMicros}. On-demand grants count as spent. */
     long getRemainingMicros(int campaignIndex, long sliceMicros) {
         return getUnpromisedMicros(campaignIndex) + sliceMicros + uncommittedReturns.get(campaignIndex);
+    }
+
+    long getUncommittedReturnMicros(int campaignIndex) {
+        return uncommittedReturns.get(campaignIndex);
     }
 
     boolean isActive(int campaignIndex) {

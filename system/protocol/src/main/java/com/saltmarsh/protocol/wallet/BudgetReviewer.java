@@ -42,12 +42,16 @@ final class BudgetReviewer {
     /** The prices that grant requests asked for, by campaign. They decay by an eighth in each tick. */
     private final Int2LongOpenHashMap grantDemand = new Int2LongOpenHashMap();
 
+    /** The prices of the deferred grant requests, by campaign. */
+    private final Int2LongOpenHashMap awaitedRecalls = new Int2LongOpenHashMap();
+
     private final LongColumn refusedPrices = new LongColumn();
     private final BitSet uncommittedDecreases = new BitSet();
     private List<RankedCell> rankedCells = List.of();
     private int reviewIndex;
     private int sweepIndex;
     private double meanLateShare;
+    private boolean canAwaitRecalls;
 
     BudgetReviewer(Ledger ledger, Allocator allocator, CellSessions sessions) {
         this.campaigns = ledger.getCampaigns();
@@ -57,7 +61,7 @@ final class BudgetReviewer {
         this.sessions = sessions;
         this.slices = new SliceBalances(ledger);
         for (int campaignIndex = 0; campaignIndex < campaigns.size(); campaignIndex++) {
-            refusedPrices.set(campaignIndex, allocator.getRefusedPriceMicros(campaignIndex));
+            refusedPrices.set(campaignIndex, allocator.getRefusedPriceMicros(campaignIndex, 0));
         }
     }
 
@@ -125,6 +129,7 @@ final class BudgetReviewer {
                 .filter(session -> sessions.findGrantableLease(session) != null)
                 .sorted(Comparator.comparingInt(session -> -session.lateGrantPercent))
                 .toList();
+        canAwaitRecalls = ranked.stream().allMatch(session -> session.canAwaitRecall);
         meanLateShare = 0;
         for (int rank = 0; rank < ranked.size(); rank++) {
             ranked.get(rank).rank = rank;
@@ -178,11 +183,14 @@ final class BudgetReviewer {
     /** Announces the money that a committed report has freed, without waiting for the next tick. */
     void reviewReturns(CellReport report) {
         report.returns().forEach((campaignIndex, _) -> updateExhaustion(campaignIndex));
+        if (canAwaitRecalls) {
+            report.balances().forEach((campaignIndex, _) -> updateExhaustion(campaignIndex));
+        }
         report.receivedGrants().forEach(grant -> updateExhaustion(grant.campaignIndex()));
     }
 
     void updateExhaustion(int campaignIndex) {
-        long priceMicros = allocator.getRefusedPriceMicros(campaignIndex);
+        long priceMicros = allocator.getRefusedPriceMicros(campaignIndex, getRecallableMicros(campaignIndex));
         if (priceMicros != refusedPrices.get(campaignIndex)) {
             refusedPrices.set(campaignIndex, priceMicros);
             sessions.getAll()
@@ -209,13 +217,42 @@ final class BudgetReviewer {
                 definition.maxPriceMicros());
     }
 
-    /** Returns whether the wallet refuses some price of the campaign. */
+    /** Returns the cells' money that a recall can bring back in time, less what deferred grant requests wait for. */
+    private long getRecallableMicros(int campaignIndex) {
+        return canAwaitRecalls
+                ? slices.getTotalMicros(campaignIndex)
+                        + allocator.getUncommittedReturnMicros(campaignIndex)
+                        - awaitedRecalls.get(campaignIndex)
+                : 0;
+    }
+
+    /** Starts a recall for a grant request of {@code lease}, unless the other cells lack its price or time is too short. */
+    boolean tryAwaitRecall(CellLease lease, int campaignIndex, long priceMicros) {
+        if (!canAwaitRecalls) {
+            return false;
+        }
+        long recalledMicros =
+                getRecallableMicros(campaignIndex) - slices.getBalances(lease).get(campaignIndex);
+        if (!RefusedPrices.canPay(allocator.getRefusedPriceMicros(campaignIndex, recalledMicros), priceMicros)) {
+            return false;
+        }
+        awaitedRecalls.addTo(campaignIndex, priceMicros);
+        return true;
+    }
+
+    /** Precedes a retry of all deferred grant requests. */
+    void clearAwaitedRecalls() {
+        awaitedRecalls.clear();
+    }
+
+    /** Returns whether the wallet's own money is below some price of the campaign. */
     private boolean isExhausted(int campaignIndex) {
-        return refusedPrices.get(campaignIndex) != RefusedPrices.NONE;
+        return allocator.getRefusedPriceMicros(campaignIndex, 0) != RefusedPrices.NONE;
     }
 
     private long getGrantReserveMicros(int campaignIndex) {
-        return SlicePolicy.computeGrantReserve(grantDemand.get(campaignIndex));
+        return SlicePolicy.computeGrantReserve(
+                Math.max(grantDemand.get(campaignIndex), awaitedRecalls.get(campaignIndex)));
     }
 
     private void recallExcess(int campaignIndex, int cellCount) {

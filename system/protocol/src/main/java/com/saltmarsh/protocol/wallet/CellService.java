@@ -73,7 +73,7 @@ final class CellService {
         this.sessions = sessions;
         this.allocator = allocator;
         this.reviewer = reviewer;
-        this.granter = new OnDemandGranter(ledger, pipeline, allocator, reviewer);
+        this.granter = new OnDemandGranter(ledger, pipeline, sessions, allocator, reviewer, clock);
         this.bidders = bidders;
         this.timeouts = timeouts;
         this.clock = clock;
@@ -117,7 +117,7 @@ final class CellService {
             return;
         }
         if (hello.leaseId() != 0) {
-            attachConnection(sessions.getOrCreateSession(hello.leaseId(), hello.terms()), connection);
+            attachConnection(sessions.getOrCreateSession(hello.leaseId(), hello.terms()), connection, hello);
             return;
         }
         sessions.detachConnection(connection);
@@ -161,9 +161,13 @@ final class CellService {
             CellSession session = sessions.getOrCreateSession(((CommandResult.Opened) result).id(), hello.terms());
             if (openingConnections.remove(connection)) {
                 connection.send(new LeaseOpened(session.leaseId));
-                attachConnection(session, connection);
+                attachConnection(session, connection, hello);
             }
         });
+    }
+
+    void retryDeferredGrants() {
+        granter.retryDeferredRequests();
     }
 
     void retryRefusedHellos() {
@@ -174,7 +178,8 @@ final class CellService {
         }
     }
 
-    private void attachConnection(CellSession session, Connection connection) {
+    private void attachConnection(CellSession session, Connection connection, CellHello hello) {
+        session.canAwaitRecall = hello.canAwaitRecall();
         sessions.attachConnection(session, connection);
         reviewer.sendExhaustedCampaigns(session);
     }
@@ -205,6 +210,9 @@ final class CellService {
                 return;
             }
             sessions.recordContact(session);
+            if (!report.returns().isEmpty()) {
+                granter.retryDeferredRequests();
+            }
             reviewer.reviewReturns(report);
             session.sendBudgetNotice();
             connection.send(createReply(

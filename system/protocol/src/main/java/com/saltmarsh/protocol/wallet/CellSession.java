@@ -38,6 +38,7 @@ final class CellSession {
     /** The cell's index in descending order of {@link #lateGrantPercent}. */
     int rank;
 
+    boolean canAwaitRecall;
     boolean fenceAppended;
     boolean inDoubtAppended;
     boolean expiryAppended;
@@ -78,11 +79,11 @@ final class CellSession {
     }
 
     /**
-     * Called in each tick. A cell that requests grants gets its recalls with the replies, because more packets would delay
+     * Called in each tick. A cell that requests grants within a short deadline gets its recalls with the replies, because more packets would delay
      * the grants of a burst.
      */
     void sendUrgentRecalls() {
-        if (hasUrgentRecall && !hasRequestedGrants) {
+        if (hasUrgentRecall && (canAwaitRecall || !hasRequestedGrants)) {
             notice = notice.asUrgent();
             sendBudgetNotice();
         }

@@ -1,5 +1,7 @@
 package com.saltmarsh.protocol.wallet;
 
+import com.saltmarsh.protocol.Clock;
+import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.ledger.CampaignTable;
 import com.saltmarsh.protocol.ledger.CellLease;
 import com.saltmarsh.protocol.ledger.CommandResult;
@@ -13,6 +15,7 @@ import com.saltmarsh.protocol.message.CellMessage.GrantRequest;
 import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.Grant;
 import com.saltmarsh.protocol.model.OfferId;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -20,27 +23,59 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Funds single offers from the wallet, and answers either after the commit or from the leader's memory. */
+/**
+ * Funds single offers from the wallet, and answers either after the commit or from the leader's memory.
+ * If deadlines allow it, a request whose money is in other cells' slices is deferred until a recall has returned that.
+ */
 final class OnDemandGranter {
     /** While commits lag by more than this and the deadline, grants are dropped to keep the log free for reports. */
     static final long MAX_COMMIT_LAG_NANOS = 100_000_000;
+
+    private record DeferredBatch(CellSession session, GrantBatch batch, long arrivalNanos) {}
 
     private final CampaignTable campaigns;
     private final LeaseTable leases;
     private final CommandPipeline pipeline;
     private final Allocator allocator;
     private final BudgetReviewer reviewer;
+    private final CellSessions sessions;
+    private final Clock clock;
+    private final ArrayDeque<DeferredBatch> deferredBatches = new ArrayDeque<>();
 
-    OnDemandGranter(Ledger ledger, CommandPipeline pipeline, Allocator allocator, BudgetReviewer reviewer) {
+    OnDemandGranter(
+            Ledger ledger,
+            CommandPipeline pipeline,
+            CellSessions sessions,
+            Allocator allocator,
+            BudgetReviewer reviewer,
+            Clock clock) {
         this.campaigns = ledger.getCampaigns();
         this.leases = ledger.getLeaseTable();
         this.pipeline = pipeline;
         this.allocator = allocator;
         this.reviewer = reviewer;
+        this.sessions = sessions;
+        this.clock = clock;
     }
 
     void onGrantBatch(CellSession session, CellLease lease, GrantBatch batch) {
         session.hasRequestedGrants = true;
+        answerBatch(session, lease, batch, clock.getNanos(), /* isRetry= */ false);
+    }
+
+    void retryDeferredRequests() {
+        reviewer.clearAwaitedRecalls();
+        for (int count = deferredBatches.size(); count > 0; count--) {
+            DeferredBatch deferred = deferredBatches.remove();
+            CellLease lease = sessions.findGrantableLease(deferred.session());
+            if (lease != null && deferred.session().connection != null) {
+                answerBatch(deferred.session(), lease, deferred.batch(), deferred.arrivalNanos(), /* isRetry= */ true);
+            }
+        }
+    }
+
+    private void answerBatch(
+            CellSession session, CellLease lease, GrantBatch batch, long arrivalNanos, boolean isRetry) {
         boolean switched = lease.getGrantTerm() == pipeline.getTerm();
         long maxLagNanos = Math.max(MAX_COMMIT_LAG_NANOS, batch.timeoutNanos());
         if (pipeline.getCommitLagNanos() > (switched ? maxLagNanos : Math.min(maxLagNanos, 2 * batch.timeoutNanos()))) {
@@ -49,15 +84,23 @@ final class OnDemandGranter {
         List<Grant> answered = new ArrayList<>();
         List<Grant> unanswered = new ArrayList<>();
         List<OfferId> refusals = new ArrayList<>();
+        List<GrantRequest> deferred = new ArrayList<>();
+        boolean canDefer = clock.getNanos() - arrivalNanos + Timeouts.TICK_NANOS < batch.timeoutNanos() / 2;
         for (GrantRequest request : batch.requests()) {
-            Grant grant = isUnreported(request, lease) ? reserveGrant(request) : null;
+            Grant grant = isUnreported(request, lease) ? selectGrant(lease, request, canDefer, isRetry) : null;
             if (grant == null) {
                 refusals.add(new OfferId(request.streamId(), request.sequence()));
+            } else if (!tryReserveGrant(grant)) {
+                deferred.add(request);
             } else if (switched && tryUseAllowance(session, grant)) {
                 answered.add(grant);
             } else {
                 unanswered.add(grant);
             }
+        }
+        if (!deferred.isEmpty()) {
+            deferredBatches.add(new DeferredBatch(
+                    session, new GrantBatch(batch.leaseId(), batch.timeoutNanos(), deferred), arrivalNanos));
         }
         appendGrants(new RecordGrants(batch.leaseId(), answered, true), _ -> releaseAllowance(session, answered));
         appendGrants(
@@ -129,7 +172,8 @@ final class OnDemandGranter {
         session.send(new GrantReply(session.leaseId, accepted, refusals));
     }
 
-    private @Nullable Grant reserveGrant(GrantRequest request) {
+    /** Returns the first price of {@code request} that the wallet can grant now or, if it {@code canDefer}, after a recall. */
+    private @Nullable Grant selectGrant(CellLease lease, GrantRequest request, boolean canDefer, boolean isRetry) {
         Amounts prices = request.prices();
         for (int index = 0; index < prices.size(); index++) {
             int campaignIndex = prices.getCampaignIndex(index);
@@ -137,19 +181,30 @@ final class OnDemandGranter {
             if (!allocator.isActive(campaignIndex)) {
                 continue;
             }
-            reviewer.recordGrantDemand(campaignIndex, priceMicros);
-            long remainingMicros = allocator.getGrantableMicros(campaignIndex) - priceMicros;
-            if (remainingMicros >= 0) {
-                allocator.reserveMoney(campaignIndex, priceMicros);
+            if (!isRetry) {
+                reviewer.recordGrantDemand(campaignIndex, priceMicros);
             }
-            if (remainingMicros < campaigns.getDefinition(campaignIndex).maxPriceMicros()) {
-                reviewer.updateExhaustion(campaignIndex);
+            if (allocator.getGrantableMicros(campaignIndex) < priceMicros) {
+                reviewer.scheduleReview(campaignIndex);
+                if (!canDefer || !reviewer.tryAwaitRecall(lease, campaignIndex, priceMicros)) {
+                    reviewer.updateExhaustion(campaignIndex);
+                    continue;
+                }
             }
-            if (remainingMicros >= 0) {
-                return new Grant(request.streamId(), request.sequence(), campaignIndex, priceMicros);
-            }
-            reviewer.scheduleReview(campaignIndex); // Slices that are too small for a floor may need a recall.
+            return new Grant(request.streamId(), request.sequence(), campaignIndex, priceMicros);
         }
         return null;
+    }
+
+    private boolean tryReserveGrant(Grant grant) {
+        int campaignIndex = grant.campaignIndex();
+        long remainingMicros = allocator.getGrantableMicros(campaignIndex) - grant.priceMicros();
+        if (remainingMicros >= 0) {
+            allocator.reserveMoney(campaignIndex, grant.priceMicros());
+        }
+        if (remainingMicros < campaigns.getDefinition(campaignIndex).maxPriceMicros()) {
+            reviewer.updateExhaustion(campaignIndex);
+        }
+        return remainingMicros >= 0;
     }
 }

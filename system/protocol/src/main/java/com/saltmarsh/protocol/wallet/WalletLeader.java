@@ -106,6 +106,7 @@ final class WalletLeader implements ProtocolNode {
             cellService.retryRefusedHellos();
             cellService.answerRefusedReports();
             drainConfirmer.confirmDrains();
+            cellService.retryDeferredGrants();
             reviewer.reviewCampaigns();
         }
 
