@@ -1,6 +1,5 @@
 package com.saltmarsh.benchmarks.micro;
 
-import com.saltmarsh.auction.RefusedPrices;
 import com.saltmarsh.openrtb.BidRequest;
 import com.saltmarsh.openrtb.InvalidRequestException;
 import com.saltmarsh.protocol.bidder.IndexMatcher;
@@ -8,6 +7,7 @@ import com.saltmarsh.protocol.model.ByteRange;
 import com.saltmarsh.protocol.model.CampaignDefinition;
 import com.saltmarsh.protocol.model.Candidate;
 import com.saltmarsh.protocol.model.CatalogEntry;
+import com.saltmarsh.protocol.model.RefusedPrice;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -110,14 +110,14 @@ public class MatchBenchmark {
     public void exhaustAndRestoreCampaign() {
         int campaignIndex = advancePosition(campaignCount);
         matcher.setRefusedPrice(campaignIndex, 1);
-        matcher.setRefusedPrice(campaignIndex, RefusedPrices.NONE);
+        matcher.setRefusedPrice(campaignIndex, RefusedPrice.NONE);
     }
 
     private void generateInput() {
         CatalogShape.Input input = shape.new Input(campaignCount);
         for (int index = 0; index < campaignCount; index++) {
             entries.add(new CatalogEntry(index, index + 1, CampaignDefinition.of(input.createCampaign(index))));
-            matcher.setRefusedPrice(index, input.isExhausted(index) ? 1 : RefusedPrices.NONE);
+            matcher.setRefusedPrice(index, input.isExhausted(index) ? 1 : RefusedPrice.NONE);
         }
         Arrays.setAll(bodies, input::createRequest);
     }

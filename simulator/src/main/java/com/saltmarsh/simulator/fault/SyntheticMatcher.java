@@ -1,6 +1,5 @@
 package com.saltmarsh.simulator.fault;
 
-import com.saltmarsh.auction.RefusedPrices;
 import com.saltmarsh.campaign.Campaign;
 import com.saltmarsh.campaign.Creative;
 import com.saltmarsh.campaign.Targeting;
@@ -13,6 +12,7 @@ import com.saltmarsh.protocol.model.CampaignDefinition;
 import com.saltmarsh.protocol.model.Candidate;
 import com.saltmarsh.protocol.model.CatalogEntry;
 import com.saltmarsh.protocol.model.LongColumn;
+import com.saltmarsh.protocol.model.RefusedPrice;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
@@ -119,7 +119,7 @@ public final class SyntheticMatcher implements Matcher {
             }
             long priceMicros = definition.bidPriceMicros()
                     + (definition.maxPriceMicros() - definition.bidPriceMicros()) * pricePercent / 100;
-            if (!RefusedPrices.canPay(refusedPrices.get(entry.campaignIndex()), priceMicros)) {
+            if (!RefusedPrice.canPay(refusedPrices.get(entry.campaignIndex()), priceMicros)) {
                 exhaustedMatch = true;
             } else {
                 candidates.add(new Candidate(entry.campaignIndex(), entry.revision(), 0, priceMicros, ""));

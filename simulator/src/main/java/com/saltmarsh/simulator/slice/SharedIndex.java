@@ -1,6 +1,5 @@
 package com.saltmarsh.simulator.slice;
 
-import com.saltmarsh.auction.RefusedPrices;
 import com.saltmarsh.openrtb.BidRequest;
 import com.saltmarsh.openrtb.BidRequestParser;
 import com.saltmarsh.openrtb.InvalidRequestException;
@@ -10,6 +9,7 @@ import com.saltmarsh.protocol.model.ByteRange;
 import com.saltmarsh.protocol.model.Candidate;
 import com.saltmarsh.protocol.model.Catalog;
 import com.saltmarsh.protocol.model.CatalogEntry;
+import com.saltmarsh.protocol.model.RefusedPrice;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.IdentityHashMap;
@@ -74,7 +74,7 @@ final class SharedIndex {
         public void setRefusedPrice(int campaignIndex, long priceMicros) {
             exhaustedHash += (priceMicros - refusedPrices.put(campaignIndex, priceMicros))
                     * HashCommon.murmurHash3(campaignIndex + 1L);
-            indexedPrices.putIfAbsent(campaignIndex, RefusedPrices.NONE);
+            indexedPrices.putIfAbsent(campaignIndex, RefusedPrice.NONE);
         }
 
         @Override

@@ -5,7 +5,6 @@ import com.saltmarsh.auction.CampaignExplainer.Decision;
 import com.saltmarsh.auction.CampaignExplainer.Winner;
 import com.saltmarsh.auction.CampaignIndex;
 import com.saltmarsh.auction.MatchCursor;
-import com.saltmarsh.auction.RefusedPrices;
 import com.saltmarsh.auction.Rule;
 import com.saltmarsh.auction.WorkLimitException;
 import com.saltmarsh.campaign.Campaign;
@@ -14,6 +13,7 @@ import com.saltmarsh.openrtb.BidRequestParser;
 import com.saltmarsh.openrtb.InvalidRequestException;
 import com.saltmarsh.protocol.ledger.Accounts;
 import com.saltmarsh.protocol.ledger.CampaignTable;
+import com.saltmarsh.protocol.model.RefusedPrice;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -144,7 +144,7 @@ final class AuctionReplay {
                 long unspentMicros = accounts.getAvailableMicros(index) + accounts.get(index, Accounts.Field.LEASED);
                 catalogIndex.setRefusedPrice(
                         index,
-                        RefusedPrices.computeRefusedPrice(
+                        RefusedPrice.computeRefusedPrice(
                                 unspentMicros, campaigns.getDefinition(index).maxPriceMicros()));
             }
         }

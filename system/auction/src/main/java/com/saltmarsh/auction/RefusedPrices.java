@@ -3,17 +3,13 @@ package com.saltmarsh.auction;
 import java.util.Arrays;
 
 /** The lowest price that each campaign lacks the money for. It is {@link #NONE} if the campaign can pay its maximum price. */
-public final class RefusedPrices {
-    public static final long NONE = 0;
+final class RefusedPrices {
+    static final long NONE = 0;
 
     private long[] pricesMicros = {};
 
-    public static boolean canPay(long refusedPriceMicros, long priceMicros) {
+    static boolean canPay(long refusedPriceMicros, long priceMicros) {
         return refusedPriceMicros == NONE || priceMicros < refusedPriceMicros;
-    }
-
-    public static long computeRefusedPrice(long availableMicros, long maxPriceMicros) {
-        return availableMicros >= maxPriceMicros ? NONE : Math.max(0, availableMicros) + 1;
     }
 
     long get(int campaignIndex) {

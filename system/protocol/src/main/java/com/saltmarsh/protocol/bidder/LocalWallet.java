@@ -1,6 +1,5 @@
 package com.saltmarsh.protocol.bidder;
 
-import com.saltmarsh.auction.RefusedPrices;
 import com.saltmarsh.auction.WorkLimitException;
 import com.saltmarsh.openrtb.BidRequest;
 import com.saltmarsh.openrtb.InvalidRequestException;
@@ -15,6 +14,7 @@ import com.saltmarsh.protocol.model.Candidate;
 import com.saltmarsh.protocol.model.LongColumn;
 import com.saltmarsh.protocol.model.NoBidReason;
 import com.saltmarsh.protocol.model.Offer;
+import com.saltmarsh.protocol.model.RefusedPrice;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -56,15 +56,14 @@ final class LocalWallet {
             }
         });
         update.exhaustionChanges().forEach((campaignIndex, priceMicros) -> {
-            exhaustedCampaigns.set(campaignIndex, priceMicros != RefusedPrices.NONE);
+            exhaustedCampaigns.set(campaignIndex, priceMicros != RefusedPrice.NONE);
             matcher.setRefusedPrice(campaignIndex, priceMicros);
         });
     }
 
     /** The matcher outlives the stream, and the next gateway sends its own list of exhausted campaigns. */
     void clearExhaustion() {
-        exhaustedCampaigns.stream()
-                .forEach(campaignIndex -> matcher.setRefusedPrice(campaignIndex, RefusedPrices.NONE));
+        exhaustedCampaigns.stream().forEach(campaignIndex -> matcher.setRefusedPrice(campaignIndex, RefusedPrice.NONE));
     }
 
     AuctionReply runAuction(ByteRange body, int candidateLimit, long epochMillis) {

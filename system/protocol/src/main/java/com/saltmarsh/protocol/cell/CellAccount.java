@@ -1,9 +1,9 @@
 package com.saltmarsh.protocol.cell;
 
-import com.saltmarsh.auction.RefusedPrices;
 import com.saltmarsh.protocol.SlicePolicy;
 import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.model.CatalogEntry;
+import com.saltmarsh.protocol.model.RefusedPrice;
 
 /** One campaign's money in a cell. */
 final class CellAccount {
@@ -85,14 +85,14 @@ final class CellAccount {
     }
 
     boolean canWalletGrant(long priceMicros) {
-        return RefusedPrices.canPay(refusedGrantMicros, priceMicros);
+        return RefusedPrice.canPay(refusedGrantMicros, priceMicros);
     }
 
     /** Returns the lowest price that neither the cell nor the wallet can pay, or 0 if they can pay any. */
     long getRefusedPriceMicros() {
-        return refusedGrantMicros == RefusedPrices.NONE
-                ? RefusedPrices.NONE
-                : RefusedPrices.computeRefusedPrice(
+        return refusedGrantMicros == RefusedPrice.NONE
+                ? RefusedPrice.NONE
+                : RefusedPrice.computeRefusedPrice(
                         Math.max(refusedGrantMicros - 1, Math.max(heldMicros, unusedGrantMicros)), maxPriceMicros);
     }
 
@@ -101,6 +101,6 @@ final class CellAccount {
     }
 
     boolean acceptsMoney() {
-        return !paused && (refusedGrantMicros == RefusedPrices.NONE || canWalletGrant(getBidPriceMicros()));
+        return !paused && (refusedGrantMicros == RefusedPrice.NONE || canWalletGrant(getBidPriceMicros()));
     }
 }

@@ -1,6 +1,5 @@
 package com.saltmarsh.protocol.cell;
 
-import com.saltmarsh.auction.RefusedPrices;
 import com.saltmarsh.protocol.SlicePolicy;
 import com.saltmarsh.protocol.Ticker;
 import com.saltmarsh.protocol.message.CellMessage.BudgetNotice;
@@ -10,6 +9,7 @@ import com.saltmarsh.protocol.model.Candidate;
 import com.saltmarsh.protocol.model.CatalogEntry;
 import com.saltmarsh.protocol.model.InvariantViolation;
 import com.saltmarsh.protocol.model.LongColumn;
+import com.saltmarsh.protocol.model.RefusedPrice;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -136,7 +136,7 @@ final class CellWallet {
             BidderSlices bidder = bidders.get(index);
             changeSlice(bidder, account, -bidder.balances.get(account.campaignIndex));
         }
-        if (account.refusedGrantMicros != RefusedPrices.NONE) {
+        if (account.refusedGrantMicros != RefusedPrice.NONE) {
             updateVisibility(account);
         }
     }
@@ -259,8 +259,8 @@ final class CellWallet {
     void applyNotice(BudgetNotice notice) {
         if (notice.complete()) {
             LongColumn unlisted = refusedGrants.copy();
-            notice.exhaustionChanges().forEach((campaignIndex, _) -> unlisted.set(campaignIndex, RefusedPrices.NONE));
-            unlisted.forEachNonZero((campaignIndex, _) -> setRefusedGrant(campaignIndex, RefusedPrices.NONE));
+            notice.exhaustionChanges().forEach((campaignIndex, _) -> unlisted.set(campaignIndex, RefusedPrice.NONE));
+            unlisted.forEachNonZero((campaignIndex, _) -> setRefusedGrant(campaignIndex, RefusedPrice.NONE));
         }
         notice.exhaustionChanges().forEach(this::setRefusedGrant);
         notice.recalls().forEach((campaignIndex, keptMicros) -> {

@@ -1,6 +1,5 @@
 package com.saltmarsh.protocol.wallet;
 
-import com.saltmarsh.auction.RefusedPrices;
 import com.saltmarsh.protocol.Clock;
 import com.saltmarsh.protocol.ledger.Accounts;
 import com.saltmarsh.protocol.ledger.CampaignTable;
@@ -13,6 +12,7 @@ import com.saltmarsh.protocol.message.CellMessage.CellReport;
 import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.LeaseState;
 import com.saltmarsh.protocol.model.LongColumn;
+import com.saltmarsh.protocol.model.RefusedPrice;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -82,7 +82,7 @@ final class Allocator {
 
     /** Returns the lowest price that the wallet cannot grant after a recall of {@code recalledMicros}, or 0 if there is none. */
     long getRefusedPriceMicros(int campaignIndex, long recalledMicros) {
-        return RefusedPrices.computeRefusedPrice(
+        return RefusedPrice.computeRefusedPrice(
                 getUnpromisedMicros(campaignIndex) + recalledMicros,
                 campaigns.getDefinition(campaignIndex).maxPriceMicros());
     }

@@ -1,6 +1,5 @@
 package com.saltmarsh.protocol.wallet;
 
-import com.saltmarsh.auction.RefusedPrices;
 import com.saltmarsh.protocol.SlicePolicy;
 import com.saltmarsh.protocol.ledger.Accounts;
 import com.saltmarsh.protocol.ledger.Accounts.Field;
@@ -12,6 +11,7 @@ import com.saltmarsh.protocol.message.CellMessage.CellReport;
 import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.CampaignDefinition;
 import com.saltmarsh.protocol.model.LongColumn;
+import com.saltmarsh.protocol.model.RefusedPrice;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -233,7 +233,7 @@ final class BudgetReviewer {
         }
         long recalledMicros =
                 getRecallableMicros(campaignIndex) - slices.getBalances(lease).get(campaignIndex);
-        if (!RefusedPrices.canPay(allocator.getRefusedPriceMicros(campaignIndex, recalledMicros), priceMicros)) {
+        if (!RefusedPrice.canPay(allocator.getRefusedPriceMicros(campaignIndex, recalledMicros), priceMicros)) {
             return false;
         }
         awaitedRecalls.addTo(campaignIndex, priceMicros);
@@ -247,7 +247,7 @@ final class BudgetReviewer {
 
     /** Returns whether the wallet's own money is below some price of the campaign. */
     private boolean isExhausted(int campaignIndex) {
-        return allocator.getRefusedPriceMicros(campaignIndex, 0) != RefusedPrices.NONE;
+        return allocator.getRefusedPriceMicros(campaignIndex, 0) != RefusedPrice.NONE;
     }
 
     private long getGrantReserveMicros(int campaignIndex) {
