@@ -27,8 +27,17 @@ public final class CampaignCodec {
     private CampaignCodec() {}
 
     public static byte[] encode(Campaign campaign) {
+        return encode(campaign, VERSION);
+    }
+
+    /** Converts a result of {@link #encode(Campaign)} to the form whose checksum is in the exports of release 0.2.0. */
+    public static byte[] convertToVersion2(byte[] bytes) {
+        return encode(decode(bytes), 2);
+    }
+
+    private static byte[] encode(Campaign campaign, int version) {
         var writer = new WireWriter(512);
-        writer.writeInt(VERSION);
+        writer.writeInt(version);
         writer.writeString(campaign.id());
         writer.writeString(campaign.advertiserId());
         writer.writeEnum(campaign.status());
@@ -38,7 +47,7 @@ public final class CampaignCodec {
         writeTime(campaign.startTime(), writer);
         writeTime(campaign.endTime(), writer);
         writer.writeBytes(encodeTargeting(campaign.targeting()));
-        writer.writeList(campaign.creatives(), CampaignCodec::writeCreative);
+        writer.writeList(campaign.creatives(), (creative, output) -> writeCreative(creative, output, version));
         writer.writeString(campaign.seat());
         return writer.toByteArray();
     }
@@ -161,7 +170,7 @@ public final class CampaignCodec {
                 readStrings(reader));
     }
 
-    private static void writeCreative(Creative creative, WireWriter writer) {
+    private static void writeCreative(Creative creative, WireWriter writer, int version) {
         writer.writeString(creative.id());
         writer.writeEnum(creative.format());
         writer.writeInt(creative.width());
@@ -172,7 +181,7 @@ public final class CampaignCodec {
         writer.writeString(creative.advertiserDomain());
         writeStrings(creative.categories(), writer);
         writeMetadata(creative.metadata(), writer);
-        writeFacts(creative.facts(), writer);
+        writeFacts(creative.facts(), writer, version);
     }
 
     private static Creative readCreative(WireReader reader, int version) {
@@ -209,7 +218,7 @@ public final class CampaignCodec {
                 reader.readInt());
     }
 
-    private static void writeFacts(MarkupFacts facts, WireWriter writer) {
+    private static void writeFacts(MarkupFacts facts, WireWriter writer, int version) {
         writer.writeBoolean(facts.hasInsecureResource());
         writer.writeBoolean(facts.hasScript());
         writer.writeBoolean(facts.hasIframe());
@@ -227,8 +236,10 @@ public final class CampaignCodec {
             output.writeEnum(file.delivery());
         });
         writer.writeList(facts.mediaUrlHashes(), (hash, output) -> output.writeFixedLong(hash));
-        writeStrings(facts.nonLinearApiFrameworks(), writer);
-        writer.writeInt(facts.linearDurationMillis());
+        if (version >= 3) {
+            writeStrings(facts.nonLinearApiFrameworks(), writer);
+            writer.writeInt(facts.linearDurationMillis());
+        }
     }
 
     private static MarkupFacts readFacts(WireReader reader, int version) {

@@ -1,5 +1,6 @@
 package com.saltmarsh.admin.format;
 
+import com.saltmarsh.campaign.CampaignCodec;
 import com.saltmarsh.protocol.model.CampaignDefinition;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
@@ -22,11 +23,22 @@ public record ExportVersion(long number, int checksum, String suffix) {
             Pattern.compile("v(\\d{1,18})-(\\p{XDigit}{8})((?:\\d{10})?)", Pattern.CASE_INSENSITIVE);
 
     public static ExportVersion of(long number, CampaignDefinition definition, long budgetMicros, String suffix) {
+        return new ExportVersion(number, computeChecksum(definition.matchingBytes(), definition, budgetMicros), suffix);
+    }
+
+    /** Returns whether the export, which release 0.2.0 may have written, had these values. */
+    boolean matchesContent(CampaignDefinition definition, long budgetMicros) {
+        byte[] bytes = definition.matchingBytes();
+        return checksum == computeChecksum(bytes, definition, budgetMicros)
+                || checksum == computeChecksum(CampaignCodec.convertToVersion2(bytes), definition, budgetMicros);
+    }
+
+    private static int computeChecksum(byte[] matchingBytes, CampaignDefinition definition, long budgetMicros) {
         var checksum = new CRC32C();
-        checksum.update(definition.matchingBytes());
+        checksum.update(matchingBytes);
         checksum.update(definition.markupBytes());
         checksum.update(ByteBuffer.allocate(Long.BYTES).putLong(0, budgetMicros));
-        return new ExportVersion(number, (int) checksum.getValue(), suffix);
+        return (int) checksum.getValue();
     }
 
     /** Returns null unless {@code text} is a result of {@link #toString}. */

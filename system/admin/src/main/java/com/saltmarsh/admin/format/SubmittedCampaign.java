@@ -31,7 +31,13 @@ public record SubmittedCampaign(
 
     public Freshness checkFreshness(CampaignTable campaigns) {
         int index = campaigns.findIndex(definition.id());
-        if (exportVersion == null || index < 0 || exportVersion.equals(CampaignExporter.getVersion(campaigns, index))) {
+        if (exportVersion == null || index < 0) {
+            return Freshness.CURRENT;
+        }
+        if (exportVersion.number() == campaigns.getAccounts().get(index, Field.VERSION)
+                && exportVersion.suffix().equals(campaigns.getVersionSuffix())
+                && exportVersion.matchesContent(
+                        campaigns.getDefinition(index), campaigns.getAccounts().get(index, Field.REQUESTED_BUDGET))) {
             return Freshness.CURRENT;
         }
         // A repeated import finds its own edits.
@@ -43,10 +49,7 @@ public record SubmittedCampaign(
                 || exportVersion.number() > campaigns.getAccounts().get(index, Field.VERSION)) {
             return Freshness.UNKNOWN;
         }
-        return exportVersion.equals(
-                        ExportVersion.of(exportVersion.number(), definition, budgetMicros, exportVersion.suffix()))
-                ? Freshness.STALE
-                : Freshness.CONFLICTING;
+        return exportVersion.matchesContent(definition, budgetMicros) ? Freshness.STALE : Freshness.CONFLICTING;
     }
 
     public String describeConflict(Freshness freshness) {
