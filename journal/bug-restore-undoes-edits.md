@@ -17,3 +17,4 @@ are lost before a gateway returns. The audit entries since the backup become one
 On real processes, 40,033 changed campaigns were equal after each of two restores, for which `finish-restore` took 2.1 and 2.5 s.
 
 **Cost.** Each write waits for a sync on a gateway, or for 2 s if all are silent. Each of those gateways stores up to twice the campaigns' size.
+The median `PUT` of a new campaign took 12.6 to 14.2 ms in three runs on four CPUs of a busy machine, against 5.6 to 5.9 ms in 0.2.0. That includes this release's other changes to writes.

@@ -116,8 +116,21 @@ class RestoreEvidenceTest extends RestoreFixture {
                 .contains("an earlier release has restored");
     }
 
+    @Test
+    void refusesBackupOfEarlierReleaseInClusterThatItNeverRan() throws Exception {
+        startLedgerOfEarlierRelease();
+        restartFromBackup(createBackup());
+        assertThat(sendPost(FINISH_RESTORE, 409).toString()).contains("another cluster");
+    }
+
+    private void startLedgerOfEarlierRelease() {
+        var ledger = new Ledger(LedgerSnapshot.createEmpty());
+        ledger.applyCommand(1, 1, 2, new AdminCommand.RegisterNode(backup.info));
+        wallet.restoreSnapshot(ledger.captureSnapshot());
+    }
+
     private void restartFromBackupOfEarlierRelease() throws Exception {
-        wallet.restoreSnapshot(LedgerSnapshot.createEmpty());
+        startLedgerOfEarlierRelease();
         for (TestNode node : List.of(gateway, backup)) {
             wallet.applyCommand(new AdminCommand.RegisterNode(node.info));
             for (File file : root.resolve(node.info.name())

@@ -9,14 +9,16 @@ import java.util.List;
  * @param revision rises with each admission and removal of gateways
  * @param unadmittedNames the new gateways that no earlier gateway has stored yet. They do not bid.
  * @param restores every known restore, including those whose ledger a later restore replaced
+ * @param isComplete no release before 0.3.0, which recorded no history, has run this cluster
  */
 public record ClusterHistory(
         long clusterId,
         long revision,
         List<String> unadmittedNames,
         boolean hasRemovedGateway,
-        List<Restore> restores) {
-    public static final ClusterHistory EMPTY = new ClusterHistory(0, 0, List.of(), false, List.of());
+        List<Restore> restores,
+        boolean isComplete) {
+    public static final ClusterHistory EMPTY = new ClusterHistory(0, 0, List.of(), false, List.of(), true);
 
     /**
      * The start of a ledger that branches from a backup.

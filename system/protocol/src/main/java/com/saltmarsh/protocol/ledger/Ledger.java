@@ -93,6 +93,8 @@ public final class Ledger {
         appliedIndex = index;
         if (formatVersion >= 3) {
             escrow.lostGrantLimiter.startEntry(term, leases.getLeases(), campaigns.size());
+        } else {
+            nodes.markHistoryIncomplete();
         }
         // The leader has checked the report too, but without the entries that were uncommitted then.
         Refused invalid = formatVersion >= 2 ? validator.checkCommand(command) : null;

@@ -18,6 +18,7 @@ final class NodeTable {
     private long clusterId;
     private long revision;
     private boolean hasRemovedGateway;
+    private boolean isComplete;
     private List<ClusterHistory.Restore> restores = List.of();
 
     NodeTable(List<NodeInfo> nodes, ClusterHistory history) {
@@ -47,7 +48,8 @@ final class NodeTable {
     }
 
     ClusterHistory getHistory() {
-        return new ClusterHistory(clusterId, revision, List.copyOf(unadmittedNames), hasRemovedGateway, restores);
+        return new ClusterHistory(
+                clusterId, revision, List.copyOf(unadmittedNames), hasRemovedGateway, restores, isComplete);
     }
 
     void setHistory(ClusterHistory history) {
@@ -57,6 +59,11 @@ final class NodeTable {
         unadmittedNames.addAll(history.unadmittedNames());
         hasRemovedGateway = history.hasRemovedGateway();
         restores = history.restores();
+        isComplete = history.isComplete();
+    }
+
+    void markHistoryIncomplete() {
+        isComplete = false;
     }
 
     void putNode(NodeInfo node, boolean needsAdmission) {

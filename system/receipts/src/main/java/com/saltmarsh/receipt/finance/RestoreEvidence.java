@@ -59,9 +59,11 @@ final class RestoreEvidence {
     }
 
     private boolean isOfSameCluster(Membership membership) {
-        return !hasHistory(backup)
-                || !hasHistory(membership)
-                || membership.history().clusterId() == backup.history().clusterId();
+        // A backup of an earlier release has no cluster id, but cannot be that of a cluster which was created later.
+        return membership.history().isComplete() == backup.history().isComplete()
+                && (!hasHistory(backup)
+                        || !hasHistory(membership)
+                        || membership.history().clusterId() == backup.history().clusterId());
     }
 
     /** Releases before 0.3.0 recorded no history and no logs, and admitted every gateway. */
@@ -206,6 +208,11 @@ final class RestoreEvidence {
                 .toList();
         ClusterHistory history = latest.history();
         return new ClusterHistory(
-                history.clusterId(), history.revision() + 1, unadmittedNames, history.hasRemovedGateway(), restores);
+                history.clusterId(),
+                history.revision() + 1,
+                unadmittedNames,
+                history.hasRemovedGateway(),
+                restores,
+                backup.history().isComplete());
     }
 }

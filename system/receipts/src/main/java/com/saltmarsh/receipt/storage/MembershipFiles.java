@@ -82,8 +82,15 @@ public final class MembershipFiles {
                 long lastId = input.readLong();
                 List<NodeInfo> gateways =
                         input.readList(_ -> new NodeInfo(NodeInfo.Role.GATEWAY, input.readString(), 0, "", "", "", ""));
-                return Optional.of(
-                        new Membership(0, lastId, 0, ClusterHistory.EMPTY, gateways, List.of(), List.of(), 0));
+                return Optional.of(new Membership(
+                        0,
+                        lastId,
+                        0,
+                        new ClusterHistory(0, 0, List.of(), false, List.of(), /* isComplete= */ false),
+                        gateways,
+                        List.of(),
+                        List.of(),
+                        0));
             }
             input.readFormatVersion(LedgerSnapshot.FORMAT_VERSION);
             return Optional.of(CODEC.read(input));
