@@ -42,6 +42,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A wallet replica and a gateway that follow one ledger. */
 class TokenApiTest {
@@ -348,6 +349,29 @@ class TokenApiTest {
         syncReplica(replicaTokens);
 
         assertThat(listNames()).containsExactly("bid", "read-only", "admin", "exchange");
+    }
+
+    @Test
+    @ExpectedToFail("The token file is the only record of an uncommitted deletion")
+    void keepsUncommittedDeletionAfterRestartWithoutWritingFile() throws IOException {
+        editTokenFile("(?m)^read-only .*", "");
+        replicaTokens.readFile();
+
+        restartReplica();
+
+        assertThat(listNames()).containsExactly("bid", "admin");
+    }
+
+    @Test
+    @ExpectedToFail("The result equals a copy of the file from before the addition, which must revoke nothing")
+    void revokesTokenThatIsDeletedWithEveryComment() throws IOException {
+        addToken("name=agency&scope=admin", 201);
+        syncReplica(replicaTokens);
+
+        editTokenFile("(?m)^(agency|#) .*", "");
+        syncReplica(replicaTokens);
+
+        assertThat(listNames()).doesNotContain("agency");
     }
 
     @Test
