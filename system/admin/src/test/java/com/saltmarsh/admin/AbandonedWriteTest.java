@@ -20,6 +20,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** In these tests the connection of a delayed write stays open, as it does after a lost FIN or behind a proxy. */
 class AbandonedWriteTest extends AdminApiFixture {
@@ -35,6 +36,17 @@ class AbandonedWriteTest extends AdminApiFixture {
 
         laterWrite.join().expectStatus(200);
         assertThat(getStoredNumber("budget_micros")).isEqualTo(BUDGET_MICROS);
+    }
+
+    @Test
+    @ExpectedToFail("Without X-Write-Count, a write within the arrival window counts as an earlier one")
+    void refusesRaiseAfterLaterWriteWithinArrivalWindow() {
+        wallet.beforeProposal = _ -> {
+            wallet.beforeProposal = _ -> {};
+            sendAction("pause").expectStatus(200);
+        };
+
+        assertSuperseded(putBudget(9_000_000));
     }
 
     @Test
