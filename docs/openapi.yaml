@@ -953,7 +953,7 @@ components:
         dry_run: {type: boolean}
         pruned_count: {type: integer}
         uninvoiced_micros: {type: integer, description: The confirmed spend that daily rows omit until its receipts return}
-        skipped_lease_ids: {type: array, items: {type: integer}, description: The incomplete logs of which nothing is pruned}
+        skipped_lease_ids: {type: array, items: {type: integer}, description: The incomplete logs that are kept in whole or in part}
     RestoreResult:
       type: object
       required: [confirmed_micros, presumed_micros, restored_campaign_count, lost_campaign_ids, dry_run, problems]

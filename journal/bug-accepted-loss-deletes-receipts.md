@@ -14,6 +14,9 @@ Two designs were rejected by reasoning. Stopping at a log's first gap is unsafe,
 order, and it would keep a long log forever after one lost object. Pruned ranges with holes cannot be computed, because not every
 sequence has a receipt. A gap is therefore pruned only if all stores answer and a later receipt of its log is pruned.
 
+A second independent test, by a model, found that the first version never accepted a lost opening record, so exports kept failing.
+It also blamed an accepted loss on each later log with an unreadable end. An unchanged loss now shows that those logs are complete.
+
 **Test.** `ReceiptLossTest`.
 
 **Cost.** A new field in the ledger. The end of a log that lost uninvoiced bids stays on disk, and each rollup reads it again.

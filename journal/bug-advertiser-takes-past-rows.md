@@ -7,6 +7,9 @@
 **Fix.** The ledger keeps each replaced advertiser with the day of the change, and a row gets the advertiser at the end of its day.
 Reading that from the audit log was rejected, because each invoice would read every edit since its first day. The rows of a restore's placeholder still move.
 
+A second independent test, by a model, found that a replica whose clock was 30 days ahead delayed the change by as long. The change is now dated
+within a minute of the open leases' last report. While no lease is open, the receiving replica's clock still decides.
+
 **Test.** `DailySpendTest.keepsRowsOfFinalDaysWithFormerAdvertiser`.
 
 **Cost.** One entry in the ledger for each change. Correcting a wrong advertiser no longer moves earlier days. Changes made by earlier

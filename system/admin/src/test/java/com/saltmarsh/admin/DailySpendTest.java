@@ -217,4 +217,15 @@ class DailySpendTest extends ReceiptApiFixture {
                         .getBody())
                 .contains("\"status\":5");
     }
+
+    @Test
+    void datesAdvertiserChangeOnTheLeadersClock() {
+        wallet.advanceClock(30 * DailyRow.DAY_MILLIS);
+        setAdvertiser("globex");
+        appendBid(10, MIDNIGHT_MILLIS, true);
+        reportRange(11, 20);
+        assertThat(admin.sendGet("/v1/spend/daily?from=2027-01-16&to=2027-01-17")
+                        .getBody())
+                .contains("globex");
+    }
 }

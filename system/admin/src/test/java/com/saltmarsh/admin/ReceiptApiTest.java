@@ -146,6 +146,7 @@ class ReceiptApiTest extends ReceiptApiFixture {
         reportRange(12, 2000);
         sendPost("/v1/receipts:prune?before=" + getBidTime(4), 200);
         assertThat(exportBids("allow_incomplete=true")).isEqualTo(listConfirmedBids(4, 12));
+        assertThat(exportBids("")).containsAll(listConfirmedBids(4, 10)).contains("bid-2-11 confirmed");
         assertReconciled(8000, 4000);
     }
 

@@ -6,7 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.saltmarsh.protocol.ledger.AdminCommand;
+import com.saltmarsh.protocol.ledger.CommandResult;
+import com.saltmarsh.protocol.ledger.LeaderCommand;
 import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.message.BidderMessage;
+import com.saltmarsh.protocol.model.LeaseTerms;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.receipt.TestNode;
 import java.nio.file.Files;
@@ -163,5 +167,48 @@ class ReceiptLossTest extends ReceiptApiFixture {
         sendPost("/v1/receipts:prune?before=" + getBidTime(1000), 200);
         bids.addAll(exportBids(""));
         assertThat(bids).contains("bid-2-10 confirmed");
+    }
+
+    @Test
+    void acceptsLossOfWholeLog() throws Exception {
+        recoverStream(List.of());
+        wallet.applyCommand(new AdminCommand.RemoveNode("gateway"));
+        wallet.applyCommand(new AdminCommand.RemoveNode("backup"));
+        admin.sendGet("/v1/receipts").expectStatus(503);
+
+        acceptLoss("2000-01-01");
+        assertThat(exportBids("")).isEmpty();
+        assertThat(admin.getJson(STATUS).path("unreachable_records").asLong()).isZero();
+    }
+
+    @Test
+    void doesNotBlameAcceptedLossOnLaterLogThatWasRecovered() throws Exception {
+        recoverStream(List.of());
+        wallet.applyCommand(new AdminCommand.RemoveNode("gateway"));
+        wallet.applyCommand(new AdminCommand.RemoveNode("backup"));
+        acceptLoss("2000-01-01");
+
+        try (TestNode later = startNode("later")) {
+            var terms = new LeaseTerms(later.info, LeaseTerms.Durability.LOCAL, LeaseTerms.GrantMode.COMMITTED);
+            long leaseId = ((CommandResult.Opened)
+                            wallet.applyCommand(new LeaderCommand.OpenLease(terms, wallet.epochMillis)))
+                    .id();
+            var bidder = new NodeInfo(NodeInfo.Role.BIDDER, "bidder", 2, "host", "", "", "");
+            long streamId =
+                    ((CommandResult.Opened) wallet.applyCommand(new LeaderCommand.OpenStream(leaseId, bidder))).id();
+            wallet.applyCommand(new LeaderCommand.FenceLease(leaseId));
+            // The bidder saw positions that no node has, and that hold no charged bid.
+            wallet.applyCommand(
+                    new LeaderCommand.RecoverStream(new BidderMessage.RecoveryReport(streamId, 2, 5, List.of())));
+
+            admin.sendGet("/v1/receipts").expectStatus(200);
+            assertThat(acceptLoss("2000-01-01").path("uninvoiced_micros").asLong())
+                    .isEqualTo(10_000);
+            assertThat(wallet.readLedger(Ledger::getDailySpend)
+                            .join()
+                            .acceptedLoss()
+                            .leaseIds())
+                    .containsExactly(LEASE_ID);
+        }
     }
 }

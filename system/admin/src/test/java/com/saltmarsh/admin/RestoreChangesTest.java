@@ -195,6 +195,7 @@ class RestoreChangesTest extends RestoreFixture {
         admin.sendRequest("PUT", SALE, admin.getJson(SALE).toString().replace("\"acme\"", "\"globex\""))
                 .expectStatus(200);
         wallet.advanceClock(Duration.ofDays(1).toMillis());
+        openLease();
         admin.sendRequest("PUT", SALE, admin.getJson(SALE).toString().replace("globex", "initech"))
                 .expectStatus(200);
         String target = "/v1/spend/daily?from=2020-01-01&to=2100-01-01";

@@ -177,7 +177,8 @@ final class ReceiptsCommand {
             }
             if (!result.path("skipped_lease_ids").isEmpty()) {
                 output.printf(
-                        "The logs of leases %s are incomplete, and are kept.%n", result.path("skipped_lease_ids"));
+                        "The logs of leases %s are incomplete, and are kept in whole or in part.%n",
+                        result.path("skipped_lease_ids"));
             }
         }
     }

@@ -41,22 +41,23 @@ class FinalDayTest {
     }
 
     @Test
-    void datesBidOfLaggingGatewayOnTheLeadersDay() {
+    void datesBidOfLaggingGatewayAfterTheLastReport() {
         cluster.gatewayClockOffsetMillis = -1000;
         runClusterUntil(MIDNIGHT_MILLIS + 500);
-        assertThat(getAsOfMillis()).isGreaterThan(MIDNIGHT_MILLIS);
+        long asOfMillis = getAsOfMillis();
+        assertThat(asOfMillis).isGreaterThan(MIDNIGHT_MILLIS);
 
         assertThat(cluster.sendRequest("sale")).isEqualTo("sale at 1000");
-        assertThat(cluster.loggedReceipts).extracting(Receipt::timeMillis).containsExactly(MIDNIGHT_MILLIS);
+        assertThat(cluster.loggedReceipts.getFirst().timeMillis()).isGreaterThanOrEqualTo(asOfMillis);
     }
 
     @Test
     void keepsDayOpenUntilItsLastOfferIsDecided() {
-        cluster.deadline = Duration.ofSeconds(1);
+        cluster.deadline = Duration.ofSeconds(2);
         runClusterUntil(MIDNIGHT_MILLIS - 10);
         cluster.isDiskStalled = true;
         cluster.startRequest("sale");
-        cluster.runMillis(700);
+        cluster.runMillis(1700);
         assertThat(cluster.answers).isEmpty();
         assertThat(getAsOfMillis()).isEqualTo(MIDNIGHT_MILLIS - 1);
 
@@ -82,5 +83,15 @@ class FinalDayTest {
         ledger.applyCommand(ledger.getAppliedIndex() + 1, 1, formatVersion, new LeaderCommand.RecoverStream(report));
         assertThat(ledger.getRecoveredReceipts().getFirst().receipt().timeMillis())
                 .isEqualTo(expectedMillis);
+    }
+
+    @Test
+    void keepsReportTimeAtReceiptOfOfferInFlight() {
+        cluster.deadline = Duration.ofSeconds(1);
+        runClusterUntil(MIDNIGHT_MILLIS / 2);
+        cluster.isDiskStalled = true;
+        cluster.startRequest("sale");
+        cluster.runMillis(700);
+        assertThat(getAsOfMillis()).isEqualTo(cluster.loggedReceipts.getFirst().timeMillis());
     }
 }

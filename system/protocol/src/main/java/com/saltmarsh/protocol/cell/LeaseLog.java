@@ -1,7 +1,6 @@
 package com.saltmarsh.protocol.cell;
 
 import com.saltmarsh.protocol.Ticker;
-import com.saltmarsh.protocol.model.DailyRow;
 import com.saltmarsh.protocol.model.Receipt;
 import java.time.Duration;
 
@@ -9,7 +8,7 @@ import java.time.Duration;
 final class LeaseLog {
     private static final Duration STALL_TIMEOUT = Duration.ofMillis(250);
 
-    /** A new leader whose clock is behind by less does not reopen a day. A larger step corrects a wrong clock. */
+    /** A new leader whose clock is behind by less does not lower the receipts' times. A larger step corrects a wrong clock. */
     private static final long MAX_LEADER_SKEW_MILLIS = 60_000;
 
     private final ReceiptLog log;
@@ -21,7 +20,7 @@ final class LeaseLog {
     private long syncedPosition;
     private long backedUpPosition;
     private long lastProgressNanos;
-    private long dayStartMillis;
+    private long minReceiptMillis;
 
     LeaseLog(long leaseId, ReceiptLog log, Ticker ticker) {
         this.log = log;
@@ -30,14 +29,14 @@ final class LeaseLog {
     }
 
     void onLeaderTime(long leaderMillis) {
-        if (leaderMillis >= dayStartMillis || leaderMillis < dayStartMillis - MAX_LEADER_SKEW_MILLIS) {
-            dayStartMillis = DailyRow.toEpochDay(leaderMillis) * DailyRow.DAY_MILLIS;
+        if (leaderMillis > minReceiptMillis || leaderMillis < minReceiptMillis - MAX_LEADER_SKEW_MILLIS) {
+            minReceiptMillis = leaderMillis;
         }
     }
 
-    /** Returns the start of the leader's day. No new receipt may be earlier, because earlier days' invoices are final. */
-    long getDayStartMillis() {
-        return dayStartMillis;
+    /** Returns the leader's last time. No new receipt may be earlier, because invoices and exports up to it can be final. */
+    long getMinReceiptMillis() {
+        return minReceiptMillis;
     }
 
     long appendReceipt(Receipt receipt) {

@@ -86,7 +86,7 @@ final class ReceiptRecorder {
                 pending.offerStream.id,
                 request.requestId,
                 candidateIndex,
-                Math.max(clock.getEpochMillis(), log.getDayStartMillis()));
+                Math.max(clock.getEpochMillis(), log.getMinReceiptMillis()));
         pending.receiptPosition = log.appendReceipt(pending.receipt);
         request.logPosition = pending.receiptPosition;
     }

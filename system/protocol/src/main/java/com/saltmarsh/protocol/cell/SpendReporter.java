@@ -11,6 +11,7 @@ import com.saltmarsh.protocol.message.CellMessage.LateGrantShare;
 import com.saltmarsh.protocol.message.CellMessage.ReportReply;
 import com.saltmarsh.protocol.message.CellMessage.StreamRange;
 import com.saltmarsh.protocol.model.Amounts;
+import com.saltmarsh.protocol.model.DailyRow;
 import com.saltmarsh.protocol.model.Grant;
 import com.saltmarsh.protocol.model.LeaseState;
 import com.saltmarsh.protocol.model.LeaseTerms;
@@ -31,6 +32,9 @@ final class SpendReporter {
     private static final int URGENT_INTERVAL_DIVISOR = 5;
     /** A report cancels unused grants, which offers in flight spend sooner than the wallet could grant them again. */
     private static final long MAX_UNUSED_GRANT_DELAY_NANOS = 10_000_000;
+
+    /** A stalled disk under a long deadline must not make spend reports stale. */
+    private static final long MAX_BARRIER_DELAY_MILLIS = 1000;
 
     private final long leaseId;
     private final CellConfig config;
@@ -149,19 +153,22 @@ final class SpendReporter {
         forEachStream(UnreportedOffers::onReportCommitted);
         if (barrierMillis == 0) {
             log.onLeaderTime(reply.leaderMillis());
-            barrierMillis = isPreviousDayUndecided()
-                    ? Math.min(reply.leaderMillis(), log.getDayStartMillis() - 1)
-                    : reply.leaderMillis();
+            barrierMillis = computeBarrierMillis(reply.leaderMillis());
             forEachStream(UnreportedOffers::setBarrier);
         }
         return true;
     }
 
-    private boolean isPreviousDayUndecided() {
-        return progress.asOfMillis() < log.getDayStartMillis()
-                && streams.stream()
-                        .flatMap(bidder -> bidder.chain.openStreams.stream())
-                        .anyMatch(stream -> stream.unreported.hasUndecidedReceiptBefore(log.getDayStartMillis()));
+    /** A report's time does not pass the receipt of an offer in flight, for a limited delay, and never passes its day. */
+    private long computeBarrierMillis(long leaderMillis) {
+        long oldestMillis = leaderMillis;
+        for (BidderStream bidder : streams) {
+            for (OfferStream stream : bidder.chain.openStreams) {
+                oldestMillis = Math.min(oldestMillis, stream.unreported.findOldestUndecidedMillis());
+            }
+        }
+        long dayEndMillis = (DailyRow.toEpochDay(oldestMillis) + 1L) * DailyRow.DAY_MILLIS - 1;
+        return Math.clamp(leaderMillis - MAX_BARRIER_DELAY_MILLIS, oldestMillis, dayEndMillis);
     }
 
     private void forEachStream(Consumer<UnreportedOffers> action) {

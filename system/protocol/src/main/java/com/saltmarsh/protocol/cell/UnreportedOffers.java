@@ -185,10 +185,15 @@ final class UnreportedOffers {
         barrierSequence = sentSequence;
     }
 
-    boolean hasUndecidedReceiptBefore(long timeMillis) {
-        return offers.stream()
-                .anyMatch(pending ->
-                        !pending.decided && pending.receipt != null && pending.receipt.timeMillis() < timeMillis);
+    /** Returns the earliest time of an undecided offer's receipt, or {@link Long#MAX_VALUE}. */
+    long findOldestUndecidedMillis() {
+        long timeMillis = Long.MAX_VALUE;
+        for (PendingOffer pending : offers) {
+            if (!pending.decided && pending.receipt != null) {
+                timeMillis = Math.min(timeMillis, pending.receipt.timeMillis());
+            }
+        }
+        return timeMillis;
     }
 
     boolean isBarrierReported() {

@@ -6,6 +6,7 @@ import com.saltmarsh.protocol.model.DailyRow;
 import com.saltmarsh.protocol.model.DailyTotals;
 import com.saltmarsh.wire.WireFormatException;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -13,6 +14,8 @@ import java.util.stream.Stream;
 
 /** Advances the {@link DailySpend}. It moves no money. */
 final class DailySpendRules {
+    private static final long MAX_REPORT_AGE_MILLIS = 60_000;
+
     private DailySpend state;
 
     DailySpendRules(DailySpend state) {
@@ -101,17 +104,16 @@ final class DailySpendRules {
 
     /** Keeps the advertisers that the entries of {@code auditLog} after {@code afterVersion} replace. */
     void recordAdvertiserChanges(AuditLog auditLog, long afterVersion, LeaseTable leases) {
-        // The write's time can precede reports that have made its day final.
-        long reportedMillis = leases.getLeases().stream()
+        OptionalLong reportedMillis = leases.getLeases().stream()
+                .filter(CellLease::isOpen)
                 .mapToLong(lease -> lease.progress.asOfMillis())
-                .max()
-                .orElse(0);
+                .max();
         List<DailySpend.FormerAdvertiser> changes = LongStream.rangeClosed(afterVersion + 1, auditLog.getLastVersion())
                 .mapToObj(auditLog::getEntry)
                 .filter(DailySpendRules::replacesAdvertiser)
                 .map(entry -> new DailySpend.FormerAdvertiser(
                         entry.campaignIndex(),
-                        DailyRow.toEpochDay(Math.max(entry.timeMillis(), reportedMillis)),
+                        DailyRow.toEpochDay(clampWriteTime(entry.timeMillis(), reportedMillis)),
                         decodeAdvertiserId(entry.definitions().getFirst())))
                 .toList();
         if (!changes.isEmpty()) {
@@ -141,6 +143,12 @@ final class DailySpendRules {
                 state.lastSegmentId(),
                 state.acceptedLoss(),
                 formerAdvertisers.toList());
+    }
+
+    /** A write has the time of the replica that received it. Days become final on the leader's clock, which reports have. */
+    private static long clampWriteTime(long writeMillis, OptionalLong reportedMillis) {
+        long leaderMillis = reportedMillis.orElse(writeMillis);
+        return Math.clamp(writeMillis, leaderMillis, leaderMillis + MAX_REPORT_AGE_MILLIS);
     }
 
     private static boolean replacesAdvertiser(AuditEntry entry) {

@@ -30,10 +30,7 @@ public final class MissingReceipts {
         boolean isAfterRollup = unreadable.stream()
                 .allMatch(extent -> extent.firstPosition() > coveredPositions.getOrDefault(extent.leaseId(), 0L));
         boolean isComplete = isAfterRollup
-                ? new UncoveredSpend(ledger, context, receipts.getInventory())
-                                .getLoss()
-                                .micros()
-                        == 0
+                ? new UncoveredSpend(ledger, context, receipts.getInventory()).isComplete()
                 : Reconciliation.reconcileReceipts(ledger, receipts).isReconciled();
         return isComplete ? List.of() : unreadable;
     }

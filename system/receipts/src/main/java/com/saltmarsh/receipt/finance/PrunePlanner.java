@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * Finds what a prune removes: of each stream, the bids below its first sequence at or after the cutoff. The ledger
@@ -32,7 +33,7 @@ public final class PrunePlanner {
      * The command to commit, the number of bids that it prunes, and the reconciliation of all receipts before it.
      *
      * @param loss what the rollup before the command may leave uncovered
-     * @param skippedLeaseIds the incomplete logs of which nothing is pruned
+     * @param skippedLeaseIds the incomplete logs that are kept in whole or in part
      */
     public record Plan(
             AdminCommand.PruneReceipts command,
@@ -100,7 +101,10 @@ public final class PrunePlanner {
                 planner.prunedTotals.receiptCount,
                 Reconciliation.compareTotals(ledger, planner.allTotals, receipts.listMissingExtents()),
                 loss,
-                skippedLeaseIds);
+                Stream.concat(skippedLeaseIds.stream(), loss.leaseIds().stream())
+                        .distinct()
+                        .sorted()
+                        .toList());
     }
 
     private static ReceiptLoss measureLoss(Ledger ledger, ScanContext context, ChargedReceipts receipts)

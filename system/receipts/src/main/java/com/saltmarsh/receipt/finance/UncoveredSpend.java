@@ -80,11 +80,28 @@ public final class UncoveredSpend {
         for (int index = 0; index < ledger.getCampaigns().size(); index++) {
             missingMicros += accounts.get(index, Accounts.Field.SPENT) - accounts.get(index, Accounts.Field.PRESUMED);
         }
-        List<Long> leaseIds = receipts.listUnreadableExtents().stream()
-                .map(Extent::leaseId)
-                .distinct()
-                .toList();
+        List<Long> leaseIds = equalsConfirmedLoss(missingMicros)
+                ? ledger.getDailySpend().acceptedLoss().leaseIds()
+                : receipts.listUnreadableExtents().stream()
+                        .map(Extent::leaseId)
+                        .distinct()
+                        .toList();
         return missingMicros == 0 ? ReceiptLoss.NONE : new ReceiptLoss(missingMicros, leaseIds, List.of());
+    }
+
+    /** Returns whether {@code missingMicros} is a loss that was accepted while all stores answered, and is unchanged. */
+    private boolean equalsConfirmedLoss(long missingMicros) {
+        ReceiptLoss accepted = ledger.getDailySpend().acceptedLoss();
+        return missingMicros == accepted.micros()
+                && Extent.subtractExtents(accepted.extents(), receipts.listReadableExtents())
+                        .equals(accepted.extents())
+                && Extent.subtractExtents(receipts.listUnreadableExtents(), accepted.extents()).stream()
+                        .noneMatch(extent -> accepted.leaseIds().contains(extent.leaseId()));
+    }
+
+    /** Returns whether no charged receipt is missing, except those that are known to be on no store. */
+    boolean isComplete() {
+        return loss.micros() == 0 || equalsConfirmedLoss(loss.micros());
     }
 
     /** Returns the confirmed spend in the ledger for which no receipt was found. It names no extents. */

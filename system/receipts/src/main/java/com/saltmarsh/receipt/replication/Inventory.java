@@ -110,11 +110,13 @@ public record Inventory(Map<NodeInfo, StoreMessage.Extents> extentsByStore) {
         return omitAcceptedLoss(parts, ledger.getDailySpend().acceptedLoss().extents());
     }
 
+    /** As in {@link #splitLog}, an opening record alone is no gap. */
     private static List<Part> omitAcceptedLoss(List<Part> parts, List<Extent> lostExtents) {
         return parts.stream()
                 .flatMap(part -> !part.holders().isEmpty() || part.isArchived()
                         ? Stream.of(part)
                         : Extent.subtractExtents(List.of(part.extent()), lostExtents).stream()
+                                .filter(extent -> extent.lastPosition() > 1)
                                 .map(extent -> new Part(extent, List.of(), false)))
                 .toList();
     }

@@ -1,5 +1,6 @@
 package com.saltmarsh.receipt.replication;
 
+import com.saltmarsh.protocol.ledger.CellLease;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.protocol.model.NodeInfo;
@@ -15,7 +16,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,6 +35,7 @@ public final class ReplicationRepair implements AutoCloseable {
     private final StoreClients clients;
     private final Set<String> failedAddresses = new HashSet<>();
     private final Map<String, Integer> failureCountsBySource = new HashMap<>();
+    private Map<Long, Long> previousReportSequences = Map.of();
     private List<Part> previousParts = List.of();
     private volatile long underReplicatedCount;
     private volatile long unreachableCount;
@@ -115,7 +119,35 @@ public final class ReplicationRepair implements AutoCloseable {
         underReplicatedCount = countRecords(confirmedParts);
         unreachableCount = countRecords(
                 allParts.stream().filter(part -> part.holders().isEmpty()).toList());
-        runTransfers(RepairPlanner.planTransfers(confirmedParts, stores, failedAddresses, failureCountsBySource));
+        List<Part> copiedParts = confirmedParts.stream()
+                .filter(part -> !awaitsComparison(part, allParts, ledger))
+                .toList();
+        previousReportSequences = ledger.getLeaseTable().getLeases().stream()
+                .collect(Collectors.toMap(
+                        CellLease::getId, lease -> lease.getProgress().reportSequence()));
+        runTransfers(RepairPlanner.planTransfers(copiedParts, stores, failedAddresses, failureCountsBySource));
+    }
+
+    /**
+     * A restarted gateway takes any copy that reaches its lease's backup position for a backup, and compares its log with it.
+     * Until a real backup answers, a new copy would let a log that was rolled back confirm itself.
+     */
+    private boolean awaitsComparison(Part part, List<Part> allParts, Ledger ledger) {
+        CellLease lease = ledger.getLeaseTable().findLease(part.extent().leaseId());
+        if (lease == null
+                || lease.getProgress().reportSequence()
+                        > previousReportSequences.getOrDefault(lease.getId(), Long.MAX_VALUE)) {
+            return false;
+        }
+        Predicate<Part> reachesBackupPosition = each -> each.extent().leaseId() == lease.getId()
+                && each.extent().lastPosition() >= lease.getProgress().backupPosition()
+                && !each.isArchived();
+        return reachesBackupPosition.test(part)
+                && allParts.stream()
+                        .filter(reachesBackupPosition)
+                        .flatMap(each -> each.holders().stream())
+                        .allMatch(holder ->
+                                holder.name().equals(lease.getTerms().gateway().name()));
     }
 
     private boolean wasUnderReplicated(Part part) {

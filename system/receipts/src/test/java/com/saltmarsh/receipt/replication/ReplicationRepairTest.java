@@ -5,9 +5,12 @@ import static com.saltmarsh.protocol.model.NodeInfo.Role.WALLET;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.saltmarsh.protocol.ledger.AdminCommand;
+import com.saltmarsh.protocol.ledger.CommandResult;
+import com.saltmarsh.protocol.ledger.LeaderCommand;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.LedgerSnapshot;
 import com.saltmarsh.protocol.model.Extent;
+import com.saltmarsh.protocol.model.LeaseTerms;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.receipt.TestNode;
 import com.saltmarsh.receipt.replication.Inventory.Part;
@@ -17,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -127,5 +131,37 @@ class ReplicationRepairTest {
                         .values())
                 .extracting(RepairPlanner.Transfer::source)
                 .containsExactly(stores.get(1));
+    }
+
+    @Test
+    void copiesUnsettledLogOnlyAfterOneOfItsBackupsAnswers(@TempDir Path root) throws Exception {
+        try (var gateway = new TestNode(root, "gateway", GATEWAY);
+                var backup = new TestNode(root, "backup", GATEWAY);
+                var spare = new TestNode(root, "spare", WALLET);
+                var clients = new StoreClients(spare.transport)) {
+            var ledger = new Ledger(LedgerSnapshot.createEmpty());
+            ledger.applyCommand(1, 1, new AdminCommand.RegisterNode(gateway.info));
+            ledger.applyCommand(2, 1, new AdminCommand.RegisterNode(spare.info));
+            var terms = new LeaseTerms(gateway.info, LeaseTerms.Durability.LOCAL, LeaseTerms.GrantMode.COMMITTED);
+            long leaseId =
+                    ((CommandResult.Opened) ledger.applyCommand(3, 1, new LeaderCommand.OpenLease(terms, 0))).id();
+            gateway.assignBackups(List.of(backup.info));
+            gateway.log.openLog(leaseId);
+            long position = gateway.appendBids(8, 0, 10);
+            TestNode.waitUntil(() -> gateway.backedUpPosition == position);
+            var repair = new ReplicationRepair(spare.transport);
+            BooleanSupplier isCopiedAfterRound = () -> {
+                repair.runRound(ledger);
+                return clients.fetchInventory(List.of(spare.info), Duration.ofSeconds(30))
+                        .findLastPositions()
+                        .containsKey(leaseId);
+            };
+
+            for (int round = 0; round < 4; round++) {
+                assertThat(isCopiedAfterRound.getAsBoolean()).isFalse();
+            }
+            ledger.applyCommand(4, 1, new AdminCommand.RegisterNode(backup.info));
+            TestNode.waitUntil(isCopiedAfterRound);
+        }
     }
 }
