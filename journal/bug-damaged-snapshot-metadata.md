@@ -24,5 +24,4 @@ members, and an earlier release's vote, cannot be verified. The vote is converte
 
 **Tests.** `StorageDamageTest`, which flips every bit of the metadata, and `TermAppenderTest.failsReplicaThatSkippedOrRepeatedAnAcceptedEntry`. `UpgradeIT` opens both releases' data.
 
-**Cost.** Snapshot format 2, a new vote file, and 8 more bytes per entry. A start reads the snapshot and the log once more. A single replica
-also refuses a log whose last, unacknowledged record a power loss garbled instead of truncating it.
+**Cost.** Snapshot format 2, a new vote file, and 8 more bytes per entry. A start reads the snapshot and the log once more.

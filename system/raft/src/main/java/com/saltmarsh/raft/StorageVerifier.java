@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
@@ -32,7 +33,6 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Status;
-import org.rocksdb.WALRecoveryMode;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -94,13 +94,15 @@ final class StorageVerifier {
         if (Files.notExists(directory.resolve("CURRENT"))) {
             return new LogTerms(0, 0);
         }
+        if (!hasPeers) {
+            for (var file : FileUtils.listFiles(directory.toFile(), new String[] {"log"}, false)) {
+                WriteAheadLogVerifier.verifyFile(file.toPath());
+            }
+        }
         List<ColumnFamilyHandle> handles = new ArrayList<>();
         try (var options = new DBOptions();
                 var familyOptions = new ColumnFamilyOptions();
                 var listingOptions = new org.rocksdb.Options()) {
-            // By default RocksDB drops everything from the first damaged record of its write-ahead log.
-            options.setWalRecoveryMode(
-                    hasPeers ? WALRecoveryMode.PointInTimeRecovery : WALRecoveryMode.TolerateCorruptedTailRecords);
             List<ColumnFamilyDescriptor> families = Stream.concat(
                             Stream.of(RocksDB.DEFAULT_COLUMN_FAMILY),
                             RocksDB.listColumnFamilies(listingOptions, directory.toString()).stream()

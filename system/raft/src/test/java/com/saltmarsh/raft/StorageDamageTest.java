@@ -12,6 +12,8 @@ import com.saltmarsh.raft.TestGroup.Member;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -104,6 +106,31 @@ class StorageDamageTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 20_000})
+    void acceptsSectorOfZerosOnlyInLastWrite(int distanceFromEnd) throws Exception {
+        try (var group = new TestGroup(directory, 1)) {
+            Member member = group.awaitLeader();
+            member.stop();
+            member.snapshotIntervalSeconds = 3_600;
+            member.start();
+            String first = "a".repeat(50_000);
+            member.commitEntry(first);
+            member.commitEntry("b".repeat(50_000));
+            member.stop();
+            Path file = Collections.max(FileUtils.listFiles(
+                            member.dataDirectory.resolve("raft/log").toFile(), new String[] {"log"}, false))
+                    .toPath();
+            byte[] original = Files.readAllBytes(file);
+
+            Files.write(file, clearSector(original, 20_000));
+            assertRefusesToStart(member);
+            Files.write(file, clearSector(original, original.length - distanceFromEnd));
+            member.start();
+            assertThat(member.readEntries()).containsExactly(first);
+        }
+    }
+
     @Test
     void continuesAfterLastTermOfLogWithDamagedVote() throws Exception {
         try (var group = new TestGroup(directory, 1)) {
@@ -188,6 +215,13 @@ class StorageDamageTest {
         var table = file.<LocalSnapshotPbMeta>load().toBuilder();
         change.accept(table.getMetaBuilder());
         file.save(table.build(), false);
+    }
+
+    private static byte[] clearSector(byte[] original, int offset) {
+        byte[] content = original.clone();
+        int start = offset / 512 * 512;
+        Arrays.fill(content, start, Math.min(start + 512, content.length), (byte) 0);
+        return content;
     }
 
     static void flipBit(Path file, int bitIndex) throws IOException {

@@ -136,6 +136,7 @@ final class TestGroup implements AutoCloseable {
         volatile long appliedIndex;
         volatile int snapshotCount;
         volatile boolean hasRestoredSnapshot;
+        int snapshotIntervalSeconds = 1;
         int electionTimeoutMillis = ELECTION_TIMEOUT_MILLIS;
         RaftLog log;
         private final Map<String, CompletableFuture<Void>> proposals = new ConcurrentHashMap<>();
@@ -163,7 +164,7 @@ final class TestGroup implements AutoCloseable {
                     replicas,
                     dataDirectory,
                     electionTimeoutMillis,
-                    1,
+                    snapshotIntervalSeconds,
                     runtimeDirectory);
             log = new RaftLog(config, transport, this, executor, failure::complete);
             log.start(Address.parse(address));
