@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.saltmarsh.protocol.WalletFixture.Gateway;
 import com.saltmarsh.protocol.message.CellMessage.CellHello;
+import com.saltmarsh.protocol.message.CellMessage.DrainConfirmation;
+import com.saltmarsh.protocol.message.CellMessage.DrainRequest;
 import com.saltmarsh.protocol.message.CellMessage.LeaseOpened;
 import com.saltmarsh.protocol.model.LeaseTerms;
 import com.saltmarsh.protocol.model.LeaseTerms.GrantMode;
@@ -38,6 +40,19 @@ class DuplicateGatewayTest {
         assertThat(holder.lease.isOpen()).isTrue();
         assertThat(duplicate.takeMessages(LeaseOpened.class)).isEmpty();
         assertThat(wallet.events).contains(EventListener.Event.DUPLICATE_NAME);
+    }
+
+    @Test
+    void refusedDuplicateDrainsWhileTheHolderServes() {
+        holder.sendHello();
+        holder.sendEmptyReport();
+        wallet.commitAll();
+
+        wallet.replica.onMessage(duplicate, new DrainRequest("gateway"));
+        wallet.runFor(Duration.ofMillis(100));
+        wallet.commitAll();
+
+        assertThat(duplicate.takeMessages(DrainConfirmation.class)).hasSize(1);
     }
 
     @Test

@@ -71,6 +71,20 @@ class RemainderTest {
                 .isEqualTo(3000);
     }
 
+    @Test
+    void floorIsPaidFromMoneyThatIsSplitBetweenTheCellAndTheWallet() {
+        cluster.putCampaign("split", 1000, 4000, 6000, targetDeals());
+        cluster.runMillis(2000);
+
+        cluster.sendBody("""
+   {"id":"r","imp":[{"id":"1","banner":{"w":300,"h":250},"bidfloor":3},
+                    {"id":"2","banner":{"w":300,"h":250},"bidfloor":3}]}""");
+        cluster.runMillis(500);
+
+        assertThat(cluster.wallet.getLedger().getSpendReport(0, 0).spentMicros())
+                .isEqualTo(6000);
+    }
+
     private static Targeting targetDeals(String... dealIds) {
         return new Targeting(List.of(dealIds), List.of(), List.of(), List.of(), List.of());
     }

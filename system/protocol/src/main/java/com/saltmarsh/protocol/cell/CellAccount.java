@@ -90,6 +90,9 @@ final class CellAccount {
 
     /** Returns the lowest price that neither the cell nor the wallet can pay, or 0 if they can pay any. */
     long getRefusedPriceMicros() {
+        if (paused) {
+            return 1; // The paused revision can reach the bidders seconds later.
+        }
         return refusedGrantMicros == RefusedPrice.NONE
                 ? RefusedPrice.NONE
                 : RefusedPrice.computeRefusedPrice(

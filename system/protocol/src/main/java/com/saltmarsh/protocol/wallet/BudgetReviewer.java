@@ -226,13 +226,14 @@ final class BudgetReviewer {
                 : 0;
     }
 
-    /** Starts a recall for a grant request of {@code lease}, unless the other cells lack its price or time is too short. */
+    /** Starts a recall for a grant request of {@code lease}, unless the cells lack its price or time is too short. */
     boolean tryAwaitRecall(CellLease lease, int campaignIndex, long priceMicros) {
         if (!canAwaitRecalls) {
             return false;
         }
-        long recalledMicros =
-                getRecallableMicros(campaignIndex) - slices.getBalances(lease).get(campaignIndex);
+        // Less than one price is left of the stated balance, or the cell would not ask.
+        long statedMicros = slices.getBalances(lease).get(campaignIndex);
+        long recalledMicros = getRecallableMicros(campaignIndex) - Math.max(0, statedMicros - (priceMicros - 1));
         if (!RefusedPrice.canPay(allocator.getRefusedPriceMicros(campaignIndex, recalledMicros), priceMicros)) {
             return false;
         }

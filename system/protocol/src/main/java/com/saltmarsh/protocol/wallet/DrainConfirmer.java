@@ -12,11 +12,13 @@ import java.util.Map;
 final class DrainConfirmer {
     private final LeaseTable leases;
     private final CommandPipeline pipeline;
+    private final CellSessions sessions;
     private final Map<Connection, DrainRequest> requests = new LinkedHashMap<>();
 
-    DrainConfirmer(LeaseTable leases, CommandPipeline pipeline) {
+    DrainConfirmer(LeaseTable leases, CommandPipeline pipeline, CellSessions sessions) {
         this.leases = leases;
         this.pipeline = pipeline;
+        this.sessions = sessions;
     }
 
     void onRequest(Connection connection, DrainRequest request) {
@@ -35,10 +37,17 @@ final class DrainConfirmer {
     /** The barrier keeps a deposed leader, which may not know of a lease, from confirming. */
     private boolean tryConfirm(Connection connection, String gatewayName) {
         if (leases.getLeases().stream()
-                .anyMatch(lease -> lease.getTerms().gateway().name().equals(gatewayName))) {
+                .anyMatch(lease -> lease.getTerms().gateway().name().equals(gatewayName)
+                        && !isServedElsewhere(lease.getId(), connection))) {
             return false;
         }
         pipeline.appendCommand(new LeaderCommand.ReadBarrier(), _ -> connection.send(new DrainConfirmation()));
         return true;
+    }
+
+    /** Returns whether another running process of the same name holds the lease. */
+    private boolean isServedElsewhere(long leaseId, Connection connection) {
+        return sessions.listLiveSessions().stream()
+                .anyMatch(session -> session.leaseId == leaseId && !connection.equals(session.connection));
     }
 }

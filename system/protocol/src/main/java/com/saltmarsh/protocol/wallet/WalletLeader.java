@@ -49,7 +49,7 @@ final class WalletLeader implements ProtocolNode {
         backupAssigner = new BackupAssigner(ledger, sessions);
         cellService = new CellService(
                 ledger, pipeline, sessions, allocator, reviewer, bidderService, timeouts, clock, listener);
-        drainConfirmer = new DrainConfirmer(ledger.getLeaseTable(), pipeline);
+        drainConfirmer = new DrainConfirmer(ledger.getLeaseTable(), pipeline, sessions);
         failureDetector = new FailureDetector(ledger, pipeline, sessions, bidderService, ticker, timeouts);
     }
 

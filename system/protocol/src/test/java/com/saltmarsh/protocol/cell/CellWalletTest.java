@@ -71,6 +71,15 @@ class CellWalletTest {
     }
 
     @Test
+    void hidesAPausedCampaignBeforeTheBiddersHaveItsRevision() {
+        receiveRefill(10 * PRICE);
+        putCampaign(2, 0);
+        putCampaign(3, Long.MAX_VALUE);
+
+        assertThat(bidder.exhaustionChanges).hasToString("[0=1, 0=0]");
+    }
+
+    @Test
     void returnsARecalledSliceOnlyWhenItsBurstHasEnded() {
         receiveRefill(10 * PRICE);
         wallet.addDemand(wallet.findAccount(0), 7 * PRICE);
