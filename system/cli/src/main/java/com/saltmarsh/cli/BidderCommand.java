@@ -23,7 +23,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -42,7 +41,7 @@ import picocli.CommandLine.Spec;
             "  saltmarsh bidder --count 8 --name host1 --data-dir /var/lib/saltmarsh \\",
             "    --secrets-dir /etc/saltmarsh --http-port 7500 --wallets 127.0.0.1:7401"
         })
-final class BidderCommand implements Callable<Integer> {
+final class BidderCommand implements NodeStartCommand {
     private static final int MAX_COUNT = 1000;
     private static final Set<String> UNSHARED_OPTIONS =
             Set.of("--count", "--name", "--data-dir", "--http-port", "--peer-port");
@@ -65,6 +64,14 @@ final class BidderCommand implements Callable<Integer> {
             description =
                     "Start N processes. Number i, from 0, gets the name NAME-i, the directory DIR/NAME-i, the log DIR/NAME-i.log and --http-port and --peer-port plus i.")
     private @Nullable Integer count;
+
+    @Override
+    public void validateOptions() throws IOException {
+        nodeOptions.validateWithCertificate();
+        var _ = timeoutOptions.toTimeouts();
+        var _ = memberOptions.getWarmUpLimit(Duration.ZERO);
+        var _ = memberOptions.getDrainTimeout();
+    }
 
     @Override
     public Integer call() throws IOException, InterruptedException {

@@ -22,7 +22,6 @@ import com.saltmarsh.receipt.archive.ArchiveConfig;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
-import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -37,7 +36,7 @@ import picocli.CommandLine.Option;
             "  saltmarsh gateway --name gateway-0 --data-dir /var/lib/saltmarsh/gateway-0 \\",
             "    --secrets-dir /etc/saltmarsh --http-port 7410 --wallets 127.0.0.1:7401"
         })
-final class GatewayCommand implements Callable<Integer> {
+final class GatewayCommand implements NodeStartCommand {
     @Mixin
     private NodeOptions nodeOptions;
 
@@ -85,13 +84,32 @@ final class GatewayCommand implements Callable<Integer> {
     private long drainGraceMillis;
 
     @Override
-    public Integer call() throws IOException, InterruptedException {
-        var config = new CellConfig(
+    public void validateOptions() throws IOException {
+        nodeOptions.validateWithCertificate();
+        var _ = timeoutOptions.toTimeouts();
+        var _ = memberOptions.getWarmUpLimit(Duration.ZERO);
+        var _ = memberOptions.getDrainTimeout();
+        var _ = archiveOptions.createConfig();
+        var _ = createCellConfig();
+        var _ = getDrainGrace();
+    }
+
+    private CellConfig createCellConfig() {
+        return new CellConfig(
                 new LeaseTerms(
                         nodeOptions.createIdentity(Role.GATEWAY), durability, grantMode, witnessOptions.toPolicy()),
                 CellMemberOptions.toDuration("--deadline-ms", deadlineMillis, 1),
                 timeoutOptions.toTimeouts());
-        Duration drainGrace = CellMemberOptions.toDuration("--drain-grace-ms", drainGraceMillis, 0);
+    }
+
+    private Duration getDrainGrace() {
+        return CellMemberOptions.toDuration("--drain-grace-ms", drainGraceMillis, 0);
+    }
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        var config = createCellConfig();
+        Duration drainGrace = getDrainGrace();
         Duration warmUpLimit = memberOptions.getWarmUpLimit(Duration.ofSeconds(4));
         Duration drainTimeout = memberOptions.getDrainTimeout();
         NativeLibraries.startLoading();

@@ -67,6 +67,17 @@ public final class Main {
         if (command.isVersionHelpRequested() && !command.getUnmatchedArguments().isEmpty()) {
             throw new CommandLine.UnmatchedArgumentException(command, command.getUnmatchedArguments());
         }
+        if (command.isVersionHelpRequested()
+                && command.getCommandSpec().userObject() instanceof NodeStartCommand node
+                && command.getParseResult()
+                        .matchedArgs()
+                        .containsAll(command.getCommandSpec().requiredArgs())) {
+            try {
+                node.validateOptions();
+            } catch (IOException | RuntimeException exception) {
+                return ErrorPrinter.printFailure(exception, command);
+            }
+        }
         try {
             return new CommandLine.RunLast().execute(parseResult);
         } catch (LinkageError error) {

@@ -13,7 +13,6 @@ import com.saltmarsh.receipt.archive.ArchiveConfig;
 import com.saltmarsh.transport.Address;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -39,7 +38,7 @@ import picocli.CommandLine.Option;
             BackupCommands.Restore.class,
             BackupCommands.FinishRestore.class
         })
-final class WalletCommand implements Callable<Integer> {
+final class WalletCommand implements NodeStartCommand {
     @Mixin
     private NodeOptions nodeOptions;
 
@@ -82,14 +81,15 @@ final class WalletCommand implements Callable<Integer> {
     private Path runtimeDirectory;
 
     @Override
-    public Integer call() throws IOException, InterruptedException {
-        TemporaryDirectory.requireExecutable();
-        NativeLibraries.startLoading();
-        RaftLibraries.startLoading();
-        FileDescriptors.growTable();
-        ArchiveConfig archive = archiveOptions.createConfig();
-        NodeProcess process = NodeProcess.start(nodeOptions, /* offersHttp2= */ false);
-        var raftConfig = new RaftConfig(
+    public void validateOptions() throws IOException {
+        nodeOptions.validateWithCertificate();
+        var _ = timeoutOptions.toTimeouts();
+        var _ = archiveOptions.createConfig();
+        var _ = createRaftConfig();
+    }
+
+    private RaftConfig createRaftConfig() {
+        return new RaftConfig(
                 nodeOptions.getName(),
                 new Address(nodeOptions.getAdvertiseHost(), raftPort).toString(),
                 nodeOptions.getAdvertisedPeerAddress().toString(),
@@ -98,6 +98,17 @@ final class WalletCommand implements Callable<Integer> {
                 electionTimeoutMillis,
                 snapshotIntervalSeconds,
                 runtimeDirectory);
+    }
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        TemporaryDirectory.requireExecutable();
+        NativeLibraries.startLoading();
+        RaftLibraries.startLoading();
+        FileDescriptors.growTable();
+        ArchiveConfig archive = archiveOptions.createConfig();
+        NodeProcess process = NodeProcess.start(nodeOptions, /* offersHttp2= */ false);
+        var raftConfig = createRaftConfig();
         WalletNode node = WalletNode.start(process, raftConfig, timeoutOptions.toTimeouts(), archive);
         process.drainOnSigterm(node::drain);
         process.awaitExit();

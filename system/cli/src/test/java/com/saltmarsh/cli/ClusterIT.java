@@ -104,6 +104,15 @@ class ClusterIT {
                     .contains(option);
             assertThat(readManifest().nodeOptions()).isEqualTo(storedOptions);
         }
+        for (String option : List.of(
+                "gateway:--https-certificate=cert.pem",
+                "gateway:--deadline-ms=0",
+                "wallet:--election-timeout-ms=1",
+                "bidder:--https-key=key.pem")) {
+            assertThat(runCommand("cluster up --node-option " + option).expectFailure())
+                    .contains("not stored", "must");
+            assertThat(readManifest().nodeOptions()).isEqualTo(storedOptions);
+        }
         runCommand("cluster up --node-option wallet:--snapshot-interval-seconds=30")
                 .expectSuccess();
     }

@@ -216,6 +216,12 @@ public final class NodeOptions {
         }
     }
 
+    /** Runs {@link #validate}, and reads the HTTPS certificate and key. */
+    public void validateWithCertificate() throws IOException {
+        validate();
+        var _ = createHttpBinding(/* offersHttp2= */ false);
+    }
+
     HttpBinding createHttpBinding(boolean offersHttp2) throws IOException {
         return new HttpBinding(
                 new Address(listenHost, httpPort),
