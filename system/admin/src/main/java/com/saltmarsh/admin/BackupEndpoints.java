@@ -18,7 +18,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -91,7 +90,7 @@ final class BackupEndpoints {
                         if (!allowIncomplete) {
                             throw new HttpProblem(
                                     409,
-                                    "%s. Start every other one. If there is none, and these have kept their data directories, set confirm_gateways=%s"
+                                    "%s. Start every other one. If there is none, and these have kept their data directories, repeat every pause and other edit that the campaigns lack (releases before 0.3.0 recorded none), and then set confirm_gateways=%s"
                                             .formatted(problem, String.join(",", names)));
                         }
                         problems.add(problem);
@@ -111,10 +110,7 @@ final class BackupEndpoints {
             }
             ObjectNode result = describeCommand(command)
                     .put("dry_run", isDryRun)
-                    .put(
-                            "restored_campaign_count",
-                            command.campaigns().changes().size()
-                                    - planner.listLostCampaignIds().size());
+                    .put("restored_campaign_count", planner.getRestoredCampaignCount());
             planner.listLostCampaignIds().forEach(result.putArray("lost_campaign_ids")::add);
             problems.forEach(result.putArray("problems")::add);
             return result;
@@ -123,22 +119,9 @@ final class BackupEndpoints {
 
     /** Returns {@code command} without its campaigns, which may not fit in one entry of the Raft log. */
     private AdminCommand.FinishRestore stageCampaigns(AdminCommand.FinishRestore command) {
-        long importId = ThreadLocalRandom.current().nextLong(Long.MAX_VALUE);
-        AdminCommand.PutCampaigns put = command.campaigns();
-        int stagedCount = 0;
-        int byteCount = 0;
-        for (int end = 1; end <= put.changes().size(); end++) {
-            byteCount += put.changes().get(end - 1).definition().getByteCount();
-            if (byteCount >= CampaignWriter.STAGE_BYTES || end == put.changes().size()) {
-                LedgerClient.awaitProposal(ledgerClient.startProposal(
-                        new AdminCommand.StageCampaigns(importId, put.changes().subList(stagedCount, end))));
-                stagedCount = end;
-                byteCount = 0;
-            }
-        }
         return new AdminCommand.FinishRestore(
                 command.lastId(),
-                new AdminCommand.PutCampaigns(importId, stagedCount, List.of(), put.tokenName(), put.timeMillis()),
+                CampaignRecovery.stageCampaigns(ledgerClient, command.campaigns()),
                 command.streams(),
                 command.confirmedSpend(),
                 command.undecidedReceipts(),

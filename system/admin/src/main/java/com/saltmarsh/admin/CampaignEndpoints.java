@@ -45,6 +45,7 @@ final class CampaignEndpoints {
     }
 
     void listCampaigns(HttpExchange exchange) {
+        writer.recoverCampaigns();
         Predicate<Campaign> filter = parseFilter(exchange);
         int pageSize = Exchanges.getPageSize(exchange);
         long readStartMillis = clock.getEpochMillis();
@@ -71,10 +72,12 @@ final class CampaignEndpoints {
     }
 
     void getCampaign(HttpExchange exchange) {
+        writer.recoverCampaigns();
         sendCampaign(exchange, 200, readCampaign(exchange.getPathParameter("id")));
     }
 
     void putCampaign(HttpExchange exchange) throws InterruptedException {
+        writer.recoverCampaigns();
         SubmittedCampaign submitted = parseCampaign(exchange);
         writeCampaign(
                 exchange,
@@ -100,10 +103,12 @@ final class CampaignEndpoints {
     }
 
     void pauseCampaign(HttpExchange exchange) throws InterruptedException {
+        writer.recoverCampaigns();
         writeCampaign(exchange, () -> createStatusChange(exchange, Campaign.Status.PAUSED));
     }
 
     void resumeCampaign(HttpExchange exchange) throws InterruptedException {
+        writer.recoverCampaigns();
         writeCampaign(exchange, () -> createStatusChange(exchange, Campaign.Status.ACTIVE));
     }
 

@@ -49,6 +49,11 @@ final class CampaignWriter {
         this.bindingWaiter = new BindingWaiter(ledgerClient, clock);
     }
 
+    /** Must precede each request's first read or write of a campaign. See {@link RestoreRecorder#recoverCampaigns}. */
+    void recoverCampaigns() {
+        recorder.recoverCampaigns();
+    }
+
     /** Writes the change that {@code planner} returns, and calls it again if the version that it read is outdated. */
     CampaignsPut writeChange(HttpExchange exchange, Supplier<CampaignChange> planner) throws InterruptedException {
         return new Write(exchange).applyChanges(() -> List.of(planner.get()));

@@ -1,5 +1,6 @@
 package com.saltmarsh.admin;
 
+import com.saltmarsh.protocol.Clock;
 import com.saltmarsh.protocol.ledger.CellLease;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.PrunedReceipts.LogBound;
@@ -10,8 +11,6 @@ import com.saltmarsh.receipt.replication.Inventory;
 import com.saltmarsh.receipt.replication.StoreClients;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -41,14 +40,14 @@ final class GatewayRecorder implements RestoreRecorder {
     private final MembershipPublisher membership;
     private final TableCopier campaignCopier;
     private final TableCopier settlementCopier;
-    private final Map<Long, Long> storedVersionsByRestoreId = new ConcurrentHashMap<>();
+    private final CampaignRecovery recovery;
     private List<LogBound> logEnds = List.of();
 
-    GatewayRecorder(LedgerClient ledgerClient, Supplier<StoreClients> clientFactory) {
+    GatewayRecorder(LedgerClient ledgerClient, Supplier<StoreClients> clientFactory, Clock clock) {
         this.ledgerClient = ledgerClient;
         this.clientFactory = clientFactory;
-        membership = new MembershipPublisher(
-                ledgerClient, restoreId -> storedVersionsByRestoreId.getOrDefault(restoreId, 0L));
+        membership = new MembershipPublisher(ledgerClient);
+        recovery = new CampaignRecovery(ledgerClient, clientFactory, clock);
         campaignCopier = new TableCopier(clientFactory);
         settlementCopier = new TableCopier(clientFactory);
     }
@@ -77,6 +76,11 @@ final class GatewayRecorder implements RestoreRecorder {
     }
 
     @Override
+    public void recoverCampaigns() {
+        recovery.recoverCampaigns();
+    }
+
+    @Override
     public void recordLeases() throws InterruptedException {
         try (StoreClients clients = clientFactory.get()) {
             var _ = membership.publishMembership(copyLocalLedger(), clients);
@@ -97,9 +101,6 @@ final class GatewayRecorder implements RestoreRecorder {
             Ledger ledger = copyLocalLedger();
             RestoreTable table = RecordedCampaigns.createTable(ledger);
             result = isRecordable(ledger) ? campaignCopier.copyTable(table, ledger) : TableCopier.Result.FAILED;
-            if (result == TableCopier.Result.STORED) {
-                storedVersionsByRestoreId.merge(ledger.getLeaseTable().getRestoreId(), table.version(), Math::max);
-            }
         }
         return result == TableCopier.Result.STORED;
     }

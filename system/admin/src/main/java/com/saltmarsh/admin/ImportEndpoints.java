@@ -72,6 +72,7 @@ final class ImportEndpoints implements HttpHandler {
     private void applyImport(HttpExchange exchange, CampaignWriter.Write write) throws InterruptedException {
         List<String> skippedIds = new ArrayList<>();
         CampaignsPut result = write.applyChanges(() -> {
+            writer.recoverCampaigns();
             CampaignTable campaigns = ledgerClient.copyLedger().getCampaigns();
             ImportFile file = readFile(exchange, campaigns);
             skippedIds.clear();
@@ -97,6 +98,7 @@ final class ImportEndpoints implements HttpHandler {
 
     /** Streams the differences, which can be several times as large as the file. */
     private void previewImport(HttpExchange exchange) throws IOException {
+        writer.recoverCampaigns();
         CampaignTable campaigns = ledgerClient.copyLedger().getCampaigns();
         ImportFile file = readFile(exchange, campaigns);
         refuseErrors(409, file.conflicts());
@@ -127,6 +129,7 @@ final class ImportEndpoints implements HttpHandler {
     }
 
     void exportCampaigns(HttpExchange exchange) throws IOException {
+        writer.recoverCampaigns();
         boolean isCsv = Exchanges.getChoice(exchange, "format", "ndjson", "ndjson", "csv")
                 .equals("csv");
         Predicate<Campaign> filter = CampaignEndpoints.parseFilter(exchange);

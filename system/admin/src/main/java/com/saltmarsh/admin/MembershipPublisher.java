@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
-import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
 
 /** Keeps the {@link Membership} on the receipt stores current, and admits each new gateway once a restore would find it. */
@@ -20,12 +19,9 @@ final class MembershipPublisher {
     static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(1);
 
     private final LedgerClient ledgerClient;
-    private final LongUnaryOperator storedCampaignVersion;
 
-    /** {@code storedCampaignVersion} gives the {@link Membership#campaignVersion} for a restore id. */
-    MembershipPublisher(LedgerClient ledgerClient, LongUnaryOperator storedCampaignVersion) {
+    MembershipPublisher(LedgerClient ledgerClient) {
         this.ledgerClient = ledgerClient;
-        this.storedCampaignVersion = storedCampaignVersion;
     }
 
     /** Sends the membership of {@code ledger}, a private copy, and returns the names of the nodes that stored it. */
@@ -33,8 +29,7 @@ final class MembershipPublisher {
         if (!GatewayRecorder.isRecordable(ledger)) {
             return Set.of();
         }
-        var request = new StoreMessage.StoreMembership(Membership.of(
-                ledger, storedCampaignVersion.applyAsLong(ledger.getLeaseTable().getRestoreId())));
+        var request = new StoreMessage.StoreMembership(Membership.of(ledger));
         return clients
                 .sendRequests(ledger.getNodes(), _ -> request, StoreMessage.MembershipStored.class, REQUEST_TIMEOUT)
                 .values()
@@ -48,7 +43,7 @@ final class MembershipPublisher {
             return;
         }
         Set<String> informedNames = publishMembership(ledger, clients);
-        Membership membership = Membership.of(ledger, 0);
+        Membership membership = Membership.of(ledger);
         List<String> admittedNames =
                 membership.listAdmittedGateways().stream().map(NodeInfo::name).toList();
         boolean canAdmit = !membership.isAdmissionRestricted()

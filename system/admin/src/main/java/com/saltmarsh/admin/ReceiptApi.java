@@ -31,7 +31,7 @@ public final class ReceiptApi {
         dailySpend = new DailySpendEndpoint(ledgerClient, ledgerReader, scans);
         archive = new ArchiveEndpoint(ledgerClient, scans);
         backups = new BackupEndpoints(ledgerClient, scans, clock);
-        recorder = new GatewayRecorder(ledgerClient, clientFactory);
+        recorder = new GatewayRecorder(ledgerClient, clientFactory, clock);
     }
 
     public RestoreRecorder getRestoreRecorder() {

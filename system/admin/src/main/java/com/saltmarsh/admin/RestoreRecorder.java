@@ -12,7 +12,13 @@ public interface RestoreRecorder {
 
         @Override
         public void recordLeases() {}
+
+        @Override
+        public void recoverCampaigns() {}
     };
+
+    /** During a pending restore, blocks until the ledger has the campaign changes that the reachable gateways have recorded. */
+    void recoverCampaigns();
 
     /** Blocks until a gateway has the current state of every campaign. */
     void recordCampaigns() throws InterruptedException;

@@ -3,9 +3,12 @@ package com.saltmarsh.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.saltmarsh.protocol.ledger.LeaderCommand;
+import com.saltmarsh.protocol.model.Amounts;
 import java.io.File;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -23,9 +26,13 @@ class RestoreChangesTest extends RestoreFixture {
     @BeforeEach
     void bindDecreases() {
         wallet.ledgerListener = ledger -> {
-            long micros = ledger.getCampaigns().getAccounts().getPendingDecreaseMicros(0);
-            if (micros > 0) {
-                wallet.applyCommand(new LeaderCommand.LowerBudgets(InMemoryWallet.createAmounts(micros), 0));
+            for (int index = 0; index < ledger.getCampaigns().size(); index++) {
+                long micros = ledger.getCampaigns().getAccounts().getPendingDecreaseMicros(index);
+                if (micros > 0) {
+                    var amounts = new Amounts();
+                    amounts.add(index, micros);
+                    wallet.applyCommand(new LeaderCommand.LowerBudgets(amounts, 0));
+                }
             }
         };
     }
@@ -93,7 +100,7 @@ class RestoreChangesTest extends RestoreFixture {
 
         restartFromBackup(backupBytes);
         sendPost(SALE + ":pause", 200);
-        admin.sendRequest("PUT", SALE, admin.getJson(SALE).toString().replace("30000", "20000"))
+        admin.sendRequest("PUT", SALE, admin.getJson(SALE).toString().replace("90000", "20000"))
                 .expectStatus(200);
         sendPost(FINISH_RESTORE, 200);
         JsonNode campaign = admin.getJson(SALE);
@@ -205,6 +212,95 @@ class RestoreChangesTest extends RestoreFixture {
         wallet.advanceClock(Duration.ofDays(3).toMillis());
         sendPost(FINISH_RESTORE, 200);
         assertThat(admin.sendGet(target).getBody()).contains("globex").isEqualTo(expectedRows);
+    }
+
+    @Test
+    void keepsRepeatedDecreaseToBudgetOfBackup() throws Exception {
+        openLease();
+        editSale("budget_micros", 90_000);
+        restartFromBackup(backupBytes);
+        admin.putCampaign("sale", "news.example", 30_000, 1000).expectStatus(200);
+        sendPost(FINISH_RESTORE, 200);
+        assertThat(admin.getJson(SALE).path("budget_micros").asLong()).isEqualTo(30_000);
+        assertThat(admin.getJson(SALE).path("status").asText()).isEqualTo("active");
+    }
+
+    @Test
+    void keepsRecordedMaximumPriceWhenBidPriceIsEditedDuringRestore() throws Exception {
+        openLease();
+        editSale("max_bid_price_micros", 5000);
+        takeBackup();
+        editSale("max_bid_price_micros", 2000);
+        restartFromBackup(backupBytes);
+        editSale("bid_price_micros", 900);
+        sendPost(FINISH_RESTORE, 200);
+        assertThat(admin.getJson(SALE).path("max_bid_price_micros").asLong()).isEqualTo(2000);
+        assertThat(admin.getJson(SALE).path("bid_price_micros").asLong()).isEqualTo(900);
+    }
+
+    @Test
+    void editsCampaignCreatedAfterBackupDuringRestore() throws Exception {
+        openLease();
+        admin.putCampaign("new", "other.example", 5000, 1000).expectStatus(201);
+        sendBid(gateway, 1);
+        restartFromBackup(backupBytes);
+        admin.putCampaign("new", "other.example", 2000, 1000).expectStatus(200);
+        JsonNode expected = sendPost("/v1/campaigns/new:pause", 200);
+        assertThat(sendPost(FINISH_RESTORE, 200)
+                        .required("restored_campaign_count")
+                        .asInt())
+                .isOne();
+        assertThat(admin.getJson("/v1/campaigns/new")).isEqualTo(expected);
+        assertThat(getSpentMicros("new")).isEqualTo(1000);
+    }
+
+    @Test
+    void pausesCampaignThatWasEditedBeforeItsRecordedStateWasFound() throws Exception {
+        openLease();
+        admin.putCampaign("sale", "other.example", 90_000, 1000).expectStatus(200);
+        Path file = findCampaignFile().toPath();
+        Path movedFile = Files.move(file, root.resolve("moved"));
+        restartFromBackup(backupBytes);
+        editSale("budget_micros", 30_000);
+        Files.move(movedFile, file);
+        restartGateway();
+        sendPost(FINISH_RESTORE, 200);
+        assertThat(admin.getJson(SALE).path("budget_micros").asLong()).isEqualTo(30_000);
+        assertThat(admin.getJson(SALE).path("status").asText()).isEqualTo("paused");
+    }
+
+    @Test
+    void keepsDecreaseToBudgetOfOlderBackupWhenNewerOneIsRestoredNext() throws Exception {
+        openLease();
+        editSale("budget_micros", 90_000);
+        byte[] newer = createBackup();
+        editSale("budget_micros", 30_000);
+        restartFromBackup(backupBytes);
+        sendPost(FINISH_RESTORE, 200);
+        openLease();
+        admin.putCampaign("new", "other.example", 5000, 1000).expectStatus(201);
+        sendBid(gateway, 0);
+
+        restartFromBackup(newer);
+        assertThat(admin.getJson(SALE).path("budget_micros").asLong()).isEqualTo(30_000);
+        sendPost(FINISH_RESTORE, 200);
+        assertThat(admin.getJson(SALE).path("budget_micros").asLong()).isEqualTo(30_000);
+    }
+
+    @Test
+    void refusesRestoreIfGatewayKnowsOfChangeThatItDidNotStore() throws Exception {
+        sendPost(SALE + ":pause", 200);
+        publishMembership();
+        restartFromBackup(backupBytes);
+        assertThat(sendPost(FINISH_RESTORE, 409).toString()).contains("campaign changes up to version=2");
+    }
+
+    private void editSale(String field, long micros) {
+        admin.sendRequest(
+                        "PUT",
+                        SALE,
+                        ((ObjectNode) admin.getJson(SALE)).put(field, micros).toString())
+                .expectStatus(200);
     }
 
     private JsonNode listCampaigns() {

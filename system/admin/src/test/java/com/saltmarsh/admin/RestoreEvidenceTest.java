@@ -78,7 +78,10 @@ class RestoreEvidenceTest extends RestoreFixture {
         assertThat(sendPost(FINISH_RESTORE + "?allow_incomplete=true", 409).toString())
                 .contains("lacked campaign alpha");
         restartFromBackup(older);
-        sendPost(FINISH_RESTORE, 200);
+        assertThat(sendPost(FINISH_RESTORE + "?allow_incomplete=true", 200).required("problems"))
+                .singleElement()
+                .asString()
+                .contains("campaign changes up to version=2");
         assertReconciled(11_000, 0);
     }
 
@@ -103,6 +106,7 @@ class RestoreEvidenceTest extends RestoreFixture {
     @Test
     void asksForConfirmationOnDataOfEarlierRelease() throws Exception {
         restartFromBackupOfEarlierRelease();
+        assertThat(sendPost(FINISH_RESTORE, 409).toString()).contains("repeat every pause");
         assertThat(sendPost(FINISH_RESTORE, 409).toString()).contains("confirm_gateways=backup,gateway");
     }
 

@@ -178,6 +178,19 @@ public sealed interface AdminCommand extends Command {
     record RecordLateReceipts(List<RecoveredReceipt> receipts) implements AdminCommand {}
 
     /**
+     * Applies, during a pending restore, the campaigns of the ledger of {@code restoreId} as recorded at {@code version}.
+     *
+     * @param expectedVersion the {@link PendingRestore#appliedVersion} for which {@code campaigns} were selected
+     */
+    record RestoreCampaigns(
+            long expectedVersion,
+            long restoreId,
+            long version,
+            PutCampaigns campaigns,
+            List<DailySpend.FormerAdvertiser> formerAdvertisers)
+            implements AdminCommand {}
+
+    /**
      * Charges the bids that a restored backup lacks, and allows leases again.
      *
      * @param lastId above every lease and stream id that was issued before the restore

@@ -41,7 +41,8 @@ public final class CommandCodec {
             AdminCommand.RecordWrite.class,
             AdminCommand.OpenImport.class,
             AdminCommand.DropImport.class,
-            AdminCommand.KeepDecreases.class));
+            AdminCommand.KeepDecreases.class,
+            AdminCommand.RestoreCampaigns.class));
 
     private CommandCodec() {}
 }

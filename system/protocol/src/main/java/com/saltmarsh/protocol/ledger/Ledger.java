@@ -83,7 +83,8 @@ public final class Ledger {
         CommandResult result = dispatchCommand(index, term, formatVersion, command);
         if (formatVersion >= 3
                 && campaigns.getAuditLog().getLastVersion() > auditVersion
-                && !(command.unwrapCommand() instanceof AdminCommand.FinishRestore)) {
+                && !(command.unwrapCommand() instanceof AdminCommand.FinishRestore)
+                && !(command.unwrapCommand() instanceof AdminCommand.RestoreCampaigns)) {
             dailySpendRules.recordAdvertiserChanges(campaigns.getAuditLog(), auditVersion, leases);
         }
         return result;
@@ -155,6 +156,7 @@ public final class Ledger {
                 archivedExtents = Extent.subtractExtents(Extent.mergeExtents(archivedExtents, added), removed);
                 yield new Applied();
             }
+            case AdminCommand.RestoreCampaigns restore -> restoreRules.applyRecordedCampaigns(restore);
             case AdminCommand.FinishRestore finish -> restoreRules.finishRestore(finish, formatVersion);
             case AdminCommand.WriteOffLease(long leaseId, long expectedMicros) ->
                 applyToLease(

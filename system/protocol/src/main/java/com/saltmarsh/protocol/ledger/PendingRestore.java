@@ -15,6 +15,9 @@ import java.util.List;
  * @param backupRestoreId the restore id of the ledger that the backup saved
  * @param campaignVersion the last version in the backup's audit log
  * @param editedFieldMasks the {@link CampaignField}s of each campaign that were set during the restore
+ * @param campaignCount the number of campaigns in the backup
+ * @param appliedRestoreId the restore id of the ledger whose recorded campaigns have been applied
+ * @param appliedVersion the version up to which those have been applied, or 0 if none has
  */
 public record PendingRestore(
         long asOfMillis,
@@ -22,8 +25,12 @@ public record PendingRestore(
         List<LedgerSnapshot.Lease> leases,
         @Since(3) long backupRestoreId,
         @Since(3) long campaignVersion,
-        @Since(3) LongColumn editedFieldMasks) {
-    static final PendingRestore NONE = new PendingRestore(Long.MAX_VALUE, 0, List.of(), 0, 0, new LongColumn());
+        @Since(3) LongColumn editedFieldMasks,
+        @Since(3) int campaignCount,
+        @Since(3) long appliedRestoreId,
+        @Since(3) long appliedVersion) {
+    static final PendingRestore NONE =
+            new PendingRestore(Long.MAX_VALUE, 0, List.of(), 0, 0, new LongColumn(), 0, 0, 0);
 
     static final CommandResult.Refused REFUSAL = new CommandResult.Refused(
             CommandResult.Reason.WRONG_STATE,
@@ -68,13 +75,38 @@ public record PendingRestore(
                                 leases.leases(),
                                 leases.restoreId(),
                                 campaigns.auditLog().getLastVersion(),
-                                new LongColumn()),
+                                new LongColumn(),
+                                campaigns.catalog().size(),
+                                0,
+                                0),
                 backup.tokens(),
                 backup.clusterHistory());
     }
 
     PendingRestore withEditedFieldMasks(LongColumn masks) {
-        return new PendingRestore(asOfMillis, lastId, leases, backupRestoreId, campaignVersion, masks);
+        return new PendingRestore(
+                asOfMillis,
+                lastId,
+                leases,
+                backupRestoreId,
+                campaignVersion,
+                masks,
+                campaignCount,
+                appliedRestoreId,
+                appliedVersion);
+    }
+
+    PendingRestore withAppliedVersion(long restoreId, long version) {
+        return new PendingRestore(
+                asOfMillis,
+                lastId,
+                leases,
+                backupRestoreId,
+                campaignVersion,
+                editedFieldMasks,
+                campaignCount,
+                restoreId,
+                version);
     }
 
     public boolean isPending() {

@@ -1,5 +1,6 @@
 package com.saltmarsh.protocol.ledger;
 
+import com.saltmarsh.campaign.Campaign;
 import com.saltmarsh.protocol.ledger.Accounts.Field;
 import com.saltmarsh.protocol.ledger.AdminCommand.CampaignChange;
 import com.saltmarsh.protocol.model.CampaignDefinition;
@@ -37,7 +38,7 @@ final class RestoreRules {
         return pendingRestore;
     }
 
-    /** Applies an operator's edit, and remembers its fields, because it is later than every recorded change. */
+    /** Applies an operator's edit, and remembers its fields, for a recorded change that is found only later. */
     CommandResult editCampaigns(AdminCommand.PutCampaigns command, int formatVersion) {
         return campaigns.takeChanges(command, changes -> {
             List<CampaignState> previousStates = changes.stream()
@@ -59,11 +60,23 @@ final class RestoreRules {
                             state.campaignIndex(),
                             masks.get(state.campaignIndex())
                                     | pauseMask
+                                    | (changes.get(index).setsBudget() ? CampaignField.BUDGET.getMask() : 0)
                                     | CampaignField.computeChangedMask(previousStates.get(index), state));
                 }
                 pendingRestore = pendingRestore.withEditedFieldMasks(masks);
             }
             return result;
+        });
+    }
+
+    CommandResult applyRecordedCampaigns(AdminCommand.RestoreCampaigns command) {
+        return campaigns.takeChanges(command.campaigns(), changes -> {
+            // Otherwise the command of another replica has been applied first.
+            if (pendingRestore.isPending() && pendingRestore.appliedVersion() == command.expectedVersion()) {
+                mergeRecordedChanges(changes, command.campaigns(), command.formerAdvertisers());
+                pendingRestore = pendingRestore.withAppliedVersion(command.restoreId(), command.version());
+            }
+            return new CommandResult.Applied();
         });
     }
 
@@ -98,12 +111,7 @@ final class RestoreRules {
                         recovered.receipt().campaignIndex(), recovered.receipt().priceMicros());
             }
         }
-        changes.forEach(change -> restoreCampaign(change, command.campaigns()));
-        dailySpendRules.replaceFormerAdvertisers(command.formerAdvertisers().stream()
-                .filter(former -> (pendingRestore.editedFieldMasks().get(former.campaignIndex())
-                                & CampaignField.ADVERTISER_ID.getMask())
-                        == 0)
-                .toList());
+        mergeRecordedChanges(changes, command.campaigns(), command.formerAdvertisers());
         Accounts accounts = campaigns.getAccounts();
         for (int index = 0; index < campaigns.size(); index++) {
             // A negative adjustment lacks the spend that it offsets if the operator has accepted missing receipts.
@@ -121,6 +129,18 @@ final class RestoreRules {
         return new CommandResult.Applied();
     }
 
+    private void mergeRecordedChanges(
+            List<CampaignChange> changes,
+            AdminCommand.PutCampaigns command,
+            List<DailySpend.FormerAdvertiser> formerAdvertisers) {
+        changes.forEach(change -> restoreCampaign(change, command));
+        dailySpendRules.replaceFormerAdvertisers(formerAdvertisers.stream()
+                .filter(former -> (pendingRestore.editedFieldMasks().get(former.campaignIndex())
+                                & CampaignField.ADVERTISER_ID.getMask())
+                        == 0)
+                .toList());
+    }
+
     private void restoreCampaign(CampaignChange change, AdminCommand.PutCampaigns command) {
         int index = campaigns.findIndex(change.definition().id());
         if (index < 0) {
@@ -130,12 +150,20 @@ final class RestoreRules {
         CampaignState stored = campaigns.getState(index);
         int editedMask = (int) pendingRestore.editedFieldMasks().get(index);
         CampaignDefinition definition = CampaignField.mergeFields(stored.definition(), change.definition(), editedMask);
-        long budgetMicros = Math.max(
-                campaigns.getAccounts().get(index, Field.SPENT),
-                (editedMask & CampaignField.BUDGET.getMask()) != 0 ? stored.budgetMicros() : change.budgetMicros());
-        if (budgetMicros != stored.budgetMicros() || !definition.hasSameContent(stored.definition())) {
-            storeBoundVersion(index, definition, budgetMicros, command);
+        long budgetMicros = (editedMask & CampaignField.BUDGET.getMask()) != 0
+                ? Math.min(stored.budgetMicros(), change.budgetMicros())
+                : change.budgetMicros();
+        // The edit preceded the recorded state, so a value that it repeats from the backup may or may not be intended.
+        if ((editedMask & ~CampaignField.STATUS.getMask()) != 0
+                && !stored.definition().hasSameContent(change.definition())) {
+            definition = CampaignDefinition.of(definition.toCampaign(0).withStatus(Campaign.Status.PAUSED));
         }
+        // A state that equals the backup's gets a version too, so that it overrides a newer backup in a later restore.
+        storeBoundVersion(
+                index,
+                definition,
+                Math.max(budgetMicros, campaigns.getAccounts().get(index, Field.SPENT)),
+                command);
     }
 
     /** No cell holds money, so a lower budget binds at once. */

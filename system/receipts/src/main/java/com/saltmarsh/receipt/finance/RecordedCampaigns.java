@@ -4,21 +4,28 @@ import com.saltmarsh.campaign.Campaign;
 import com.saltmarsh.campaign.Creative;
 import com.saltmarsh.campaign.Targeting;
 import com.saltmarsh.protocol.ledger.Accounts;
+import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.AdminCommand.CampaignChange;
 import com.saltmarsh.protocol.ledger.CampaignState;
 import com.saltmarsh.protocol.ledger.CampaignTable;
 import com.saltmarsh.protocol.ledger.DailySpend.FormerAdvertiser;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.LedgerSnapshot;
+import com.saltmarsh.protocol.ledger.PendingRestore;
+import com.saltmarsh.protocol.model.NodeInfo;
+import com.saltmarsh.receipt.replication.StoreClients;
+import com.saltmarsh.receipt.replication.StoreMessage;
 import com.saltmarsh.receipt.storage.ChangeFile;
 import com.saltmarsh.receipt.storage.Membership;
 import com.saltmarsh.wire.Codec;
 import com.saltmarsh.wire.Codecs;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -26,6 +33,8 @@ import java.util.stream.IntStream;
 /** The campaigns that were created or edited after a backup, as the gateways have recorded them. */
 public final class RecordedCampaigns {
     static final String TABLE_NAME = "campaigns";
+    private static final String AUDIT_TOKEN_NAME = "(restore)";
+    private static final Duration MEMBERSHIP_TIMEOUT = Duration.ofSeconds(2);
     private static final Codec<StoredCampaign> CODEC =
             Codecs.deriveCodec(StoredCampaign.class).withVersion(LedgerSnapshot.FORMAT_VERSION);
 
@@ -38,11 +47,18 @@ public final class RecordedCampaigns {
     private final Set<String> createdIds = new HashSet<>();
     private final List<String> problems = new ArrayList<>();
     private final int sharedCount;
+    private int changedCount;
 
     /** {@code ledger} has a pending restore. */
     RecordedCampaigns(Ledger ledger, RestoreEvidence evidence, RestoreTable.Copy copy) {
         campaigns = ledger.getCampaigns();
         long sharedVersion = evidence.findSharedVersion(copy.restoreId());
+        PendingRestore restore = ledger.getPendingRestore();
+        long appliedVersion = restore.appliedRestoreId() == copy.restoreId() ? restore.appliedVersion() : 0;
+        if (appliedVersion != restore.appliedVersion()) {
+            problems.add(
+                    "the campaigns were recovered from a gateway that is outdated or unreachable, so start every gateway and restore the backup again");
+        }
         for (ChangeFile.Entry entry : copy.entries()) {
             StoredCampaign stored = CODEC.decode(entry.bytes());
             CampaignState state = stored.state();
@@ -56,7 +72,11 @@ public final class RecordedCampaigns {
                                 .formatted(id));
                 break;
             }
-            if (isCreated || state.version() > sharedVersion) {
+            if (state.campaignIndex() < restore.campaignCount() && state.version() <= sharedVersion) {
+                continue;
+            }
+            changedCount++;
+            if (state.version() > appliedVersion) {
                 changes.add(new CampaignChange(state.definition(), state.budgetMicros(), CampaignChange.ANY_VERSION));
                 formerAdvertisers.addAll(stored.formerAdvertisers());
             }
@@ -70,7 +90,8 @@ public final class RecordedCampaigns {
                     "no reachable gateway has the campaign changes up to version=%d, so repeat every pause and budget decrease since the backup"
                             .formatted(latest.campaignVersion()));
         }
-        sharedCount = Math.clamp(evidence.countSharedCampaigns(copy.restoreId()), campaigns.size(), countCampaigns());
+        sharedCount =
+                Math.clamp(evidence.countSharedCampaigns(copy.restoreId()), restore.campaignCount(), countCampaigns());
     }
 
     /** Returns the table of the campaigns of {@code ledger}, a private copy. */
@@ -96,6 +117,37 @@ public final class RecordedCampaigns {
                                 CODEC.encode(new StoredCampaign(
                                         state, advertisersByIndex.getOrDefault(state.campaignIndex(), List.of())))))
                         .iterator());
+    }
+
+    /** Returns the command that applies what the reachable stores have recorded and {@code ledger}, a private copy with a pending restore, lacks. */
+    public static Optional<AdminCommand.RestoreCampaigns> createCommand(
+            Ledger ledger, StoreClients clients, long nowMillis) throws StoreUnavailableException {
+        Map<NodeInfo, StoreMessage.Logs> logsByStore =
+                RestorePlanner.fetchLogs(ledger, clients, Long.MAX_VALUE, MEMBERSHIP_TIMEOUT);
+        RestoreEvidence evidence = RestorePlanner.collectEvidence(ledger, logsByStore);
+        PendingRestore restore = ledger.getPendingRestore();
+        RestoreTable.Copy copy = RestoreTable.readLatestCopy(
+                TABLE_NAME,
+                evidence,
+                logsByStore.keySet(),
+                clients,
+                (restoreId, version) -> restore.appliedVersion() == 0
+                        || (restoreId == restore.appliedRestoreId() && version > restore.appliedVersion()));
+        if (copy.entries().isEmpty()) {
+            return Optional.empty();
+        }
+        var recorded = new RecordedCampaigns(ledger, evidence, copy);
+        return Optional.of(new AdminCommand.RestoreCampaigns(
+                restore.appliedVersion(),
+                copy.restoreId(),
+                copy.version(),
+                new AdminCommand.PutCampaigns(0, 0, recorded.changes, AUDIT_TOKEN_NAME, nowMillis),
+                recorded.formerAdvertisers));
+    }
+
+    /** Returns how many campaigns were created or edited after the backup, including those that the ledger has applied. */
+    int getChangedCount() {
+        return changedCount;
     }
 
     List<String> listProblems() {

@@ -35,7 +35,7 @@ final class RestoreEvidence {
     /** {@code ledger} has a pending restore. */
     RestoreEvidence(Ledger ledger, Map<String, List<Membership>> membershipsByNodeName) {
         this.ledger = ledger;
-        backup = Membership.of(ledger, 0);
+        backup = Membership.of(ledger);
         reachableNames = membershipsByNodeName.keySet();
         List<Membership> memberships = new ArrayList<>();
         membershipsByNodeName.forEach((name, stored) -> {

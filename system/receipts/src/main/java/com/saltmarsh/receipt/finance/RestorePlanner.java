@@ -13,6 +13,7 @@ import com.saltmarsh.protocol.model.RecoveredReceipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;
 import com.saltmarsh.receipt.replication.Inventory;
 import com.saltmarsh.receipt.replication.Inventory.Part;
+import com.saltmarsh.receipt.replication.StoreClients;
 import com.saltmarsh.receipt.replication.StoreMessage;
 import com.saltmarsh.receipt.storage.LoggedReceipt;
 import com.saltmarsh.receipt.storage.Membership;
@@ -72,7 +73,7 @@ public final class RestorePlanner {
         restore = ledger.getPendingRestore();
         long firstLeaseId =
                 restore.leases().stream().mapToLong(LedgerSnapshot.Lease::id).reduce(restore.lastId() + 1, Math::min);
-        logsByStore = fetchLogs(firstLeaseId);
+        logsByStore = fetchLogs(ledger, context.clients(), firstLeaseId, LISTING_TIMEOUT);
         Inventory inventory = context.clients().fetchInventory(logsByStore.keySet(), ChargedReceipts.INVENTORY_TIMEOUT);
         logsByStore.keySet().retainAll(inventory.extentsByStore().keySet());
         logsByStore.values().stream()
@@ -85,10 +86,7 @@ public final class RestorePlanner {
             replayPositions.put(lease.id(), lease.progress().replayPosition());
             lease.streams().forEach(stream -> chargedSequences.put(stream.id(), stream.reportedSequence()));
         }
-        evidence = new RestoreEvidence(
-                ledger,
-                logsByStore.values().stream()
-                        .collect(Collectors.toMap(StoreMessage.Logs::nodeName, StoreMessage.Logs::memberships)));
+        evidence = collectEvidence(ledger, logsByStore);
         for (Membership.Log log : evidence.getLatestMembership().logs()) {
             if (log.leaseId() > restore.lastId()) {
                 replayPositions.put(log.leaseId(), 0L);
@@ -117,18 +115,26 @@ public final class RestorePlanner {
     }
 
     private RestoreTable.Copy readTable(String tableName) throws IOException {
-        return RestoreTable.readLatestCopy(tableName, evidence, logsByStore.keySet(), context.clients());
+        return RestoreTable.readLatestCopy(
+                tableName, evidence, logsByStore.keySet(), context.clients(), (_, _) -> true);
+    }
+
+    static RestoreEvidence collectEvidence(Ledger ledger, Map<NodeInfo, StoreMessage.Logs> logsByStore) {
+        return new RestoreEvidence(
+                ledger,
+                logsByStore.values().stream()
+                        .collect(Collectors.toMap(StoreMessage.Logs::nodeName, StoreMessage.Logs::memberships)));
     }
 
     /** Credits each reply to the node that sent it, which can have the address of a removed one. */
-    private Map<NodeInfo, StoreMessage.Logs> fetchLogs(long firstLeaseId) {
+    static Map<NodeInfo, StoreMessage.Logs> fetchLogs(
+            Ledger ledger, StoreClients clients, long firstLeaseId, Duration timeout) {
         Map<NodeInfo, StoreMessage.Logs> logsByNode = new LinkedHashMap<>();
-        context.clients()
-                .sendRequests(
+        clients.sendRequests(
                         ledger.getNodes(),
                         _ -> new StoreMessage.ListLogs(firstLeaseId),
                         StoreMessage.Logs.class,
-                        LISTING_TIMEOUT)
+                        timeout)
                 .forEach((addressee, logs) -> ledger.getNodes().stream()
                         .filter(node -> node.name().equals(logs.nodeName())
                                 && node.peerAddress().equals(addressee.peerAddress()))
@@ -192,7 +198,7 @@ public final class RestorePlanner {
         int campaignCount = 0;
         for (Map.Entry<Long, Integer> log : campaignCountsByLease.entrySet()) {
             int sharedCount = evidence.countCampaignsSharedWithLog(log.getKey());
-            if (sharedCount < Math.min(log.getValue(), ledger.getCampaigns().size())) {
+            if (sharedCount < Math.min(log.getValue(), restore.campaignCount())) {
                 throw new DivergedBackupException(
                         log.getKey(),
                         ledger.getCampaigns().getDefinition(sharedCount).id());
@@ -216,6 +222,11 @@ public final class RestorePlanner {
                 evidence.createHistory(campaigns.getSharedCount(), lastId),
                 settlements.listNewReceipts(),
                 campaigns.listFormerAdvertisers());
+    }
+
+    /** Returns how many recorded campaigns were created or edited after the backup. */
+    public int getRestoredCampaignCount() {
+        return campaigns.getChangedCount();
     }
 
     /** Returns the ids that {@link #createCommand} gave to the campaigns that only receipts name. */

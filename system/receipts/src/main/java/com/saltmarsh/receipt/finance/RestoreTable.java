@@ -15,6 +15,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.LongFunction;
 
 /**
@@ -56,9 +57,13 @@ public record RestoreTable(String fileName, long version, LongFunction<Iterator<
         return status;
     }
 
-    /** Reads the newest copy from the latest ledger that has one. The result is empty if none has. */
+    /** Reads the newest copy from the latest ledger that has one. The result is empty if none has, and has no entries unless {@code isNeeded} accepts its restore id and version. */
     static Copy readLatestCopy(
-            String tableName, RestoreEvidence evidence, Collection<NodeInfo> stores, StoreClients clients)
+            String tableName,
+            RestoreEvidence evidence,
+            Collection<NodeInfo> stores,
+            StoreClients clients,
+            BiPredicate<Long, Long> isNeeded)
             throws StoreUnavailableException {
         for (long restoreId : evidence.listLatestAncestorIds()) {
             String fileName = formatFileName(
@@ -78,7 +83,10 @@ public record RestoreTable(String fileName, long version, LongFunction<Iterator<
                 if (newest.isPresent()) {
                     long version = newest.get().getValue().status().completeVersion();
                     StoreClient client = clients.getClient(newest.get().getKey().peerAddress());
-                    return new Copy(restoreId, version, readEntries(client, fileName, version));
+                    return new Copy(
+                            restoreId,
+                            version,
+                            isNeeded.test(restoreId, version) ? readEntries(client, fileName, version) : List.of());
                 }
             } catch (IOException exception) {
                 throw new StoreUnavailableException(

@@ -69,7 +69,10 @@ public final class ChangeFile {
         if (entries.isEmpty() || page.afterVersion() > status.lastVersion()) {
             return status;
         }
-        directory.requireSpaceForCopies();
+        // A gateway still bids on its reserved space, so a change of one page, such as a pause, may use that too.
+        if (!page.isLast()) {
+            directory.requireSpaceForCopies();
+        }
         // Pages of a later table omit the entries that it has replaced, so an earlier table cannot complete them.
         var newPage = new Page(status.lastVersion(), Math.max(tableVersion, page.tableVersion()), entries);
         try (var channel = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {

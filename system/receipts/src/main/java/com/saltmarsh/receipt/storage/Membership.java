@@ -16,7 +16,7 @@ import java.util.TreeMap;
  *
  * @param lastId the ledger's last lease or stream id. Each start of a gateway raises it.
  * @param logs those of the leases that are not closed, and of the closed leases that had a stream
- * @param campaignVersion some gateway has stored the campaign changes up to this version
+ * @param campaignVersion the last version in the audit log, up to which a restore must find the campaign changes
  */
 public record Membership(
         long restoreId,
@@ -43,7 +43,7 @@ public record Membership(
         }
     }
 
-    public static Membership of(Ledger ledger, long campaignVersion) {
+    public static Membership of(Ledger ledger) {
         LeaseTable leases = ledger.getLeaseTable();
         Map<Long, Long> positions = new TreeMap<>();
         leases.getClosedStreams().forEach(stream -> positions.merge(stream.leaseId(), stream.logPosition(), Math::max));
@@ -71,7 +71,7 @@ public record Membership(
                         .toList(),
                 List.copyOf(logs.values()),
                 ledger.getArchivedExtents(),
-                campaignVersion);
+                ledger.getCampaigns().getAuditLog().getLastVersion());
     }
 
     public List<String> listGatewayNames() {

@@ -1,6 +1,7 @@
 package com.saltmarsh.receipt.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.saltmarsh.receipt.storage.ChangeFile.Entry;
 import com.saltmarsh.receipt.storage.ChangeFile.Page;
@@ -37,6 +38,13 @@ class ChangeFileTest {
         assertThat(openFile().appendPage(createPage(2, 3, 3))).isEqualTo(new Status(1, 1));
         openFile().appendPage(createPage(1, 3, 3));
         assertThat(openFile().appendPage(createPage(0, 1, 1))).isEqualTo(new Status(3, 3));
+    }
+
+    @Test
+    void storesOnlyChangeOfOnePageInReservedSpace() throws IOException {
+        ChangeFile file = StoreDirectory.open(directory, Long.MAX_VALUE).getChangeFile(FILE_NAME);
+        assertThat(file.appendPage(createPage(0, 1, 1))).isEqualTo(new Status(1, 1));
+        assertThatThrownBy(() -> file.appendPage(createPage(1, 2, 3))).hasMessageContaining("reservedBytes");
     }
 
     private ChangeFile openFile() throws IOException {
