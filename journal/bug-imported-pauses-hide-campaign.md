@@ -6,9 +6,10 @@
 
 **Cause.** Until the paced feed reached the bidders, the paused campaigns filled each offer's list.
 
-**Fix.** The cell refuses every price of a paused campaign, which bidders learn with the next batch. An import of past end times
-probably has the same effect, and is not fixed.
+**Fix.** The cell refuses every price of a paused campaign, which bidders learn with the next batch. That alone left 0.7 s of
+refusals, while the gateway itself lacked the pauses. So the wallet also announces that it grants nothing for a paused or ended campaign.
 
-**Test.** `CellWalletTest.hidesAPausedCampaignBeforeTheBiddersHaveItsRevision`.
+**Test.** `CellWalletTest.hidesAPausedCampaignBeforeTheBiddersHaveItsRevision`, and
+`AllowanceTest.refusalOfAnEndedCampaignHidesItInTheCell`.
 
-**Cost.** A joining bidder receives one entry per paused campaign.
+**Cost.** A joining gateway or bidder receives one entry per paused or ended campaign.

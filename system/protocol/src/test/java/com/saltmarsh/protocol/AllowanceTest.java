@@ -238,6 +238,15 @@ class AllowanceTest {
     }
 
     @Test
+    void refusalOfAnEndedCampaignHidesItInTheCell() {
+        putCampaign("campaign", PRICE, 1);
+
+        assertThat(exhaustBudget()).isZero();
+        assertThat(live.connection.takeMessages(BudgetNotice.class).getLast().exhaustionChanges())
+                .hasToString("[0=1]");
+    }
+
+    @Test
     void priceOfAnEarlierRevisionIsGrantedUpToTheBudget() {
         putCampaign("campaign", PRICE - 1, Long.MAX_VALUE);
         assertThat(exhaustBudget()).isEqualTo(200);

@@ -83,7 +83,7 @@ final class Allocator {
     /** Returns the lowest price that the wallet cannot grant after a recall of {@code recalledMicros}, or 0 if there is none. */
     long getRefusedPriceMicros(int campaignIndex, long recalledMicros) {
         return RefusedPrice.computeRefusedPrice(
-                getUnpromisedMicros(campaignIndex) + recalledMicros,
+                isActive(campaignIndex) ? getUnpromisedMicros(campaignIndex) + recalledMicros : 0,
                 campaigns.getDefinition(campaignIndex).maxPriceMicros());
     }
 

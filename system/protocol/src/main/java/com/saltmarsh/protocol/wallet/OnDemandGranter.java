@@ -179,6 +179,7 @@ final class OnDemandGranter {
             int campaignIndex = prices.getCampaignIndex(index);
             long priceMicros = prices.getMicros(index);
             if (!allocator.isActive(campaignIndex)) {
+                reviewer.updateExhaustion(campaignIndex);
                 continue;
             }
             if (!isRetry) {
