@@ -1,0 +1,13 @@
+# What the fixes of 0.3.0 cost in speed
+
+`bin/benchmark --rate 60000 --duration-seconds 20 --warmup-seconds 15` ran on an otherwise idle machine with 32 AMD EPYC CPUs,
+alternating between release 0.2.0 and ff8203e0. Every run was valid.
+
+| figure | 0.2.0 | ff8203e0 |
+|---|---|---|
+| Goodput per second | 58,103; 59,551; 59,589 | 58,661; 59,548; 59,073 |
+| p99 in ms | 10.41; 8.05; 7.51 | 9.38; 8.09; 9.19 |
+| CPU microseconds per request | 74.6; 65.8; 61.4 | 74.4; 68.4; 69.9 |
+
+The medians differ by -0.8%, +1.1 ms and +6%. Each lies within the range of 0.2.0, whose first run waited 10 s for the host's CPUs.
+Without that run, all three figures are worse, so a cost of a few percent is likely. Goodput at saturation was not measured.
