@@ -63,6 +63,21 @@ class ZonePlacementTest {
     }
 
     @Test
+    void remoteBidderOutranksAvoidingTheGatewaysHost() {
+        var fixture = new ScenarioFixture();
+        List.of("a0", "a2").forEach(hostId -> fixture.cluster.addNode(Role.GATEWAY, hostId, "a"));
+        fixture.runForSeconds(2);
+        for (String hostId : List.of("a0", "a0", "a0", "a1", "b0", "b0")) {
+            fixture.cluster.addNode(Role.BIDDER, hostId, hostId.substring(0, 1));
+        }
+        fixture.runForSeconds(5);
+
+        assertThat(fixture.cluster.getLedger().getLeaseTable().getLeases())
+                .hasSize(2)
+                .allSatisfy(lease -> assertThat(listHosts(lease)).contains("b0"));
+    }
+
+    @Test
     void cellThatIsLeftWithOneLocalBidderGetsARemoteOne() {
         var fixture = new ScenarioFixture();
         SimulatedNode gateway = fixture.cluster.addNode(Role.GATEWAY, "a0", "a");

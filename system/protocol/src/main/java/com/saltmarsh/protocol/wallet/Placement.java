@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 
 /**
  * One round of assigning bidders to cells. In order of priority: a bidder can reach its gateway, no cell is empty, a
- * bidder is not on its gateway's host, cells have equal sizes, a cell has a bidder outside its gateway's zone, a cell's
+ * cell has a bidder outside its gateway's zone, a bidder is not on its gateway's host, cells have equal sizes, a cell's
  * bidders are on three hosts, or on one more than a stream has witnesses, and as many of those as a stream has witnesses
  * are outside the gateway's zone. With fewer hosts, a restart of one leaves the cell with no alternative to a slow one.
  * Each further host makes it more likely that a partition takes a gateway together with one of its bidders. See
@@ -224,8 +224,9 @@ final class Placement {
                 .filter(member -> member.isSettled()
                         && target.rankRisk(member) < UNREACHABLE_RANK
                         && (source.size() > target.size() + 1
-                                || computeHostGain(member, source, target) > FIRST_REMOTE_HOST_SCORE / 2)
-                        && (target.size() == 0 || target.rankRisk(member) <= source.rankRisk(member)))
+                                || addsFirstRemoteHost(computeHostGain(member, source, target)))
+                        && (target.size() == 0
+                                || isRiskAcceptable(member, source, target, computeHostGain(member, source, target))))
                 .min(Comparator.comparingInt(target::rankRisk)
                         .thenComparingLong(member -> -computeHostGain(member, source, target)))
                 .ifPresent(member -> moveMember(member, source, target));
@@ -249,17 +250,15 @@ final class Placement {
                         .distinct()
                         .toList();
         for (Group target : targets) {
-            if (target.equals(source)
-                    || computeHostGain(bidder, source, target) <= 0
-                    || !target.allowsSwap()
-                    || target.rankRisk(bidder) > source.rankRisk(bidder)) {
+            if (target.equals(source) || computeHostGain(bidder, source, target) <= 0 || !target.allowsSwap()) {
                 continue;
             }
             for (BidderSession other : target.members) {
                 long gain = source.scoreReplacement(bidder, other) + target.scoreReplacement(other, bidder);
                 if (gain > bestGain
                         && !other.getNode().hostId().equals(bidder.getNode().hostId())
-                        && source.rankRisk(other) <= target.rankRisk(other)) {
+                        && isRiskAcceptable(bidder, source, target, gain)
+                        && isRiskAcceptable(other, target, source, gain)) {
                     bestGain = gain;
                     bestSwap = () -> {
                         moveMember(bidder, source, target);
@@ -269,6 +268,15 @@ final class Placement {
             }
         }
         bestSwap.run();
+    }
+
+    private static boolean isRiskAcceptable(BidderSession member, Group from, Group to, long gain) {
+        return to.rankRisk(member) <= from.rankRisk(member)
+                || (to.rankRisk(member) < UNREACHABLE_RANK && addsFirstRemoteHost(gain));
+    }
+
+    private static boolean addsFirstRemoteHost(long gain) {
+        return gain > FIRST_REMOTE_HOST_SCORE / 2;
     }
 
     private long computeHostGain(BidderSession member, Group from, Group to) {
