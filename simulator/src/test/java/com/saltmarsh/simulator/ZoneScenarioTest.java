@@ -9,7 +9,9 @@ import com.saltmarsh.protocol.model.WitnessPolicy;
 import com.saltmarsh.simulator.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -28,13 +30,81 @@ class ZoneScenarioTest {
         fixture.runForSeconds(1);
         heal.run();
         fixture.runForSeconds(4);
-        CellLease lease = fixture.findLease(gateway);
 
+        assertBidsSurviveZoneLoss(fixture, gateway, localBidders);
+        assertThat(fixture.answers).containsOnly("bid");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1", "3"})
+    void remoteWitnessIsUsedSoonAfterItsLinkToTheBiddersReturns(int remoteCount) {
+        var fixture = new ScenarioFixture();
+        SimulatedNode gateway = fixture.cluster.addNode(Role.GATEWAY, "gateway-host", "a");
+        List<SimulatedNode> localBidders = addBidders(fixture, "a", 3);
+        fixture.runForSeconds(2);
+        List<SimulatedNode> remoteBidders = addBidders(fixture, "b", remoteCount);
+        fixture.startTraffic(Duration.ofMillis(2));
+        fixture.runForSeconds(2);
+        Runnable heal = fixture.cluster.getNetwork().separateNodes(localBidders, remoteBidders);
+        fixture.runForSeconds(3);
+        heal.run();
+        fixture.runForSeconds(1);
+
+        assertBidsSurviveZoneLoss(fixture, gateway, localBidders);
+    }
+
+    @Test
+    void cellBidsWhileItsOnlyRemoteWitnessIsSlowAndUsesItAgainAfterwards() {
+        var fixture = new ScenarioFixture();
+        SimulatedNode gateway = fixture.cluster.addNode(Role.GATEWAY, "gateway-host", "a");
+        List<SimulatedNode> localBidders = addBidders(fixture, "a", 3);
+        SimulatedNode remoteBidder = addBidders(fixture, "b", 1).getFirst();
+        fixture.runForSeconds(2);
+        fixture.startTraffic(Duration.ofMillis(2));
+        pauseRepeatedly(fixture, remoteBidder, 20, Duration.ofMillis(150));
+        int startIndex = fixture.answers.size();
+
+        pauseRepeatedly(fixture, remoteBidder, 80, Duration.ofMillis(150));
+
+        assertThat(Set.copyOf(fixture.answers.subList(startIndex, fixture.answers.size())))
+                .containsOnly("bid");
+        fixture.runForSeconds(6);
+        assertBidsSurviveZoneLoss(fixture, gateway, localBidders);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"BIDDER, 5, 2000", "GATEWAY, 40, 200"})
+    void rareWitnessPausesAndGatewayPausesKeepTheRemoteCopy(Role pausedRole, int pauseCount, int periodMillis) {
+        var fixture = new ScenarioFixture();
+        SimulatedNode gateway = fixture.cluster.addNode(Role.GATEWAY, "gateway-host", "a");
+        List<SimulatedNode> localBidders = addBidders(fixture, "a", 3);
+        SimulatedNode remoteBidder = addBidders(fixture, "b", 1).getFirst();
+        fixture.runForSeconds(2);
+        fixture.startTraffic(Duration.ofMillis(2));
+
+        pauseRepeatedly(
+                fixture,
+                pausedRole == Role.GATEWAY ? gateway : remoteBidder,
+                pauseCount,
+                Duration.ofMillis(periodMillis));
+
+        assertBidsSurviveZoneLoss(fixture, gateway, localBidders);
+    }
+
+    /** Each pause exceeds the deadline of 100 ms. */
+    private static void pauseRepeatedly(ScenarioFixture fixture, SimulatedNode node, int pauseCount, Duration period) {
+        for (int index = 0; index < pauseCount; index++) {
+            node.getProcess().pauseFor(Duration.ofMillis(140));
+            fixture.scheduler.runFor(period);
+        }
+    }
+
+    private static void assertBidsSurviveZoneLoss(
+            ScenarioFixture fixture, SimulatedNode gateway, List<SimulatedNode> localBidders) {
+        CellLease lease = fixture.findLease(gateway);
         fixture.destroyNodes(List.of(gateway));
         fixture.destroyNodes(localBidders);
-
         fixture.awaitClose(lease);
-        assertThat(fixture.answers).containsOnly("bid");
         assertThat(fixture.getSpend().spentMicros()).isGreaterThanOrEqualTo(fixture.sumSentMicros());
     }
 

@@ -12,6 +12,7 @@ public final class Ticker {
     private final Clock clock;
     private final long maxStepNanos;
     private long lastTickNanos;
+    private long dueNanos;
     private long runningNanos;
 
     public Ticker(Clock clock) {
@@ -31,9 +32,15 @@ public final class Ticker {
         if (elapsedNanos < Timeouts.TICK_NANOS) {
             return false;
         }
+        dueNanos = lastTickNanos + Timeouts.TICK_NANOS;
         lastTickNanos += elapsedNanos;
         runningNanos += Math.min(elapsedNanos, maxStepNanos);
         return true;
+    }
+
+    /** Returns when the latest tick was due, which precedes a local pause that delayed it. */
+    public long getDueNanos() {
+        return dueNanos;
     }
 
     public long getNanosUntilTick() {

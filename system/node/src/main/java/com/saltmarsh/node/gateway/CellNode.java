@@ -104,7 +104,7 @@ public final class CellNode implements AutoCloseable {
         driver.addGauge(
                 registry,
                 "saltmarsh_gateway_bidders_lacking_witnesses",
-                "Bidders with fewer witnesses than --witnesses, because the cell spans too few hosts",
+                "Bidders with fewer witnesses than --witnesses, because the cell spans too few hosts, or whose witnesses in other zones are all slow",
                 () -> cell.getStatus().degradedStreamCount());
         driver.addGauge(
                 registry,

@@ -52,7 +52,7 @@ final class ActiveLease {
         log = new LeaseLog(id, receiptLog, ticker);
         var limiter = new GrantLimiter(clock, deadlineNanos);
         var unusedGrants = new UnusedGrants(wallet);
-        witnessTable = new WitnessTable(streams, config.terms(), log, clock, ticker, this::onWitnessed);
+        witnessTable = new WitnessTable(streams, config.terms(), deadlineNanos, log, clock, ticker, this::onWitnessed);
         reporter =
                 new SpendReporter(id, config, clock, link, wallet, unusedGrants, limiter, log, streams, witnessTable);
         router = new StreamRouter(streams, deadlineNanos);

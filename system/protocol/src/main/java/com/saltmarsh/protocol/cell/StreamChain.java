@@ -34,6 +34,9 @@ final class StreamChain {
     /** When each host was found unable to copy from this bidder, in the gateway's running time. */
     final Map<String, Long> unreachableHosts = new HashMap<>();
 
+    /** One for each present or former witness that held this bidder's copy outside the gateway's zone. */
+    final Map<BidderStream, SlowWitnessDetector> slowWitnessDetectors = new HashMap<>();
+
     /** The number of other bidders' open streams that this bidder is a witness of. */
     int witnessedStreamCount;
 
@@ -54,6 +57,11 @@ final class StreamChain {
     /** Returns the witnesses of the offers for a request that is dispatched now. */
     StreamWitnesses getNextWitnesses() {
         return (switching && successor != null ? successor : current).witnesses;
+    }
+
+    boolean isSlowWitness(BidderStream witness) {
+        SlowWitnessDetector detector = slowWitnessDetectors.get(witness);
+        return detector != null && detector.isSlow();
     }
 
     void addSuccessor(OfferStream stream) {

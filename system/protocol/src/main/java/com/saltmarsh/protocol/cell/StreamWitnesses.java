@@ -42,7 +42,11 @@ final class StreamWitnesses {
         }
 
         long estimateDelayNanos(long nowNanos) {
-            return Math.max(delay.getEstimateNanos(), sampleSequence > nextSequence ? nowNanos - sampleNanos : 0);
+            return Math.max(delay.getEstimateNanos(), getBacklogNanos(nowNanos));
+        }
+
+        long getBacklogNanos(long nowNanos) {
+            return sampleSequence > nextSequence ? nowNanos - sampleNanos : 0;
         }
     }
 
@@ -110,6 +114,12 @@ final class StreamWitnesses {
             delayNanos = Math.max(delayNanos, isActive(index) ? copies[index].estimateDelayNanos(nowNanos) : 0);
         }
         return delayNanos;
+    }
+
+    /** Returns how long {@code witness} has owed an acknowledgement; 0 if it is no member. */
+    long getBacklogNanos(BidderStream witness, long nowNanos) {
+        int index = members.indexOf(witness);
+        return index < 0 ? 0 : copies[index].getBacklogNanos(nowNanos);
     }
 
     void onTick() {

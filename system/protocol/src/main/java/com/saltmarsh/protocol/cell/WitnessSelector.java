@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Chooses the witnesses of a stream among the other bidders of its cell, each on a host of its own. */
 final class WitnessSelector {
@@ -38,21 +39,26 @@ final class WitnessSelector {
                 .thenComparingInt(candidate -> candidate.chain.witnessedStreamCount / STREAMS_PER_WITNESS);
     }
 
-    /** Keeps the present witnesses that are still eligible, and adds others while there are too few. */
+    /** Keeps the present witnesses that are still eligible and not slow, and adds others while there are too few. */
     List<BidderStream> selectWitnesses(BidderStream stream) {
         int localLimit = computeLocalWitnessLimit(stream);
+        List<BidderStream> members = stream.chain.current.witnesses.getMembers();
         List<BidderStream> selected = new ArrayList<>();
         Predicate<BidderStream> canAdd = candidate -> isEligible(candidate, stream)
                 && selected.stream().noneMatch(other -> isOnHost(candidate, other.getBidder()))
                 && (!isLocal(candidate)
                         || selected.stream().filter(this::isLocal).count() < localLimit);
-        for (BidderStream witness : stream.chain.current.witnesses.getMembers()) {
-            if (canAdd.test(witness)) {
+        for (BidderStream witness : members) {
+            if (canAdd.test(witness) && !stream.chain.isSlowWitness(witness)) {
                 selected.add(witness);
             }
         }
         while (selected.size() < witnessCount) {
-            Optional<BidderStream> best = streams.stream().filter(canAdd).min(preference);
+            Optional<BidderStream> best = streams.stream()
+                    .filter(canAdd)
+                    .min(Comparator.comparing(stream.chain::isSlowWitness)
+                            .thenComparing(candidate -> !members.contains(candidate))
+                            .thenComparing(preference));
             if (best.isEmpty()) {
                 break;
             }
@@ -63,13 +69,34 @@ final class WitnessSelector {
 
     /**
      * A local bidder gets fewer than {@link #ackCount} local witnesses. Each bid then waits for a copy in another zone, and
-     * the witnesses outside the gateway's zone suffice to close the stream.
+     * the witnesses outside the gateway's zone suffice to close the stream. There is no limit while all of those are ineligible or slow.
      */
     private int computeLocalWitnessLimit(BidderStream stream) {
-        return isLocal(stream)
-                        && streams.stream().anyMatch(candidate -> isEligible(candidate, stream) && !isLocal(candidate))
-                ? ackCount - 1
-                : witnessCount;
+        return hasEligibleRemoteCandidate(stream) ? ackCount - 1 : witnessCount;
+    }
+
+    /** Makes the hosts in other zones eligible again once all were found unreachable, because the stream needs one. */
+    void retryRemoteHosts(BidderStream stream) {
+        if (!stream.chain.unreachableHosts.isEmpty() && !hasEligibleRemoteCandidate(stream)) {
+            findRemoteCandidates(stream)
+                    .forEach(candidate -> stream.chain.unreachableHosts.remove(
+                            candidate.getBidder().hostId()));
+        }
+    }
+
+    private boolean hasEligibleRemoteCandidate(BidderStream stream) {
+        return findRemoteCandidates(stream).anyMatch(candidate -> isEligible(candidate, stream));
+    }
+
+    private Stream<BidderStream> findRemoteCandidates(BidderStream stream) {
+        return streams.stream()
+                .filter(candidate -> candidate.isActive()
+                        && providesRemoteCopy(candidate, stream)
+                        && !stream.chain.isSlowWitness(candidate));
+    }
+
+    boolean providesRemoteCopy(BidderStream witness, BidderStream stream) {
+        return isLocal(stream) && !isLocal(witness);
     }
 
     /** Returns whether the bidder is in the gateway's zone or on its host. */

@@ -13,6 +13,7 @@ import com.saltmarsh.protocol.model.WitnessPolicy;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.BiPredicate;
@@ -28,6 +29,7 @@ final class WitnessTable {
     private final List<BidderStream> streams;
     private final WitnessPolicy policy;
     private final WitnessSelector selector;
+    private final long deadlineNanos;
     private final LeaseLog log;
     private final Clock clock;
     private final Ticker ticker;
@@ -40,6 +42,7 @@ final class WitnessTable {
     WitnessTable(
             List<BidderStream> streams,
             LeaseTerms terms,
+            long deadlineNanos,
             LeaseLog log,
             Clock clock,
             Ticker ticker,
@@ -47,6 +50,7 @@ final class WitnessTable {
         this.streams = streams;
         this.policy = terms.witnesses();
         this.selector = new WitnessSelector(streams, terms, ticker);
+        this.deadlineNanos = deadlineNanos;
         this.log = log;
         this.clock = clock;
         this.ticker = ticker;
@@ -82,11 +86,12 @@ final class WitnessTable {
                                                         && (stream.isActive() || stream.getDispatchCount() > 0)))));
     }
 
-    /** Returns the number of ready bidders that have fewer witnesses than the policy asks for. */
+    /** Returns the number of ready bidders that have fewer witnesses than the policy asks for, or only local ones because the others are slow. */
     int countDegradedStreams() {
         return (int) streams.stream()
                 .filter(stream -> stream.state == BidderStream.State.READY
-                        && stream.chain.current.witnesses.getMembers().size() < policy.witnessCount())
+                        && (stream.chain.current.witnesses.getMembers().size() < policy.witnessCount()
+                                || hasOnlySlowRemoteWitnesses(stream)))
                 .count();
     }
 
@@ -102,8 +107,10 @@ final class WitnessTable {
                     && chain.current.witnesses.hasQuorum()
                     && hasEligibleWitnesses(stream, chain.current)) {
                 chain.unreachableHosts.values().removeIf(nanos -> ticker.hasElapsed(nanos, UNREACHABLE_TIMEOUT));
+                selector.retryRemoteHosts(stream);
             }
             checkLag(stream, chain.current);
+            detectSlowWitnesses(stream);
             OfferStream successor = chain.successor;
             if (successor != null && !chain.switching) {
                 checkLag(stream, successor);
@@ -229,6 +236,33 @@ final class WitnessTable {
                 stream,
                 runningNanos,
                 witness -> stream.chain.unreachableHosts.put(witness.getBidder().hostId(), runningNanos));
+    }
+
+    private void detectSlowWitnesses(BidderStream stream) {
+        StreamChain chain = stream.chain;
+        for (BidderStream witness : chain.current.witnesses.getMembers()) {
+            if (selector.providesRemoteCopy(witness, stream)) {
+                chain.slowWitnessDetectors.computeIfAbsent(witness, _ -> new SlowWitnessDetector());
+            }
+        }
+        chain.slowWitnessDetectors.keySet().removeIf(witness -> !witness.isActive());
+        // A pause of the gateway does not count against a witness.
+        long dueNanos = ticker.getDueNanos();
+        chain.slowWitnessDetectors.forEach((witness, detector) -> {
+            detector.onTick(Math.max(
+                            witness.getBacklogNanos(dueNanos),
+                            chain.current.witnesses.getBacklogNanos(witness, dueNanos))
+                    - deadlineNanos);
+            // Regular heartbeats can stay in phase with periodic stalls, and so miss them.
+            if (detector.isSlow() && !witness.hasUnansweredBatch()) {
+                witness.sendBatch(clock.getNanos());
+            }
+        });
+    }
+
+    private static boolean hasOnlySlowRemoteWitnesses(BidderStream stream) {
+        Collection<SlowWitnessDetector> detectors = stream.chain.slowWitnessDetectors.values();
+        return !detectors.isEmpty() && detectors.stream().allMatch(SlowWitnessDetector::isSlow);
     }
 
     private boolean hasEligibleWitnesses(BidderStream stream, OfferStream offerStream) {

@@ -79,7 +79,7 @@ abstract class CellFixture {
                 limiter,
                 log,
                 List.of(),
-                new WitnessTable(new ArrayList<>(), terms, log, clock, ticker, _ -> {}));
+                new WitnessTable(new ArrayList<>(), terms, config.deadline().toNanos(), log, clock, ticker, _ -> {}));
         stream = new BidderStream(1, log, WitnessPolicy.NONE);
         wallet.addBidder(stream.slices);
         funder = new OfferFunder(wallet, selector, unusedGrants, reporter, ticker);
