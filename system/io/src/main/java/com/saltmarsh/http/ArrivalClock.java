@@ -1,6 +1,5 @@
 package com.saltmarsh.http;
 
-import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
@@ -9,19 +8,52 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Bounds the time at which the request that an event loop is reading reached the machine: after the last poll that found
- * the accept queue and every socket empty. A request that has waited through a pause of the process therefore counts from
- * before that pause. It is the first handler of each connection, and only that loop may use it.
+ * its socket empty or, for a new connection, the accept queue. A request that has waited through a pause of the process
+ * therefore counts from before that pause. Only that loop may use the clock.
  */
-@ChannelHandler.Sharable
-final class ArrivalClock extends ChannelInboundHandlerAdapter {
+final class ArrivalClock {
     private static final Duration PROBE_INTERVAL = Duration.ofMillis(25);
 
     /** The loop skips the poll of an iteration if another thread submits a task just before it. */
     private static final int IDLE_ITERATION_COUNT = 3;
 
+    /** A poll that returns this many sockets may have omitted others. */
+    private static final int MAX_POLL_EVENT_COUNT = 1024;
+
+    /** Tracks the input of one socket. It is the first handler of its connection. */
+    final class InputTracker extends ChannelInboundHandlerAdapter {
+        private long emptyNanos;
+        private long lastInputNanos = System.nanoTime();
+
+        private InputTracker(long emptyNanos) {
+            this.emptyNanos = emptyNanos;
+        }
+
+        long getEarliestArrivalNanos() {
+            return lastInputNanos - pollStartNanos < 0 ? pollStartNanos : emptyNanos;
+        }
+
+        @Override
+        public void channelReadComplete(ChannelHandlerContext context) {
+            recordInput();
+            context.fireChannelReadComplete();
+        }
+
+        private void recordInput() {
+            emptyNanos = getEarliestArrivalNanos();
+            lastInputNanos = System.nanoTime();
+            inputCount++;
+        }
+    }
+
     private final EventLoop loop;
-    private boolean hasInput;
-    private long idleNanos = System.nanoTime();
+    private final InputTracker acceptQueue = new InputTracker(System.nanoTime());
+
+    /** The reads and accepts of the running probe. */
+    private int inputCount;
+
+    /** The start of the latest finished probe, which included a complete poll. */
+    private long pollStartNanos = System.nanoTime();
 
     private ArrivalClock(EventLoop loop) {
         this.loop = loop;
@@ -33,35 +65,30 @@ final class ArrivalClock extends ChannelInboundHandlerAdapter {
         return clock;
     }
 
-    long getEarliestArrivalNanos() {
-        return idleNanos;
-    }
-
-    @Override
-    public void handlerAdded(ChannelHandlerContext context) {
-        hasInput = true;
-    }
-
-    @Override
-    public void channelReadComplete(ChannelHandlerContext context) {
-        hasInput = true;
-        context.fireChannelReadComplete();
+    /** Must be called in the iteration that accepts the connection. */
+    InputTracker trackConnection() {
+        acceptQueue.recordInput();
+        return new InputTracker(acceptQueue.getEarliestArrivalNanos());
     }
 
     private void startProbe() {
-        hasInput = false;
+        inputCount = 0;
         checkNextIteration(System.nanoTime(), IDLE_ITERATION_COUNT);
     }
 
     /** Unlike a submitted task, a scheduled one never runs in the current iteration. */
     private void checkNextIteration(long startNanos, int remainingCount) {
         scheduleTask(Duration.ZERO, () -> {
-            if (hasInput) {
+            if (inputCount > 0) {
+                // Input proves that the iteration polled.
+                if (inputCount < MAX_POLL_EVENT_COUNT) {
+                    pollStartNanos = startNanos;
+                }
                 startProbe();
             } else if (remainingCount > 1) {
                 checkNextIteration(startNanos, remainingCount - 1);
             } else {
-                idleNanos = startNanos;
+                pollStartNanos = startNanos;
                 scheduleTask(PROBE_INTERVAL, this::startProbe);
             }
         });

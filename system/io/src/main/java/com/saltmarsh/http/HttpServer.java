@@ -33,8 +33,9 @@ public final class HttpServer {
             EventLoopGroup group, HttpBinding binding, Router router, TokenStore tokens, @Nullable ArrivalClock clock)
             throws IOException {
         return binding.listen(group, pipeline -> {
-            if (clock != null) {
-                pipeline.addFirst(clock);
+            ArrivalClock.InputTracker tracker = clock == null ? null : clock.trackConnection();
+            if (tracker != null) {
+                pipeline.addFirst(tracker);
             }
             pipeline.addLast(
                     new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS),
@@ -42,7 +43,7 @@ public final class HttpServer {
                     new FlowControlHandler(),
                     new HttpServerKeepAliveHandler(),
                     new RequestDispatcher(
-                            router, tokens, clock == null ? System::nanoTime : clock::getEarliestArrivalNanos));
+                            router, tokens, tracker == null ? System::nanoTime : tracker::getEarliestArrivalNanos));
         });
     }
 }
