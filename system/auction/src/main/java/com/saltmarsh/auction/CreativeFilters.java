@@ -41,6 +41,12 @@ final class CreativeFilters {
     /** For each id, the serial number of the last {@link Pricing} that evaluated it, negated if it was excluded. */
     private long[] results = new long[1];
 
+    /**
+     * For each id, the query's cache key at its last {@link #satisfiesQuery}, complemented if it was excluded. The
+     * pricings of an impression share this result, and so do the slots of a pod that have equal restrictions.
+     */
+    private long[] queryResults = new long[1];
+
     static int getFilterId(long filterIds, int kind) {
         return (int) (filterIds >>> (kind * ID_BITS)) & MAX_ID;
     }
@@ -66,12 +72,15 @@ final class CreativeFilters {
     }
 
     /** Returns the kind of a filter that excludes the campaign, or {@link #NO_KIND}. */
-    int findExcludingKind(long filterIds, Pricing pricing) {
+    int findExcludingKind(long filterIds, Query query, Pricing pricing) {
         long serialNumber = pricing.serialNumber;
         for (int kind = 0; kind < KIND_COUNT; kind++) {
             int id = getFilterId(filterIds, kind);
             if (Math.abs(results[id]) != serialNumber) {
-                results[id] = allowsAny(filtersById.get(id).classes, pricing) ? serialNumber : -serialNumber;
+                long cacheKey = kind == MARKUP ? query.getMarkupCacheKey() : query.getRequestCacheKey();
+                boolean isAllowed = satisfiesQuery(id, query, cacheKey)
+                        && (!pricing.restrictsClasses() || allowsAny(filtersById.get(id).classes, query, pricing));
+                results[id] = isAllowed ? serialNumber : -serialNumber;
             }
             if (results[id] < 0) {
                 return kind;
@@ -88,6 +97,7 @@ final class CreativeFilters {
             }
             filter = new Filter(freeIds.popInt(), List.copyOf(classes));
             filtersById.set(filter.id, filter);
+            queryResults[filter.id] = 0;
             filtersByClasses.put(filter.classes, filter);
         }
         filter.referenceCount++;
@@ -101,15 +111,35 @@ final class CreativeFilters {
         }
         if (id == results.length) {
             results = Arrays.copyOf(results, 2 * id);
+            queryResults = Arrays.copyOf(queryResults, 2 * id);
         }
         filtersById.add(UNRESTRICTED);
         freeIds.add(id);
         return true;
     }
 
-    private static boolean allowsAny(List<CreativeClass> classes, Pricing pricing) {
+    private boolean satisfiesQuery(int id, Query query, long cacheKey) {
+        if (queryResults[id] != cacheKey && queryResults[id] != ~cacheKey) {
+            List<CreativeClass> classes = filtersById.get(id).classes;
+            boolean isAllowed = classes.isEmpty();
+            for (int index = 0; !isAllowed && index < classes.size(); index++) {
+                isAllowed = satisfiesQuery(classes.get(index), query);
+            }
+            queryResults[id] = isAllowed ? cacheKey : ~cacheKey;
+        }
+        return queryResults[id] == cacheKey;
+    }
+
+    private static boolean satisfiesQuery(CreativeClass creativeClass, Query query) {
+        query.work.countSteps(2 * WorkCounter.OBJECT_STEPS);
+        return creativeClass.findViolation(query) == null;
+    }
+
+    /** At least one of {@code classes}, if there are any, must be known to satisfy {@code query}. */
+    private static boolean allowsAny(List<CreativeClass> classes, Query query, Pricing pricing) {
         for (int index = 0; index < classes.size(); index++) {
-            if (pricing.allowsClass(classes.get(index))) {
+            CreativeClass creativeClass = classes.get(index);
+            if (pricing.allowsClass(creativeClass) && (classes.size() == 1 || satisfiesQuery(creativeClass, query))) {
                 return true;
             }
         }

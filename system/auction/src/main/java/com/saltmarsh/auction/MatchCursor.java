@@ -183,7 +183,9 @@ public final class MatchCursor {
         for (IntIterator durations = index.getVideoDurationsSeconds().iterator(); durations.hasNext(); ) {
             int durationSeconds = durations.nextInt();
             long floorMicros = query.getFloorMicros(dealIndex, durationSeconds);
-            if (query.getImpression().video.isInDurationRange(durationSeconds) && dealFloorsMicros.add(floorMicros)) {
+            if (query.getImpression().video.isInDurationRange(durationSeconds)
+                    && query.findPodCapacityViolation(durationSeconds) == null
+                    && dealFloorsMicros.add(floorMicros)) {
                 openPricing(dealIndex, floorMicros);
             }
         }

@@ -125,6 +125,17 @@ final class Pods {
         return ownSeconds == 0 && pod.reservedAdCount >= pod.maxAdCount ? Rule.MAXSEQ : null;
     }
 
+    /** Returns the longest duration for which {@link #findCapacityViolation} returns null, or 0 if none. */
+    long computeAvailableSeconds(int impressionIndex) {
+        if (!isInPod(impressionIndex) || !isDynamic[impressionIndex]) {
+            return Integer.MAX_VALUE;
+        }
+        Pod pod = pods[podIndexes[impressionIndex]];
+        return findCapacityViolation(impressionIndex, 1) != null
+                ? 0
+                : pod.maxSeconds - pod.reservedSeconds + longestReservedSeconds[impressionIndex];
+    }
+
     boolean isDuplicate(int impressionIndex, IndexedCreative creative) {
         if (!isInPod(impressionIndex)) {
             return false;

@@ -104,7 +104,7 @@ final class PostingScanner {
                     && matchesLimits(chunk[offset + Postings.LIMITS], pricing)) {
                 int kind = candidateCount++ < UNFILTERED_CANDIDATE_COUNT
                         ? CreativeFilters.NO_KIND
-                        : creativeFilters.findExcludingKind(chunk[offset + Postings.CREATIVE_FILTERS], pricing);
+                        : creativeFilters.findExcludingKind(chunk[offset + Postings.CREATIVE_FILTERS], query, pricing);
                 if (kind == CreativeFilters.NO_KIND && isScheduled(signature, sortKey)) {
                     break;
                 }

@@ -31,11 +31,14 @@ final class Pricing {
         return isFixedPrice ? floorMicros : Math.max(floorMicros, Postings.getBidPriceMicros(sortKey));
     }
 
+    /** Returns false if {@link #allowsClass} is true for every class. */
+    boolean restrictsClasses() {
+        return hasDurationFloors || query.hasDealAllowList(dealIndex);
+    }
+
+    /** Checks only the rules of the deal and the floor, and not {@link CreativeClass#findViolation}. */
     boolean allowsClass(CreativeClass creativeClass) {
-        query.work.countSteps(2 * WorkCounter.OBJECT_STEPS);
-        if (creativeClass.findViolation(query) != null) {
-            return false;
-        }
+        query.work.countSteps(WorkCounter.OBJECT_STEPS);
         if (creativeClass instanceof AdvertiserClass advertiser) {
             return query.findDealViolation(dealIndex, advertiser) == null;
         }

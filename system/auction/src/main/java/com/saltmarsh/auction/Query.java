@@ -8,6 +8,7 @@ import com.saltmarsh.openrtb.Impression;
 import com.saltmarsh.openrtb.Impression.Deal;
 import com.saltmarsh.openrtb.Impression.Floors;
 import com.saltmarsh.openrtb.Spans;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -66,6 +67,10 @@ final class Query {
     private @Nullable BidRequest loadedRequest;
     private @Nullable Impression selectedImpression;
     private int impressionIndex;
+    private long requestCount;
+
+    /** The result of {@link #getMarkupCacheKey}, or 0 until it is needed. */
+    private long markupCacheKey;
 
     Query(Terms terms) {
         this.terms = terms;
@@ -77,6 +82,7 @@ final class Query {
     void loadRequest(BidRequest request, long stepLimit) {
         work.remainingSteps = stepLimit;
         loadedRequest = request;
+        requestCount++;
         loadAudience(request);
         loadStrings(allowedSeats, request.allowedSeats, Normalization.NONE);
         loadStrings(blockedSeats, request.blockedSeats, Normalization.NONE);
@@ -93,6 +99,7 @@ final class Query {
         Impression impression = getRequest().impressions().get(index);
         impressionIndex = index;
         selectedImpression = impression;
+        markupCacheKey = 0;
         loadFormats(impression);
         loadMedia(banner, impression.banner);
         loadMedia(video, impression.video);
@@ -114,6 +121,22 @@ final class Query {
 
     TermSet getTerms(int dimension) {
         return termsByDimension[dimension];
+    }
+
+    /** Returns a nonzero value that differs for each request. */
+    long getRequestCacheKey() {
+        return HashCommon.murmurHash3(requestCount);
+    }
+
+    /** Returns a value that two impressions of a request share only if they take just videos, and the same ones. */
+    long getMarkupCacheKey() {
+        if (markupCacheKey == 0) {
+            markupCacheKey =
+                    getImpression().video.isPresent && getTerms(Terms.FORMAT).size() == 1
+                            ? VideoClass.hashRestrictions(this, getRequestCacheKey())
+                            : HashCommon.murmurHash3(getRequestCacheKey() + impressionIndex);
+        }
+        return markupCacheKey;
     }
 
     int getCategoryTaxonomy() {
@@ -168,6 +191,11 @@ final class Query {
         return computeFloorMicros(dealIndex, 1, Integer.MAX_VALUE);
     }
 
+    boolean hasDealAllowList(int dealIndex) {
+        Deal deal = deals.get(dealIndex);
+        return deal.allowedSeats != Spans.EMPTY || deal.allowedAdvertisers != Spans.EMPTY;
+    }
+
     @Nullable
     Rule findDealViolation(int dealIndex, AdvertiserClass advertiser) {
         Deal deal = deals.get(dealIndex);
@@ -199,6 +227,10 @@ final class Query {
     @Nullable
     Rule findPodCapacityViolation(int durationSeconds) {
         return pods.findCapacityViolation(impressionIndex, durationSeconds);
+    }
+
+    long computeAvailablePodSeconds() {
+        return pods.computeAvailableSeconds(impressionIndex);
     }
 
     boolean isDuplicateInPod(IndexedCreative creative) {

@@ -142,6 +142,15 @@ final class TermSet {
         return terms[index];
     }
 
+    /** Returns a hash of {@code seed} and the terms in their order. */
+    long computeFingerprint(long seed) {
+        long fingerprint = HashCommon.murmurHash3(seed + size);
+        for (int index = 0; index < size; index++) {
+            fingerprint = HashCommon.murmurHash3(fingerprint + get(index));
+        }
+        return fingerprint;
+    }
+
     private void rebuildTable() {
         int slotCount = 8 * Integer.highestOneBit(size);
         if (slots.length < slotCount) {

@@ -5,6 +5,7 @@ import com.saltmarsh.campaign.MarkupFacts;
 import com.saltmarsh.campaign.MarkupFacts.MediaFile;
 import com.saltmarsh.openrtb.AdCom;
 import com.saltmarsh.openrtb.Impression.Video;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -120,6 +121,26 @@ record VideoClass(
     /** Returns the time that the video takes of a pod. */
     int getPodSeconds() {
         return Math.max(durationSeconds, markupSeconds);
+    }
+
+    /** Returns a hash of {@code seed} and of every value that {@link #findViolation} reads from {@code query}. */
+    static long hashRestrictions(Query query, long seed) {
+        Video video = query.getImpression().video;
+        long hash = query.video.mimeTypes.computeFingerprint(seed);
+        hash = query.video.blockedAttributes.computeFingerprint(hash);
+        hash = query.video.apiFrameworks.computeFingerprint(hash);
+        hash = query.requiredDurations.computeFingerprint(hash);
+        hash = query.protocols.computeFingerprint(hash);
+        hash = query.deliveryMethods.computeFingerprint(hash);
+        hash = HashCommon.murmurHash3(hash + Boolean.hashCode(query.getImpression().isSecure));
+        hash = HashCommon.murmurHash3(hash + Boolean.hashCode(video.allowsSkipping));
+        hash = HashCommon.murmurHash3(hash + video.minDurationSeconds);
+        hash = HashCommon.murmurHash3(hash + video.maxDurationSeconds);
+        hash = HashCommon.murmurHash3(hash + video.minBitrateKbps);
+        hash = HashCommon.murmurHash3(hash + video.maxBitrateKbps);
+        hash = HashCommon.murmurHash3(hash + video.linearity);
+        hash = HashCommon.murmurHash3(hash + video.podDurationSeconds);
+        return HashCommon.murmurHash3(hash + query.computeAvailablePodSeconds());
     }
 
     @Override

@@ -15,10 +15,16 @@ final class WorkCounter {
     /** Lets a request read every posting and creative class of a large catalog once. */
     private static final long STEPS_PER_CAMPAIGN = 100;
 
+    /** Lets the slots of a pod each read a catalog, as long as that takes at most {@link #MAX_POD_STEPS}. */
+    private static final long POD_STEPS_PER_CAMPAIGN = 400;
+
+    private static final long MAX_POD_STEPS = 16_000_000;
+
     long remainingSteps = Long.MAX_VALUE;
 
     static long computeStepLimit(int campaignCount) {
-        return Math.max(MIN_STEP_LIMIT, STEPS_PER_CAMPAIGN * campaignCount);
+        long podSteps = Math.clamp(POD_STEPS_PER_CAMPAIGN * campaignCount, MIN_STEP_LIMIT, MAX_POD_STEPS);
+        return Math.max(podSteps, STEPS_PER_CAMPAIGN * campaignCount);
     }
 
     /** Throws {@link WorkLimitException} if fewer than {@code stepCount} steps remain. */
