@@ -24,7 +24,16 @@ public final class Http2Codecs {
 
     /** Netty's default distributor keeps a priority tree, and splits bodies into frames of 1 KiB. */
     public static Http2Connection createConnection(boolean isServer) {
-        var connection = new DefaultHttp2Connection(isServer);
+        var connection = new DefaultHttp2Connection(isServer) {
+            // Otherwise the DATA frame of a stream that was in flight during a GOAWAY is a connection error.
+            @Override
+            public boolean streamMayHaveExisted(int streamId) {
+                return super.streamMayHaveExisted(streamId)
+                        || (goAwaySent()
+                                && remote().isValidStreamId(streamId)
+                                && streamId > remote().lastStreamKnownByPeer());
+            }
+        };
         var distributor = new UniformStreamByteDistributor(connection);
         distributor.minAllocationChunk(Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE);
         connection.remote().flowController(new DefaultHttp2RemoteFlowController(connection, distributor));

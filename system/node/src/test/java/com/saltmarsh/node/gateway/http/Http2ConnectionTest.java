@@ -61,6 +61,7 @@ class Http2ConnectionTest {
     private static final int HEADERS = 1;
     private static final int RST_STREAM = 3;
     private static final int SETTINGS = 4;
+    private static final int PING = 6;
     private static final int GOAWAY = 7;
     private static final int WINDOW_UPDATE = 8;
     private static final int CONTINUATION = 9;
@@ -233,6 +234,9 @@ class Http2ConnectionTest {
 
         assertThat(readFrame(GOAWAY).payload()).isEqualTo("\0\0\0\3\0\0\0\0");
         writeRequest(5, "echo-hold", true);
+        writeFrame(PING, 0, 0, "12345678");
+        assertThat(readFrame(PING).payload()).isEqualTo("12345678");
+        assertThat(findNoBidReason(1)).isNull();
         releaseExchange();
 
         assertThat(readFrame(HEADERS).streamId()).isEqualTo(1);
