@@ -110,6 +110,7 @@ final class BidderCommand implements NodeStartCommand {
         bidder.setWarmingUp(false);
         warmUp.startWarmingAuctions(bidder::isReady);
 
+        process.finishStart();
         process.awaitExit();
         return 0;
     }

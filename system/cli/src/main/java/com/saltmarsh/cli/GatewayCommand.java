@@ -142,6 +142,7 @@ final class GatewayCommand implements NodeStartCommand {
         });
         cell.joinCluster();
         warmUp.warmGateway(context, process, durability);
+        process.finishStart();
         receipts.awaitAdmission(config.terms().gateway());
         cell.setWarmingUp(false);
         process.awaitExit();

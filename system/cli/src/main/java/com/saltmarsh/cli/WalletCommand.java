@@ -111,6 +111,7 @@ final class WalletCommand implements NodeStartCommand {
         var raftConfig = createRaftConfig();
         WalletNode node = WalletNode.start(process, raftConfig, timeoutOptions.toTimeouts(), archive);
         process.drainOnSigterm(node::drain);
+        process.finishStart();
         process.awaitExit();
         return 0;
     }

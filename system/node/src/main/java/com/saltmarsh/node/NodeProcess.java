@@ -71,14 +71,18 @@ public final class NodeProcess {
                 .addShutdownHook(new Thread(() -> Runtime.getRuntime().halt(runDrain(drain)), "drain"));
     }
 
-    /** Ends the start of the node, and blocks for the life of the process. */
-    public void awaitExit() throws InterruptedException {
+    /** Ends the part of the start that needs no other node. */
+    public void finishStart() {
         options.getCpuOptions().startPlacingThreads();
         LOG.info(
                 "Started name={} pid={} http_url={}",
                 options.getName(),
                 ProcessHandle.current().pid(),
                 options.getHttpUrl());
+    }
+
+    /** Blocks for the life of the process. */
+    public void awaitExit() throws InterruptedException {
         try {
             new CountDownLatch(1).await();
         } finally {
