@@ -25,16 +25,24 @@ final class GatewayRemoval {
         this.progress = progress;
     }
 
+    /** Returns whether the gateway is down, and a lease or a receipt may depend on its disk. */
+    boolean needsStart() throws IOException, InterruptedException {
+        return !NodeProcesses.isHealthy(gateway)
+                && (countUnreachableRecords() > 0 || hasLease(/* includesOpen= */ true));
+    }
+
+    void startIfDown() throws IOException, InterruptedException {
+        if (!NodeProcesses.isHealthy(gateway)) {
+            progress.accept(
+                    "Starting %s, because a lease or a receipt may depend on its disk".formatted(gateway.name()));
+            NodeProcesses.stopProcesses(List.of(gateway), progress);
+            new NodeLauncher(layout, progress).startUntilHealthy(gateway);
+        }
+    }
+
     /** After an exception the gateway is still registered, and must stay in {@code cluster.json}. */
     void removeGateway() throws IOException, InterruptedException {
         try {
-            if (!NodeProcesses.isHealthy(gateway)
-                    && (countUnreachableRecords() > 0 || hasLease(/* includesOpen= */ true))) {
-                progress.accept(
-                        "Starting %s, because a lease or a receipt may depend on its disk".formatted(gateway.name()));
-                NodeProcesses.stopProcesses(List.of(gateway), progress);
-                new NodeLauncher(layout, progress).startUntilHealthy(gateway);
-            }
             awaitSettlement(/* includesOpen= */ false);
             awaitReplication();
             // The records that are missing while this gateway answers are not on its disk.

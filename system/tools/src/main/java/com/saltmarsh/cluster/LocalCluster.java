@@ -196,6 +196,7 @@ public final class LocalCluster {
         nodes.addAll(stoppedNodes);
         List<ClusterNode> surplusNodes = nodes.stream().skip(nodeCount).toList();
         if (role == NodeRole.GATEWAY) {
+            startNeededGateways(layout, surplusNodes);
             // Three gateways can hold all copies of a receipt, so they leave one at a time.
             for (ClusterNode gateway : surplusNodes) {
                 try (AdminClient client = layout.createAdminClient()) {
@@ -208,6 +209,25 @@ public final class LocalCluster {
             NodeProcesses.stopProcesses(surplusNodes, progress);
             surplusNodes.forEach(layout::removeNode);
             layout.save();
+        }
+    }
+
+    /** A log settles its lease only beside one of its backups, which any other surplus gateway may hold. */
+    private void startNeededGateways(ClusterLayout layout, List<ClusterNode> gateways)
+            throws IOException, InterruptedException {
+        try (AdminClient client = layout.createAdminClient()) {
+            List<GatewayRemoval> removals = gateways.stream()
+                    .map(gateway -> new GatewayRemoval(layout, gateway, client, progress))
+                    .toList();
+            boolean needsStart = false;
+            for (GatewayRemoval removal : removals) {
+                needsStart = needsStart || removal.needsStart();
+            }
+            if (needsStart) {
+                for (GatewayRemoval removal : removals) {
+                    removal.startIfDown();
+                }
+            }
         }
     }
 
