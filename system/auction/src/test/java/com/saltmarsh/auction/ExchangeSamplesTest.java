@@ -70,7 +70,7 @@ class ExchangeSamplesTest {
             rtbkit/smaato_bid_request.json                  | no-match
             """)
     void givesTheExpectedResult(String fileName, String expected) throws IOException {
-        assumeTrue(Files.isDirectory(SAMPLE_DIRECTORY));
+        assumeTrue(Files.isDirectory(SAMPLE_DIRECTORY), "optional: needs the exchanges' sample requests");
 
         assertThat(runAuction(Files.readAllBytes(SAMPLE_DIRECTORY.resolve(fileName))))
                 .isEqualTo(expected);

@@ -157,7 +157,7 @@ class ClusterIT {
     @Test
     @Order(4)
     void answersExchangeSamplesAndReportsTheirExactSpend() throws Exception {
-        assumeTrue(Files.isDirectory(SAMPLE_DIRECTORY));
+        assumeTrue(Files.isDirectory(SAMPLE_DIRECTORY), "optional: needs the exchanges' sample requests");
         String campaigns = """
                 id,advertiser_id,budget_usd,bid_cpm_usd,max_bid_cpm_usd,deal_ids,creative_id,format,width,height,duration_seconds,mime_type,markup
                 deal,acme,100,0.20,10,1452f.eadb4.7aaa|XY-Agency2-0001,video,video,,,30,video/mp4,<VAST/>

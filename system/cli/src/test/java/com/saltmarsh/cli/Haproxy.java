@@ -10,12 +10,14 @@ import java.util.Map;
 /** Runs deploy/haproxy.cfg with its example addresses and paths replaced. Skips the test without HAProxy. */
 record Haproxy(Process process) implements AutoCloseable {
     static Haproxy start(Path directory, Map<String, String> replacementsByPattern) throws IOException {
-        assumeTrue(new ProcessBuilder("sh", "-c", "command -v haproxy")
-                        .start()
-                        .onExit()
-                        .join()
-                        .exitValue()
-                == 0);
+        assumeTrue(
+                new ProcessBuilder("sh", "-c", "command -v haproxy")
+                                .start()
+                                .onExit()
+                                .join()
+                                .exitValue()
+                        == 0,
+                "haproxy is not installed");
         String configuration = Files.readString(Path.of("../../deploy/haproxy.cfg"));
         for (var replacement : replacementsByPattern.entrySet()) {
             configuration = configuration.replaceAll(replacement.getKey(), replacement.getValue());

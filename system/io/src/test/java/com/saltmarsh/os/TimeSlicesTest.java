@@ -14,8 +14,10 @@ class TimeSlicesTest {
 
     @Test
     void setsTheSliceOfTheCallingThreadOnly() throws Exception {
-        assumeTrue(Files.exists(SCHEDULER_STATE)
-                && Files.readString(SCHEDULER_STATE).contains("se.slice"));
+        assumeTrue(
+                Files.exists(SCHEDULER_STATE)
+                        && Files.readString(SCHEDULER_STATE).contains("se.slice"),
+                "optional: needs Linux 6.12");
         try (var executor = Executors.newSingleThreadExecutor()) {
             assertThat(executor.submit(
                                     () -> TimeSlices.trySetSlice(TimeSlices.CURRENT_THREAD, Duration.ofNanos(123_000)))
