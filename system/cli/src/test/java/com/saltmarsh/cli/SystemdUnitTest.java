@@ -70,6 +70,14 @@ class SystemdUnitTest {
         assertThat(readUnit(role)).containsPattern("(?m)^ReadWritePaths=.*-/mnt( |$)");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"wallet", "gateway", "bidder@"})
+    void mayWriteToItsCacheDirectory(String role) throws IOException {
+        assertThat(readUnit(role))
+                .contains("SALTMARSH_CACHE_DIR=%C/saltmarsh")
+                .containsPattern("(?m)^CacheDirectory=saltmarsh$");
+    }
+
     private static String readUnit(String role) throws IOException {
         return Files.readString(UNIT_DIRECTORY.resolve("saltmarsh-" + role + ".service"));
     }
