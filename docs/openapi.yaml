@@ -144,7 +144,8 @@ paths:
     post:
       operationId: importCampaigns
       tags: [campaigns]
-      summary: Create and update many campaigns, all or none
+      summary: Create and update many campaigns in one commit
+      description: An invalid or conflicting line refuses the whole import. If spend passes a lower budget after the commit, only that campaign's change is undone, and the 409 says so.
       security: [{adminToken: []}]
       parameters:
         - {name: dry_run, in: query, schema: {type: boolean, default: false}}
@@ -395,7 +396,7 @@ paths:
     get:
       operationId: exportReceipts
       tags: [receipts]
-      summary: Stream each charged bid once. A response without its last chunk is incomplete.
+      summary: Stream each confirmed bid once, and each presumed one once per charged campaign. A response without its last chunk is incomplete.
       parameters:
         - {name: from, in: query, schema: {type: string}, description: The first date or time to include}
         - {name: to, in: query, schema: {type: string}, description: The first date or time to exclude}
@@ -868,7 +869,7 @@ components:
               bid: {type: array, minItems: 1, items: {$ref: "#/components/schemas/Bid"}}
     Bid:
       type: object
-      required: [id, impid, price, cid, crid, adm]
+      required: [id, impid, price, cid, crid, adm, adomain]
       properties:
         id: {type: string, description: Unique across nodes and restarts}
         impid: {type: string}
@@ -876,7 +877,7 @@ components:
         cid: {type: string}
         crid: {type: string}
         adm: {type: string}
-        adomain: {type: array, items: {type: string}}
+        adomain: {type: array, items: {type: string}, description: Empty if the creative has no advertiser domain}
         dealid: {type: string}
         cat: {type: array, items: {type: string}}
         cattax: {type: integer, description: Absent for taxonomy 1}
