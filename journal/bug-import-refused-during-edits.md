@@ -11,7 +11,7 @@ campaign changed during each of 10 attempts.
 after a later write was answered. Skipping the rows would acknowledge changes that were never applied. Only refusing would
 starve imports under any steady flow of edits.
 
-**Fix.** An import of 16 KiB or more takes its write number when its headers arrive (`OpenImport`). Campaign writes that arrive later wait for
+**Fix.** An import takes its write number when its headers arrive (`OpenWrites`). Campaign writes that arrive later wait for
 it, and are then applied on top. They wait for at most 4 s; if one overtakes the import, the import gets 503. A failed import's
 staged changes are dropped.
 
@@ -21,4 +21,6 @@ rows were recorded under a new number, which superseded the waiting pauses. A mo
 **Test.** `AbandonedWriteTest.appliesPauseAfterTheImportDuringWhichItArrived`.
 
 **Cost.** Any campaign write, a pause included, can take up to 4 s longer during an import. An import still gets 503 if one of its
-campaigns is written after those 4 s, so under steady edits a slower one must be split.
+campaigns is written after those 4 s, so under steady edits a slower one must be split
+(`appliesImportThatOutlastsTheDelayOfLaterWrites`, expected to fail). The import cannot apply after an answered pause, and cannot skip
+the row and remain atomic, so the only other choice is to delay pauses for as long as an upload takes.

@@ -4,6 +4,7 @@ import static com.saltmarsh.security.Scope.ADMIN;
 import static com.saltmarsh.security.Scope.READ_ONLY;
 
 import com.saltmarsh.admin.format.CampaignBatch;
+import com.saltmarsh.http.HttpHandler;
 import com.saltmarsh.http.Router;
 import com.saltmarsh.protocol.Clock;
 import com.saltmarsh.protocol.Timeouts;
@@ -15,6 +16,7 @@ public final class AdminApi {
     private static final int MAX_CAMPAIGN_BYTES = 4 << 20;
 
     private final DeliveryMonitor delivery;
+    private final CampaignWriter campaignWriter;
     private final CampaignEndpoints campaigns;
     private final ImportEndpoints imports;
     private final AuditEndpoints audit;
@@ -29,7 +31,7 @@ public final class AdminApi {
 
     public AdminApi(WalletAccess wallet, Clock clock, Timeouts timeouts, RestoreRecorder recorder) {
         var ledgerClient = new LedgerClient(wallet);
-        var campaignWriter = new CampaignWriter(ledgerClient, clock, recorder);
+        campaignWriter = new CampaignWriter(ledgerClient, clock, recorder);
         delivery = new DeliveryMonitor(ledgerClient, clock);
         campaigns = new CampaignEndpoints(ledgerClient, campaignWriter, delivery, clock);
         imports = new ImportEndpoints(ledgerClient, campaignWriter);
@@ -63,15 +65,23 @@ public final class AdminApi {
                         "/v1/campaigns/{id}{?confirm_high_price}",
                         ADMIN,
                         MAX_CAMPAIGN_BYTES,
-                        campaigns::putCampaign)
-                .addRoute("POST", "/v1/campaigns/{id}:pause", ADMIN, campaigns::pauseCampaign)
-                .addRoute("POST", "/v1/campaigns/{id}:resume", ADMIN, campaigns::resumeCampaign)
+                        campaignWriter.createHandler(campaigns::putCampaign))
+                .addRoute(
+                        "POST",
+                        "/v1/campaigns/{id}:pause",
+                        ADMIN,
+                        campaignWriter.createHandler(campaigns::pauseCampaign))
+                .addRoute(
+                        "POST",
+                        "/v1/campaigns/{id}:resume",
+                        ADMIN,
+                        campaignWriter.createHandler(campaigns::resumeCampaign))
                 .addRoute(
                         "POST",
                         "/v1/campaigns:import{?dry_run,overwrite,confirm_high_price}",
                         ADMIN,
                         CampaignBatch.MAX_FILE_BYTES,
-                        imports)
+                        HttpHandler.fromPreparation(imports::prepareImport))
                 .addRoute(
                         "GET",
                         "/v1/campaigns:export{?format,advertiser_id,status}",

@@ -15,7 +15,6 @@ import com.saltmarsh.protocol.ledger.CampaignState;
 import com.saltmarsh.protocol.ledger.CampaignTable;
 import com.saltmarsh.protocol.ledger.CommandResult.CampaignsPut;
 import com.saltmarsh.protocol.ledger.Ledger;
-import com.saltmarsh.protocol.ledger.WriteOrder.TargetKind;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -76,11 +75,11 @@ final class CampaignEndpoints {
         sendCampaign(exchange, 200, readCampaign(exchange.getPathParameter("id")));
     }
 
-    void putCampaign(HttpExchange exchange) throws InterruptedException {
-        writer.recoverCampaigns();
+    void putCampaign(HttpExchange exchange, CampaignWriter.Write write) throws InterruptedException {
         SubmittedCampaign submitted = parseCampaign(exchange);
         writeCampaign(
                 exchange,
+                write,
                 () -> new CampaignChange(
                         submitted.definition(),
                         submitted.budgetMicros(),
@@ -102,14 +101,12 @@ final class CampaignEndpoints {
         return version;
     }
 
-    void pauseCampaign(HttpExchange exchange) throws InterruptedException {
-        writer.recoverCampaigns();
-        writeCampaign(exchange, () -> createStatusChange(exchange, Campaign.Status.PAUSED));
+    void pauseCampaign(HttpExchange exchange, CampaignWriter.Write write) throws InterruptedException {
+        writeCampaign(exchange, write, () -> createStatusChange(exchange, Campaign.Status.PAUSED));
     }
 
-    void resumeCampaign(HttpExchange exchange) throws InterruptedException {
-        writer.recoverCampaigns();
-        writeCampaign(exchange, () -> createStatusChange(exchange, Campaign.Status.ACTIVE));
+    void resumeCampaign(HttpExchange exchange, CampaignWriter.Write write) throws InterruptedException {
+        writeCampaign(exchange, write, () -> createStatusChange(exchange, Campaign.Status.ACTIVE));
     }
 
     private CampaignChange createStatusChange(HttpExchange exchange, Campaign.Status status) {
@@ -122,9 +119,9 @@ final class CampaignEndpoints {
         return CampaignChange.ofStatus(stored.decodeCampaign().withStatus(status), stored.version());
     }
 
-    private void writeCampaign(HttpExchange exchange, Supplier<CampaignChange> planner) throws InterruptedException {
-        CampaignsPut result = writer.writeChange(
-                exchange, () -> ledgerClient.checkWrite(TargetKind.CAMPAIGN, exchange.getPathParameter("id"), planner));
+    private void writeCampaign(HttpExchange exchange, CampaignWriter.Write write, Supplier<CampaignChange> planner)
+            throws InterruptedException {
+        CampaignsPut result = write.applyChange(planner);
         boolean isCreated = result.changes().stream().anyMatch(entry -> entry.previousVersion() == 0);
         sendCampaign(exchange, isCreated ? 201 : 200, result.states().getFirst());
     }

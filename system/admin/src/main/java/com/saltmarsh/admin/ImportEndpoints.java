@@ -39,7 +39,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The import and export of many campaigns, as NDJSON or CSV. */
-final class ImportEndpoints implements HttpHandler {
+final class ImportEndpoints {
     private static final List<String> NDJSON_TYPES =
             List.of(Exchanges.NDJSON, "application/ndjson", "application/jsonl", "application/json");
 
@@ -55,24 +55,15 @@ final class ImportEndpoints implements HttpHandler {
         this.writer = writer;
     }
 
-    @Override
-    public HttpHandler prepareRequest(HttpExchange exchange) {
-        if (Exchanges.getBoolean(exchange, "dry_run")) {
-            return this::previewImport;
-        }
-        CampaignWriter.Write write = writer.startImport(exchange);
-        return _ -> applyImport(exchange, write);
-    }
-
-    @Override
-    public void handle(HttpExchange exchange) throws Exception {
-        prepareRequest(exchange).handle(exchange);
+    HttpHandler prepareImport(HttpExchange exchange) {
+        return Exchanges.getBoolean(exchange, "dry_run")
+                ? this::previewImport
+                : writer.startImport(exchange, this::applyImport);
     }
 
     private void applyImport(HttpExchange exchange, CampaignWriter.Write write) throws InterruptedException {
         List<String> skippedIds = new ArrayList<>();
         CampaignsPut result = write.applyChanges(() -> {
-            writer.recoverCampaigns();
             CampaignTable campaigns = ledgerClient.copyLedger().getCampaigns();
             ImportFile file = readFile(exchange, campaigns);
             skippedIds.clear();

@@ -10,11 +10,9 @@ import com.saltmarsh.protocol.ledger.WriteOrder.TargetKind;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 
 /** Blocking access to the ledger for HTTP handlers. A refusal or a missing quorum is an {@link HttpProblem}. */
@@ -28,8 +26,7 @@ public final class LedgerClient {
      */
     static final Duration ARRIVAL_WINDOW = Duration.ofMillis(300);
 
-    private static final Duration TIMEOUT = Duration.ofSeconds(5);
-    private static final Set<Integer> STATE_REFUSAL_STATUSES = Set.of(404, 409, 412);
+    static final Duration TIMEOUT = Duration.ofSeconds(5);
     private static final int MAX_NAMES_PER_ENTRY = 4096;
 
     private final WalletAccess wallet;
@@ -51,12 +48,18 @@ public final class LedgerClient {
 
     /** Commits a write unless its target was written after the request arrived, and returns its result. */
     public CommandResult proposeCommand(HttpExchange exchange, AdminCommand command) {
+        return proposeCommand(exchange, command, Long.MAX_VALUE);
+    }
+
+    /** No write with a number above {@code maxWriteCount} counts as preceding the request. */
+    CommandResult proposeCommand(HttpExchange exchange, AdminCommand command, long maxWriteCount) {
         awaitReadBarrier(TIMEOUT);
         while (true) {
-            long writeCount = getArrivalWriteCount(exchange);
+            long writeCount = Math.min(getArrivalWriteCount(exchange), maxWriteCount);
             Exchanges.requireCaller(exchange);
             var proposal = startProposal(new AdminCommand.Conditional(writeCount, command, hasCallerCount(exchange)));
-            if (!isRefused(proposal, CommandResult.Reason.SUPERSEDED) || getArrivalWriteCount(exchange) <= writeCount) {
+            if (!isRefused(proposal, CommandResult.Reason.SUPERSEDED)
+                    || Math.min(getArrivalWriteCount(exchange), maxWriteCount) <= writeCount) {
                 return awaitProposal(proposal);
             }
         }
@@ -67,29 +70,13 @@ public final class LedgerClient {
     }
 
     /** Returns the number of writes that a request may overwrite. Neither a later read nor an open socket raises it. */
-    long getArrivalWriteCount(HttpExchange exchange) {
+    private long getArrivalWriteCount(HttpExchange exchange) {
         String header = exchange.getHeader(WRITE_COUNT_HEADER);
         return header == null
                 ? wallet.getWriteCountAt(exchange.getArrivalNanos() + ARRIVAL_WINDOW.toNanos())
                 : Math.min(
                         Exchanges.parseInteger(WRITE_COUNT_HEADER, header, 0, Long.MAX_VALUE),
                         wallet.getWriteCountAt(System.nanoTime()));
-    }
-
-    /**
-     * Runs {@code check}, which reads the state of a write's target and may refuse the write. A refusal is an answer too, so
-     * it is recorded, and then decided again on the state that no earlier write can change any more.
-     */
-    <T> T checkWrite(TargetKind kind, String name, Supplier<T> check) {
-        try {
-            return check.get();
-        } catch (HttpProblem problem) {
-            if (!STATE_REFUSAL_STATUSES.contains(problem.getStatus())) {
-                throw problem;
-            }
-            recordRefusal(kind, List.of(name));
-            return check.get();
-        }
     }
 
     /** Supersedes every delayed write to the named targets. */
@@ -156,7 +143,7 @@ public final class LedgerClient {
         return index;
     }
 
-    private static <T> T awaitQuorum(CompletableFuture<T> future, String consequence) {
+    static <T> T awaitQuorum(CompletableFuture<T> future, String consequence) {
         try {
             return future.join();
         } catch (CompletionException exception) {

@@ -9,17 +9,23 @@ import com.saltmarsh.admin.ApiCaller.Reply;
 import com.saltmarsh.campaign.Campaign;
 import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.AdminCommand.CampaignChange;
+import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.LedgerSnapshot;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** In these tests the connection of a delayed write stays open, as it does after a lost FIN or behind a proxy. */
@@ -28,8 +34,10 @@ class AbandonedWriteTest extends AdminApiFixture {
     void refusesRaiseThatWaitedAtBarrierDuringLaterWrite() {
         var laterWrite = new CompletableFuture<Reply>();
         wallet.ledgerListener = _ -> {
-            wallet.ledgerListener = _ -> {};
-            laterWrite.complete(sendLater(() -> putBudget(BUDGET_MICROS)));
+            if (!Thread.holdsLock(wallet)) {
+                wallet.ledgerListener = _ -> {};
+                laterWrite.complete(sendLater(() -> putBudget(BUDGET_MICROS)));
+            }
         };
 
         assertSuperseded(putBudget(9_000_000));
@@ -39,11 +47,104 @@ class AbandonedWriteTest extends AdminApiFixture {
     }
 
     @Test
-    @ExpectedToFail("Without X-Write-Count, a write within the arrival window counts as an earlier one")
+    void refusesNumberedRaiseAfterLaterWriteWithinArrivalWindow() {
+        wallet.beforeProposal = command -> {
+            if (command instanceof AdminCommand.Conditional) {
+                wallet.beforeProposal = _ -> {};
+                sendAction("pause").expectStatus(200);
+            }
+        };
+
+        assertSuperseded(putBudget(9_000_000));
+        assertThat(getStoredText("status")).isEqualTo("paused");
+    }
+
+    @Test
+    @ExpectedToFail(
+            "Without X-Write-Count, a write that gets its number first within the arrival window counts as earlier")
     void refusesRaiseAfterLaterWriteWithinArrivalWindow() {
         wallet.beforeProposal = _ -> {
             wallet.beforeProposal = _ -> {};
+            commitPause();
+        };
+
+        assertSuperseded(putBudget(9_000_000));
+    }
+
+    @Test
+    @ExpectedToFail("A request that a proxy has held has the same bytes and arrival time as a new one")
+    void refusesRequestThatProxyHeldDuringLaterWrite() throws Exception {
+        URI server = URI.create(admin.baseUrl());
+        try (var proxy = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            try (var caller = new Socket(proxy.getInetAddress(), proxy.getLocalPort())) {
+                caller.getOutputStream().write(formatResumption());
+            }
             sendAction("pause").expectStatus(200);
+            try (var downstream = proxy.accept();
+                    var upstream = new Socket(server.getHost(), server.getPort())) {
+                upstream.getOutputStream().write(downstream.getInputStream().readAllBytes());
+                upstream.getInputStream().transferTo(OutputStream.nullOutputStream());
+            }
+        }
+
+        assertThat(getStoredText("status")).isEqualTo("paused");
+    }
+
+    @Test
+    void appliesConcurrentWritesInArrivalOrderAfterTheArrivalWindow() {
+        wallet.clockStep = Duration.ZERO;
+        var numberedWrites = new Semaphore(0);
+        var isWindowOver = new CompletableFuture<Boolean>();
+        wallet.afterProposal = _ -> numberedWrites.release();
+        wallet.beforeProposal = command -> {
+            if (command instanceof AdminCommand.Conditional) {
+                isWindowOver.join();
+            }
+        };
+        List<CompletableFuture<Reply>> replies = IntStream.rangeClosed(1, 16)
+                .mapToObj(index -> {
+                    var reply = CompletableFuture.supplyAsync(
+                            () -> putBudget(BUDGET_MICROS + index), Thread::startVirtualThread);
+                    numberedWrites.acquireUninterruptibly();
+                    return reply;
+                })
+                .toList();
+
+        wallet.writeDelay = Duration.ofHours(1);
+        isWindowOver.complete(true);
+
+        replies.forEach(reply -> reply.join().expectStatus(200));
+        assertThat(getStoredNumber("budget_micros")).isEqualTo(BUDGET_MICROS + 16);
+    }
+
+    @Test
+    @Timeout(60)
+    void doesNotWaitForRefusedWrites() {
+        wallet.clockStep = Duration.ZERO;
+        putBudget(0).expectStatus(400);
+        putBudget(5, "If-Match", "\"99\"").expectStatus(412);
+        importCsv("id,budget_usd\nsale,none").expectStatus(400);
+
+        sendAction("pause").expectStatus(200);
+    }
+
+    @Test
+    @ExpectedToFail("A pause waits only 4 s for an import, which must not overwrite it afterwards")
+    void appliesImportThatOutlastsTheDelayOfLaterWrites() {
+        var laterWrite = sendBefore(AdminCommand.StageCampaigns.class, () -> sendAction("pause"));
+
+        Reply importReply = sendLargeImport();
+
+        laterWrite.join().expectStatus(200);
+        assertThat(getStoredText("status")).isEqualTo("paused");
+        importReply.expectStatus(200);
+    }
+
+    @Test
+    void refusesRaiseThatIsNumberedAfterLaterWriteOutsideArrivalWindow() {
+        wallet.beforeProposal = _ -> {
+            wallet.beforeProposal = _ -> {};
+            pauseThroughAnotherReplica();
         };
 
         assertSuperseded(putBudget(9_000_000));
@@ -111,7 +212,7 @@ class AbandonedWriteTest extends AdminApiFixture {
                             .formatted(admin.token());
             socket.getOutputStream().write(headers.getBytes(UTF_8));
 
-            assertThat(command).succeedsWithin(Duration.ofSeconds(60)).isInstanceOf(AdminCommand.OpenImport.class);
+            assertThat(command).succeedsWithin(Duration.ofSeconds(60)).isInstanceOf(AdminCommand.OpenWrites.class);
         }
     }
 
@@ -121,13 +222,13 @@ class AbandonedWriteTest extends AdminApiFixture {
         var retry = new CompletableFuture<Reply>();
         var barrierCount = new AtomicInteger();
         wallet.ledgerListener = _ -> {
-            // A write that does not wait has two barriers.
-            if (!Thread.holdsLock(wallet) && barrierCount.incrementAndGet() == 3) {
-                retry.complete(sendAction("pause", "X-Write-Count", "1"));
+            // A write that does not wait has three barriers.
+            if (!Thread.holdsLock(wallet) && barrierCount.incrementAndGet() == 4) {
+                retry.complete(sendAction("pause", "X-Write-Count", readWriteCount()));
             }
         };
 
-        putBudget(2_000_000).expectStatus(200);
+        assertSuperseded(putBudget(2_000_000));
 
         assertThat(retry).isCompletedWithValueMatching(reply -> reply.getStatus() == 200);
     }
@@ -169,8 +270,7 @@ class AbandonedWriteTest extends AdminApiFixture {
     @Test
     void refusesRequestThatArrivesWithOutdatedWriteCount() {
         sendAction("pause").expectStatus(200);
-        String writeCount =
-                admin.getJson("/v1/cluster/write-count").required("write_count").asText();
+        String writeCount = readWriteCount();
         sendAction("pause", "X-Write-Count", writeCount).expectStatus(200);
 
         assertSuperseded(sendAction("resume", "X-Write-Count", writeCount));
@@ -187,9 +287,7 @@ class AbandonedWriteTest extends AdminApiFixture {
         isLoopPaused.join();
         URI server = URI.create(admin.baseUrl());
         try (var socket = new Socket(server.getHost(), server.getPort())) {
-            String request = "POST /v1/campaigns/sale:resume HTTP/1.0\r\nAuthorization: Bearer %s\r\n\r\n"
-                    .formatted(admin.token());
-            socket.getOutputStream().write(request.getBytes(UTF_8));
+            socket.getOutputStream().write(formatResumption());
             pauseThroughAnotherReplica();
             isLoopResumed.complete(true);
 
@@ -231,18 +329,41 @@ class AbandonedWriteTest extends AdminApiFixture {
     /** The write is after the window of a request that has arrived, and within that of one that counts from its reading. */
     private void pauseThroughAnotherReplica() {
         wallet.writeDelay = LedgerClient.ARRIVAL_WINDOW;
-        var pause = CampaignChange.ofStatus("sale", Campaign.Status.PAUSED);
-        wallet.applyCommand(
-                new AdminCommand.Conditional(1, new AdminCommand.PutCampaigns(0, 0, List.of(pause), "other", 0)));
+        commitPause();
     }
 
-    /** Sends a pause once the import has its number, and expects status 200 for both. */
+    private void commitPause() {
+        var pause = CampaignChange.ofStatus("sale", Campaign.Status.PAUSED);
+        assertThat(wallet.applyCommand(new AdminCommand.Conditional(
+                        1, new AdminCommand.PutCampaigns(0, 0, List.of(pause), "other", 0))))
+                .isInstanceOf(CommandResult.CampaignsPut.class);
+    }
+
+    private byte[] formatResumption() {
+        return "POST /v1/campaigns/sale:resume HTTP/1.0\r\nAuthorization: Bearer %s\r\n\r\n"
+                .formatted(admin.token())
+                .getBytes(UTF_8);
+    }
+
+    private String readWriteCount() {
+        return admin.getJson("/v1/cluster/write-count").required("write_count").asText();
+    }
+
+    /** Sends a pause once the import has arrived, and expects status 200 for both. */
     private void pauseDuringImport(Supplier<Reply> importer) {
         var isPauseWaiting = new CompletableFuture<Boolean>();
         var importReply = new CompletableFuture<Reply>();
         var pauseReply = new CompletableFuture<Reply>();
-        wallet.afterProposal = _ -> {
-            wallet.afterProposal = _ -> {};
+        wallet.ledgerListener = _ -> {
+            if (Thread.holdsLock(wallet)) {
+                return;
+            }
+            // Every write after the pause's own numbering is outside its arrival window.
+            wallet.beforeProposal = command -> {
+                if (!(command instanceof AdminCommand.OpenWrites)) {
+                    wallet.writeDelay = Duration.ofHours(1);
+                }
+            };
             var readCount = new AtomicInteger();
             wallet.ledgerListener = _ -> {
                 if (!Thread.holdsLock(wallet) && readCount.incrementAndGet() == 3) {
@@ -251,7 +372,7 @@ class AbandonedWriteTest extends AdminApiFixture {
                 }
             };
             Thread.startVirtualThread(() -> {
-                pauseReply.complete(sendLater(() -> sendAction("pause")));
+                pauseReply.complete(sendAction("pause"));
                 wallet.ledgerListener = _ -> {};
                 isPauseWaiting.complete(false);
             });

@@ -27,11 +27,13 @@ final class InMemoryWallet implements WalletAccess, Clock {
     volatile long epochMillis = 1_800_000_000_000L;
     volatile boolean hasQuorum = true;
     volatile long lastQuorumMillis;
-    /** How much later than in reality a write counts as applied. By default it precedes every request in progress. */
+    /** How far each call of {@link #getNanos} advances it. By default timeouts expire without waiting. */
+    volatile Duration clockStep = Duration.ofSeconds(1);
+    /** How much later than in reality a write counts as applied. By default no stall of a test ends an arrival window. */
     volatile Duration writeDelay = Duration.ofHours(-1);
     /** Runs at each read barrier and after each admin command. */
     volatile Consumer<Ledger> ledgerListener = _ -> {};
-    /** Runs once, after the next admin command is applied. */
+    /** Runs once, after the next admin command that neither opens nor drops a write. */
     volatile Runnable afterNextProposal = () -> {};
 
     // These two run without the wallet's lock, so they may call the API.
@@ -115,8 +117,10 @@ final class InMemoryWallet implements WalletAccess, Clock {
         return requestReadBarrier(timeout).thenApply(_ -> {
             CommandResult result = applyCommand(command);
             ledgerListener.accept(ledger);
-            afterNextProposal.run();
-            afterNextProposal = () -> {};
+            if (!(command instanceof AdminCommand.OpenWrites || command instanceof AdminCommand.DropWrite)) {
+                afterNextProposal.run();
+                afterNextProposal = () -> {};
+            }
             return result;
         });
     }
@@ -162,10 +166,9 @@ final class InMemoryWallet implements WalletAccess, Clock {
         return Optional.of("wallet-0");
     }
 
-    /** Advances by one second per call, so that timeouts expire without waiting. */
     @Override
     public synchronized long getNanos() {
-        nanos += 1_000_000_000;
+        nanos += clockStep.toNanos();
         return nanos + TimeUnit.MILLISECONDS.toNanos(epochMillis);
     }
 

@@ -9,9 +9,11 @@ import com.saltmarsh.protocol.ledger.Command;
 import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.LedgerSnapshot;
+import com.saltmarsh.protocol.ledger.WriteOrder;
 import com.saltmarsh.protocol.model.CampaignDefinition;
 import com.saltmarsh.protocol.model.NodeInfo;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class WriteOrderTest {
@@ -30,6 +32,27 @@ class WriteOrderTest {
         assertSuperseded(delayed);
         assertThat(ledger.getCampaigns().size()).isEqualTo(1);
         assertThat(applyCommand(prepareWrite(delayed.command()))).isInstanceOf(CommandResult.CampaignsPut.class);
+    }
+
+    @Test
+    void appliesOpenWritesOnlyInTheOrderOfTheirNumbers() {
+        List<AdminCommand.WriteRequest> requests = LongStream.rangeClosed(1, 4)
+                .mapToObj(id -> new AdminCommand.WriteRequest(id, "a"))
+                .toList();
+        List<Conditional> writes = LongStream.rangeClosed(1, 4)
+                .mapToObj(id -> new Conditional(
+                        id - 1, new AdminCommand.PutCampaigns(id, 0, List.of(createChange("a", id)), "test", 0)))
+                .toList();
+        assertThat(applyCommand(new AdminCommand.OpenWrites(requests, 0))).isEqualTo(new CommandResult.Opened(1));
+
+        assertThat(applyCommand(writes.get(0))).isInstanceOf(CommandResult.CampaignsPut.class);
+        assertThat(applyCommand(writes.get(2))).isInstanceOf(CommandResult.CampaignsPut.class);
+
+        assertSuperseded(writes.get(1));
+        assertSuperseded(writes.get(2));
+        assertThat(ledger.getWriteOrder().listOpenWrites())
+                .extracting(WriteOrder.OpenWrite::writeNumber)
+                .containsExactly(4L);
     }
 
     @Test

@@ -89,14 +89,30 @@ public sealed interface AdminCommand extends Command {
         }
     }
 
-    /** Counts as a write of each named target, for a request that is answered without another command. It has the number of the open import {@code importId}, unless that is 0. */
+    /** Counts as a write of each named target, for a request that is answered without another command. It has the number of the open write {@code importId}, unless that is 0. */
     record RecordWrite(WriteOrder.TargetKind kind, List<String> names, long importId) implements AdminCommand {}
 
-    /** Gives a large import its number in the {@link WriteOrder} before its campaigns are known. */
-    record OpenImport(long importId, long timeMillis) implements AdminCommand {}
+    /**
+     * A request that writes campaigns.
+     *
+     * @param importId that of its {@link PutCampaigns}
+     * @param campaignId empty for an import, whose campaigns are not known yet
+     */
+    record WriteRequest(long importId, String campaignId) {
+        public boolean isImport() {
+            return campaignId.isEmpty();
+        }
 
-    /** Forgets an import that failed, and its staged changes. */
-    record DropImport(long importId) implements AdminCommand {}
+        public boolean mayShareTarget(WriteRequest other) {
+            return isImport() || other.isImport() || campaignId.equals(other.campaignId);
+        }
+    }
+
+    /** Gives {@code requests} consecutive numbers in the {@link WriteOrder}, and returns the first. */
+    record OpenWrites(List<WriteRequest> requests, long timeMillis) implements AdminCommand {}
+
+    /** Forgets an open write that failed, and its staged changes. */
+    record DropWrite(long importId) implements AdminCommand {}
 
     /** A campaign's version in the audit log. */
     record CampaignVersion(int campaignIndex, long version) {}

@@ -39,8 +39,8 @@ public final class CommandCodec {
             LeaderCommand.ReadBarrier.class,
             AdminCommand.AdmitGateways.class,
             AdminCommand.RecordWrite.class,
-            AdminCommand.OpenImport.class,
-            AdminCommand.DropImport.class,
+            AdminCommand.OpenWrites.class,
+            AdminCommand.DropWrite.class,
             AdminCommand.KeepDecreases.class,
             AdminCommand.RestoreCampaigns.class));
 

@@ -139,8 +139,8 @@ public final class Ledger {
                 writeOrder.applyWrite(
                         write, formatVersion, () -> dispatchCommand(index, term, formatVersion, write.command()));
             case AdminCommand.RecordWrite write -> writeOrder.recordWrite(write);
-            case AdminCommand.OpenImport open -> writeOrder.openImport(open);
-            case AdminCommand.DropImport(long importId) -> writeOrder.dropImport(importId);
+            case AdminCommand.OpenWrites open -> writeOrder.openWrites(open);
+            case AdminCommand.DropWrite(long importId) -> writeOrder.dropWrite(importId);
             case AdminCommand.KeepDecreases keep -> campaigns.keepDecreases(keep);
             case AdminCommand.StageCampaigns stage -> campaigns.stageCampaigns(stage);
             case AdminCommand.PutCampaigns put ->

@@ -50,8 +50,8 @@ public record LedgerSnapshot(
             long writeCount,
             LongColumn lastWrites,
             @Since(3) LongColumn lastWritesByHash,
-            @Since(3) List<WriteOrder.Import> openImports,
-            @Since(3) LongColumn importCommits) {}
+            @Since(3) List<WriteOrder.OpenWrite> openWrites,
+            @Since(3) LongColumn lastCommits) {}
 
     /**
      * The state of a {@link LeaseTable}.

@@ -22,7 +22,7 @@ public final class WriteOrder {
 
     // Both limits are part of the stored format.
     private static final int HASH_COUNT = 4096;
-    private static final int MAX_OPEN_IMPORTS = 8;
+    private static final int MAX_OPEN_WRITES = 1024;
 
     /** The namespace of a target's name. */
     public enum TargetKind {
@@ -33,8 +33,8 @@ public final class WriteOrder {
         CLUSTER
     }
 
-    /** An import that has its write number, and is neither applied nor dropped. */
-    public record Import(long importId, long writeNumber, long timeMillis) {}
+    /** A request that has its write number, and is neither applied nor dropped. */
+    public record OpenWrite(AdminCommand.WriteRequest request, long writeNumber, long timeMillis) {}
 
     /** A superseded write whose caller must read the count again, and would lose each race against other writers. */
     public record ExpectedRetry(String campaignId, long timeMillis) {}
@@ -54,9 +54,9 @@ public final class WriteOrder {
     private final Supplier<TokenTable> tokens;
     private final LongColumn lastWrites;
     private final LongColumn lastWritesByHash;
-    private final List<Import> openImports;
-    /** For each campaign, the number of the last commit of an open import, which is above that import's own. */
-    private final LongColumn importCommits;
+    private final List<OpenWrite> openWrites;
+    /** For each campaign, the number of the last commit of an open write, which is above that write's own. */
+    private final LongColumn lastCommits;
 
     private long writeCount;
     /** No command's result depends on it, so a snapshot omits it. */
@@ -67,8 +67,8 @@ public final class WriteOrder {
         this.tokens = tokens;
         this.lastWrites = snapshot.lastWrites().copy();
         this.lastWritesByHash = snapshot.lastWritesByHash().copy();
-        this.openImports = new ArrayList<>(snapshot.openImports());
-        this.importCommits = snapshot.importCommits().copy();
+        this.openWrites = new ArrayList<>(snapshot.openWrites());
+        this.lastCommits = snapshot.lastCommits().copy();
         this.writeCount = snapshot.writeCount();
     }
 
@@ -76,9 +76,14 @@ public final class WriteOrder {
         return writeCount;
     }
 
-    /** Returns the open imports, oldest first. A write to one of their campaigns makes them fail. */
-    public List<Import> listOpenImports() {
-        return List.copyOf(openImports);
+    /** Returns the open writes, oldest first, except those that are known to be superseded. */
+    public List<OpenWrite> listOpenWrites() {
+        return openWrites.stream()
+                .filter(open -> open.request().isImport()
+                        || findSlot(TargetKind.CAMPAIGN, open.request().campaignId(), LedgerSnapshot.FORMAT_VERSION)
+                                        .getWriteNumber()
+                                < open.writeNumber())
+                .toList();
     }
 
     public @Nullable ExpectedRetry findExpectedRetry() {
@@ -92,7 +97,7 @@ public final class WriteOrder {
         }
         for (String name : targets.names()) {
             if (findSlot(targets.kind(), name, formatVersion).getWriteNumber() > write.readWriteCount()
-                    || isImportedSinceCallerRead(write, targets.kind(), name)) {
+                    || isCommittedSinceCallerRead(write, targets.kind(), name)) {
                 if (write.isCallerCount() && write.command() instanceof AdminCommand.PutCampaigns put) {
                     expectedRetry = new ExpectedRetry(name, put.timeMillis());
                 }
@@ -122,23 +127,24 @@ public final class WriteOrder {
             expectedRetry = null;
         }
         writeCount++;
-        Import open = write.command() instanceof AdminCommand.PutCampaigns put ? findOpenImport(put.importId()) : null;
+        OpenWrite open =
+                write.command() instanceof AdminCommand.PutCampaigns put ? findOpenWrite(put.importId()) : null;
         if (open == null) {
             recordWrite(targets, writeCount, formatVersion);
         } else {
-            // With the number of its arrival, it does not supersede the writes that arrived while it was read.
+            // With the number of its arrival, it does not supersede the writes that arrived after it.
             recordWrite(targets, open.writeNumber(), formatVersion);
             targets.names().stream()
                     .mapToInt(campaigns::findIndex)
                     .filter(index -> index >= 0)
-                    .forEach(index -> importCommits.set(index, writeCount));
-            openImports.remove(open);
+                    .forEach(index -> lastCommits.set(index, writeCount));
+            openWrites.remove(open);
         }
         return result;
     }
 
     CommandResult recordWrite(AdminCommand.RecordWrite command) {
-        Import open = findOpenImport(command.importId());
+        OpenWrite open = findOpenWrite(command.importId());
         recordWrite(
                 new Targets(command.kind(), command.names()),
                 open == null ? ++writeCount : open.writeNumber(),
@@ -146,35 +152,38 @@ public final class WriteOrder {
         return new CommandResult.Applied();
     }
 
-    CommandResult openImport(AdminCommand.OpenImport command) {
-        if (openImports.size() == MAX_OPEN_IMPORTS) {
-            openImports.removeFirst();
+    CommandResult openWrites(AdminCommand.OpenWrites command) {
+        long firstNumber = writeCount + 1;
+        for (AdminCommand.WriteRequest request : command.requests()) {
+            if (openWrites.size() == MAX_OPEN_WRITES) {
+                openWrites.removeFirst();
+            }
+            openWrites.add(new OpenWrite(request, ++writeCount, command.timeMillis()));
         }
-        openImports.add(new Import(command.importId(), ++writeCount, command.timeMillis()));
-        return new CommandResult.Applied();
+        return new CommandResult.Opened(firstNumber);
     }
 
-    CommandResult dropImport(long importId) {
-        openImports.removeIf(open -> open.importId() == importId);
+    CommandResult dropWrite(long importId) {
+        openWrites.removeIf(open -> open.request().importId() == importId);
         campaigns.dropStagedImport(importId);
         return new CommandResult.Applied();
     }
 
     LedgerSnapshot.Writes captureSnapshot() {
         return new LedgerSnapshot.Writes(
-                writeCount, lastWrites.copy(), lastWritesByHash.copy(), listOpenImports(), importCommits.copy());
+                writeCount, lastWrites.copy(), lastWritesByHash.copy(), List.copyOf(openWrites), lastCommits.copy());
     }
 
-    private @Nullable Import findOpenImport(long importId) {
-        return openImports.stream()
-                .filter(open -> open.importId() == importId)
+    private @Nullable OpenWrite findOpenWrite(long importId) {
+        return openWrites.stream()
+                .filter(open -> open.request().importId() == importId)
                 .findFirst()
                 .orElse(null);
     }
 
-    private boolean isImportedSinceCallerRead(AdminCommand.Conditional write, TargetKind kind, String name) {
+    private boolean isCommittedSinceCallerRead(AdminCommand.Conditional write, TargetKind kind, String name) {
         int index = write.isCallerCount() && kind == TargetKind.CAMPAIGN ? campaigns.findIndex(name) : -1;
-        return index >= 0 && importCommits.get(index) > write.readWriteCount();
+        return index >= 0 && lastCommits.get(index) > write.readWriteCount();
     }
 
     private void recordWrite(Targets targets, long writeNumber, int formatVersion) {

@@ -1,0 +1,26 @@
+# Concurrent writes to one campaign got 503
+
+**Found by** a measurement of the [abandoned write fix](bug-abandoned-write.md), which caused it, by a model.
+
+**Symptom.** With 16 closed loops on one campaign, 6 to 11% of the writes got 503 `superseded`. In 0.2.0 none did.
+
+**Cause.** Each round of proposals had one winner, and a loser could repeat its proposal only within 300 ms of its arrival.
+
+**Fix.** Every campaign write takes its number when its headers arrive, as only large imports did, and waits for the open writes with
+lower numbers (`WriteSequencer`). Only the numbering must now fit in the 300 ms. A replica numbers its requests in the order in which it read
+them, and a write never applies after one with a higher number. A write proceeds once no earlier one has ended for about 1 s.
+
+**Tests.** `AbandonedWriteTest.appliesConcurrentWritesInArrivalOrderAfterTheArrivalWindow` and
+`refusesNumberedRaiseAfterLaterWriteWithinArrivalWindow`. On processes, with three replicas on 4 CPUs and `tmpfs`, one run each:
+
+| writers | 503 before | 503 after | median before, ms | median after, ms |
+|---|---|---|---|---|
+| 16, one campaign | 134 of 1,600 | 0 | 69 | 154 |
+| 128, one campaign | 1,018 of 1,280 | 0 | 316 | 1,269 |
+| 8 and 8 small imports, one campaign | 55 of 480 | 0 | 30 | 185 |
+| 16, new campaigns | 0 of 1,600 | 0 | 20 | 61 |
+| 1 | 0 of 300 | 0 | 4.6 | 11 |
+
+**Cost.** A write takes two commits. A write whose replica fails, or whose upload stalls, delays the next of its campaign by about 1 s, and an import
+delays all for up to 4 s. The retry of a write with `X-Write-Count` overtakes the waiting ones, which get 503: five pauses by the command line
+against four closed loops caused 20.
