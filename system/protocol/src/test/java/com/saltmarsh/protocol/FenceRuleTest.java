@@ -17,24 +17,26 @@ import org.junit.jupiter.api.Test;
 class FenceRuleTest {
     private final WalletFixture wallet = new WalletFixture(1_000_000);
     private final List<Gateway> gateways = new ArrayList<>();
+    private final List<LedgerStream> streams = new ArrayList<>();
     private final List<RecordingConnection> bidderConnections = new ArrayList<>();
 
     @BeforeEach
     void startCells() {
-        List<LedgerStream> streams = new ArrayList<>();
         for (int index = 0; index < 3; index++) {
             gateways.add(wallet.openLease("gateway-" + index, GrantMode.COMMITTED));
             streams.add(gateways.getLast().openStream("bidder-" + index));
         }
         wallet.startTerm();
         gateways.forEach(Gateway::sendHello);
-        for (LedgerStream stream : streams) {
-            bidderConnections.add(new RecordingConnection());
-            wallet.replica.onMessage(
-                    bidderConnections.getLast(),
-                    new BidderStatus(stream.getBidder(), BidderPhase.READY, stream.getId(), 0, List.of(), List.of()));
-        }
+        streams.forEach(this::connectBidder);
         runReporting(3, 500);
+    }
+
+    private void connectBidder(LedgerStream stream) {
+        bidderConnections.add(new RecordingConnection());
+        wallet.replica.onMessage(
+                bidderConnections.getLast(),
+                new BidderStatus(stream.getBidder(), BidderPhase.READY, stream.getId(), 0, List.of(), List.of()));
     }
 
     @Test
@@ -67,6 +69,20 @@ class FenceRuleTest {
         runReporting(1, 9000);
 
         assertThat(countOpenLeases()).isEqualTo(3);
+    }
+
+    @Test
+    void waitsForTheOnlyGatewayIfItsBiddersReconnectFirst() {
+        runReporting(1, 3000);
+        wallet.replica.onClosed(bidderConnections.getFirst());
+        runReporting(0, 4000);
+
+        connectBidder(streams.getFirst());
+        runReporting(0, 1500);
+        assertThat(countOpenLeases()).isEqualTo(1);
+
+        runReporting(0, 1000);
+        assertThat(countOpenLeases()).isZero();
     }
 
     private void runReporting(int gatewayCount, int millis) {

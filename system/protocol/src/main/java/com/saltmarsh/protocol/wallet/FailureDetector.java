@@ -11,6 +11,7 @@ import com.saltmarsh.protocol.model.LeaseState;
 import com.saltmarsh.protocol.model.LeaseTerms;
 import com.saltmarsh.protocol.model.NodeInfo;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Decides when to fence a cell lease, and asks for the evidence that settles a fenced one. */
@@ -85,18 +86,19 @@ final class FailureDetector {
                                 && bidders.areMostReachable(lease)));
     }
 
-    /** A single silent cell says nothing about the wallet. */
+    /** A single silent cell says nothing about the wallet, unless its bidders are silent too. */
     private boolean isEveryCellSilent() {
-        int silentCount = 0;
+        List<CellLease> silentLeases = new ArrayList<>();
         for (CellSession session : sessions.getAll()) {
-            if (sessions.findGrantableLease(session) != null) {
+            CellLease lease = sessions.findGrantableLease(session);
+            if (lease != null) {
                 if (isReporting(session)) {
                     return false;
                 }
-                silentCount++;
+                silentLeases.add(lease);
             }
         }
-        return silentCount > 1;
+        return silentLeases.size() > 1 || !silentLeases.stream().allMatch(bidders::areMostReachable);
     }
 
     /** A cell that fell silent together with another, only a report later, does not count. */
