@@ -25,7 +25,7 @@ final class HtmlScanner {
             Set.of("src", "href", "xlink:href", "poster", "background", "data", "codebase");
     private static final Set<String> IMAGE_ATTRIBUTES = Set.of("poster", "background");
     private static final Pattern IMAGE_TYPE = compilePattern("\\s*+image");
-    private static final Set<String> HYPERLINK_ELEMENTS = Set.of(ANCHOR_NAME, "area", "base");
+    private static final Set<String> HYPERLINK_ELEMENTS = Set.of("a", ANCHOR_NAME, "area", "base");
     private static final Pattern FETCHED_RELATION =
             compilePattern("stylesheet|icon|preload|prefetch|prerender|manifest");
     private static final Pattern FETCHED_PARAMETER = compilePattern("movie|src|url");

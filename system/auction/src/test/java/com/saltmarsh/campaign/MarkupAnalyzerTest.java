@@ -128,6 +128,7 @@ class MarkupAnalyzerTest {
             <VASTAdTagURI>http://a.example</VASTAdTagURI>                       | true
             <HTMLResource><![CDATA[<img src=http://a.example>]]></HTMLResource> | true
             <HTMLResource><p><img src="http://a.example"/></p></HTMLResource>   | true
+            <HTMLResource><a href="http://a.example">x</a></HTMLResource>       | false
             <ClickThrough>http://a.example</ClickThrough>                       | false
             <ClickThrough><URL>http://a.example</URL></ClickThrough>            | false
             <CompanionClickThrough>http://a.example</CompanionClickThrough>     | false
