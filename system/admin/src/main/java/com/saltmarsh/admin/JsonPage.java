@@ -3,14 +3,15 @@ package com.saltmarsh.admin;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.util.RawValue;
+import java.nio.charset.StandardCharsets;
 
 /** The entries of one page of a list. A page is bounded in size too, because one entry can have megabytes. */
 final class JsonPage {
-    private static final int MAX_CHARACTERS = 8 << 20;
+    private static final int MAX_BYTES = 8 << 20;
 
     private final ArrayNode entries;
     private final int maxEntryCount;
-    private int characterCount;
+    private int byteCount;
 
     JsonPage(ArrayNode entries, int maxEntryCount) {
         this.entries = entries;
@@ -18,12 +19,12 @@ final class JsonPage {
     }
 
     boolean isFull() {
-        return entries.size() == maxEntryCount || characterCount >= MAX_CHARACTERS;
+        return entries.size() == maxEntryCount || byteCount >= MAX_BYTES;
     }
 
     void addEntry(JsonNode entry) {
         String text = entry.toString();
-        characterCount += text.length();
+        byteCount += text.getBytes(StandardCharsets.UTF_8).length;
         entries.addRawValue(new RawValue(text));
     }
 }

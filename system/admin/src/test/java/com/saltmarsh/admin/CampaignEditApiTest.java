@@ -153,6 +153,16 @@ class CampaignEditApiTest {
     }
 
     @Test
+    void letsMaximumThatIsLoweredToThePriceFollowIt() {
+        importFile("csv", "", "id,bid_cpm_usd,max_bid_cpm_usd\nsale,5,8").expectStatus(200);
+        importFile("csv", "", "id,max_bid_cpm_usd\nsale,5").expectStatus(200);
+
+        importFile("csv", "", "id,bid_cpm_usd\nsale,1").expectStatus(200);
+
+        assertThat(getCampaign("sale").maxBidPriceMicros()).isEqualTo(1_000);
+    }
+
+    @Test
     void requiresConfirmationOfEachNewHighPrice() {
         admin.putCampaign("sale", DOMAIN, 8_000_000_000L, 1_000_000).expectStatus(200);
         assertThat(admin.putCampaign("sale", DOMAIN, 9_000_000_000L, 1_000_001)

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.saltmarsh.admin.ApiCaller.Reply;
 import com.saltmarsh.auction.CampaignIndex;
 import com.saltmarsh.campaign.CampaignJson;
@@ -57,6 +58,15 @@ class LargeInputTest extends AdminApiFixture {
             assertThat(firstPage.path(field).size() + lastPage.path(field).size())
                     .isEqualTo(14);
         });
+    }
+
+    @Test
+    void limitsPageInBytesNotCharacters() {
+        var page = new JsonPage(JsonNodeFactory.instance.arrayNode(), 100);
+
+        page.addEntry(JsonNodeFactory.instance.textNode("広".repeat(3 << 20)));
+
+        assertThat(page.isFull()).isTrue();
     }
 
     @Test

@@ -16,6 +16,15 @@ class PreviousReleaseExportTest extends AdminApiFixture {
     }
 
     @Test
+    void namesTheUpgradeIfOnlyTheChecksumDiffers() {
+        assertThat(importCsv("id,status,version\nsale,paused,v1-00000000")
+                        .expectStatus(409)
+                        .toString())
+                .contains("an upgrade")
+                .doesNotContain("has changed");
+    }
+
+    @Test
     void skipsUneditedRowAndRefusesEditedRowOfChangedCampaign() {
         sendAction("pause").expectStatus(200);
 

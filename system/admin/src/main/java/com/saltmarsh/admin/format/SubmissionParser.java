@@ -53,9 +53,11 @@ public final class SubmissionParser {
             return errors;
         });
         if (!campaign.isMaximumSet() && tree.hasNonNull("max_bid_price_micros")) {
-            // Exports of 0.1.0 state the default as a value, so this sets no maximum, and only keeps one.
+            // Exports of 0.1.0 state the default as a value, so this sets no maximum, and only keeps an unchanged one.
             Campaign storedCampaign = findCampaign(campaign.id());
-            if (storedCampaign != null && storedCampaign.isMaximumSet()) {
+            if (storedCampaign != null
+                    && storedCampaign.isMaximumSet()
+                    && storedCampaign.maxBidPriceMicros() == campaign.maxBidPriceMicros()) {
                 campaign = campaign.withMaximumSet();
             }
         }

@@ -46,7 +46,7 @@ public record SubmittedCampaign(
             return Freshness.CURRENT;
         }
         if (!exportVersion.suffix().equals(campaigns.getVersionSuffix())
-                || exportVersion.number() > campaigns.getAccounts().get(index, Field.VERSION)) {
+                || exportVersion.number() >= campaigns.getAccounts().get(index, Field.VERSION)) {
             return Freshness.UNKNOWN;
         }
         return exportVersion.matchesContent(definition, budgetMicros) ? Freshness.STALE : Freshness.CONFLICTING;
@@ -54,7 +54,7 @@ public record SubmittedCampaign(
 
     public String describeConflict(Freshness freshness) {
         if (freshness == Freshness.UNKNOWN) {
-            return "campaign %s differs from version=%s, which was exported before a restore or from another cluster; if the export is the newer one, import it with overwrite=true (--overwrite)"
+            return "campaign %s differs from version=%s, which was exported before a restore or an upgrade, or from another cluster; export it again or, if the export is the newer one, import it with overwrite=true (--overwrite)"
                     .formatted(definition.id(), exportVersion);
         }
         return "campaign %s has changed since version=%s was exported; export it again and repeat the edit"
