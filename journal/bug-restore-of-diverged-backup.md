@@ -12,7 +12,7 @@ beyond the shared campaigns refuses the restore, with no override. Mapping the i
 A cluster id exposes another cluster's backup. Since a restore now [recovers new campaigns](bug-restore-undoes-edits.md), the ledgers usually agree, and the restore passes.
 
 The first version missed restores by earlier releases, as a second independent test by a model showed. Those are now recognized by their gap of a million ids.
-That test also restored another cluster's backup of 0.2.0, which has no cluster id. A cluster that no earlier release has run now refuses it; an upgraded one cannot tell.
+That test also restored another cluster's backup of 0.2.0, which has no cluster id. A cluster that no earlier release has run now refuses it; an upgraded one [compares the first audit entry](bug-restore-of-foreign-backup.md).
 
 **Test.** `RestoreEvidenceTest.refusesBackupInWhichReceiptNamesAnotherCampaign`, `refusesLogThatFollowsRestoreByEarlierRelease` and `refusesBackupOfAnotherCluster`.
 

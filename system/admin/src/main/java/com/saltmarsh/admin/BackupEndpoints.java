@@ -67,7 +67,7 @@ final class BackupEndpoints {
                         0,
                         new AdminCommand.UpdateArchive(List.of(), ledger.getArchivedExtents()));
             }
-            var planner = new RestorePlanner(ledger, context);
+            var planner = new RestorePlanner(ledger, ledgerClient.getHistory().findClusterId(ledger), context);
             List<String> gateways = planner.listUnrestartedGateways();
             if (!gateways.isEmpty()) {
                 throw new HttpProblem(
@@ -90,7 +90,7 @@ final class BackupEndpoints {
                         if (!allowIncomplete) {
                             throw new HttpProblem(
                                     409,
-                                    "%s. Start every other one. If there is none, and these have kept their data directories, repeat every pause and other edit that the campaigns lack (releases before 0.3.0 recorded none), and then set confirm_gateways=%s"
+                                    "%s. Start every other one. If there is none, these have kept their data directories, and the backup is this cluster's, repeat every pause and other edit that the campaigns lack (releases before 0.3.0 recorded none), and then set confirm_gateways=%s"
                                             .formatted(problem, String.join(",", names)));
                         }
                         problems.add(problem);

@@ -39,7 +39,8 @@ final class CampaignRecovery {
             return;
         }
         try (StoreClients clients = clientFactory.get()) {
-            RecordedCampaigns.createCommand(ledger, clients, clock.getEpochMillis())
+            RecordedCampaigns.createCommand(
+                            ledger, ledgerClient.getHistory().findClusterId(ledger), clients, clock.getEpochMillis())
                     .ifPresent(command ->
                             LedgerClient.awaitProposal(ledgerClient.startProposal(new AdminCommand.RestoreCampaigns(
                                     command.expectedVersion(),

@@ -40,6 +40,7 @@ final class GatewayRecorder implements RestoreRecorder {
     private final MembershipPublisher membership;
     private final TableCopier campaignCopier;
     private final TableCopier settlementCopier;
+    private final PresumedSpendRecorder presumedSpend;
     private final CampaignRecovery recovery;
     private List<LogBound> logEnds = List.of();
 
@@ -50,6 +51,7 @@ final class GatewayRecorder implements RestoreRecorder {
         recovery = new CampaignRecovery(ledgerClient, clientFactory, clock);
         campaignCopier = new TableCopier(clientFactory);
         settlementCopier = new TableCopier(clientFactory);
+        presumedSpend = new PresumedSpendRecorder(ledgerClient, clientFactory);
     }
 
     /** Starts threads that run until the process exits, and work while {@code isLeader} holds. */
@@ -73,6 +75,11 @@ final class GatewayRecorder implements RestoreRecorder {
     @Override
     public void recordCampaigns() throws InterruptedException {
         var _ = copyCampaigns();
+    }
+
+    @Override
+    public void recordPresumedSpend() {
+        presumedSpend.awaitCopy();
     }
 
     @Override
@@ -107,7 +114,8 @@ final class GatewayRecorder implements RestoreRecorder {
 
     private synchronized boolean copySettlements(StoreClients clients) throws InterruptedException {
         Ledger ledger = copyLocalLedger();
-        if (!isRecordable(ledger)) {
+        // Older totals would restore presumed spend that the settlements have since confirmed.
+        if (!isRecordable(ledger) || !presumedSpend.copyTable(ledger)) {
             return false;
         }
         Inventory inventory = clients.fetchInventory(ledger.getNodes(), MembershipPublisher.REQUEST_TIMEOUT);

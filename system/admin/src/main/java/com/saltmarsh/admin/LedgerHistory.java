@@ -1,8 +1,10 @@
 package com.saltmarsh.admin;
 
 import com.saltmarsh.protocol.ledger.AdminCommand;
+import com.saltmarsh.protocol.ledger.AuditLog;
 import com.saltmarsh.protocol.ledger.ClosedStream;
 import com.saltmarsh.protocol.ledger.ClosedStreamTable;
+import com.saltmarsh.protocol.ledger.ClusterHistory;
 import com.saltmarsh.protocol.ledger.Command;
 import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.Ledger;
@@ -70,6 +72,18 @@ public final class LedgerHistory {
             streams.putStreams(streamSegments.readRows(number));
         }
         return ledger;
+    }
+
+    /**
+     * Returns the cluster id of {@code ledger}, a private copy, or 0 if it has none. Releases before 0.3.0 drew no id, so their
+     * cluster has the time of its first audit entry, which its backups have too.
+     */
+    long findClusterId(Ledger ledger) {
+        ClusterHistory history = ledger.getClusterHistory();
+        AuditLog auditLog = ledger.getCampaigns().getAuditLog();
+        return history.clusterId() != 0 || history.isComplete() || auditLog.getLastVersion() == 0
+                ? history.clusterId()
+                : getAuditArchive().createReader(auditLog).apply(1).timeMillis();
     }
 
     List<DailyRow> readDaySegment(long segmentId) {

@@ -13,9 +13,12 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Keeps the {@link Membership} on the receipt stores current, and admits each new gateway once a restore would find it. */
 final class MembershipPublisher {
+    private static final Logger LOG = LoggerFactory.getLogger(MembershipPublisher.class);
     static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(1);
 
     private final LedgerClient ledgerClient;
@@ -54,8 +57,21 @@ final class MembershipPublisher {
                 .filter(name -> canAdmit && informedNames.contains(name))
                 .toList();
         if (history.clusterId() == 0 || !newNames.isEmpty()) {
-            LedgerClient.awaitProposal(ledgerClient.startProposal(new AdminCommand.AdmitGateways(
-                    new SecureRandom().nextLong(1, Long.MAX_VALUE), history.revision(), newNames)));
+            LedgerClient.awaitProposal(ledgerClient.startProposal(
+                    new AdminCommand.AdmitGateways(selectClusterId(ledger), history.revision(), newNames)));
         }
+    }
+
+    private long selectClusterId(Ledger ledger) {
+        long clusterId = 0;
+        try {
+            clusterId = ledgerClient.getHistory().findClusterId(ledger);
+        } catch (RuntimeException exception) {
+            // No gateway bids without a cluster id.
+            LOG.warn(
+                    "Cannot read the first audit entry, so a restore will refuse the backups of earlier releases; take a new one: {}",
+                    exception.toString());
+        }
+        return clusterId != 0 ? clusterId : new SecureRandom().nextLong(1, Long.MAX_VALUE);
     }
 }

@@ -14,6 +14,9 @@ public interface RestoreRecorder {
         public void recordLeases() {}
 
         @Override
+        public void recordPresumedSpend() {}
+
+        @Override
         public void recoverCampaigns() {}
     };
 
@@ -25,4 +28,7 @@ public interface RestoreRecorder {
 
     /** Blocks until the gateways have the current lists of gateways and settled leases. */
     void recordLeases() throws InterruptedException;
+
+    /** Blocks briefly until a gateway has the presumed spend of this replica's ledger, if that has changed. */
+    void recordPresumedSpend();
 }

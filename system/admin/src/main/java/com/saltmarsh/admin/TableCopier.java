@@ -52,9 +52,12 @@ final class TableCopier {
         return best;
     }
 
-    /** The order by name keeps the choice stable, because a new target needs the whole table. */
+    /** Prefers gateways with an open lease. The order by name keeps the choice stable, because a new target needs the whole table. */
     private synchronized List<Target> selectTargets(Ledger ledger) {
-        List<NodeInfo> gateways = ledger.getLeaseTable().getLeases().stream()
+        List<NodeInfo> gateways = ledger.getNodes().stream()
+                .filter(node -> node.role() == NodeInfo.Role.GATEWAY)
+                .toList();
+        List<NodeInfo> leaseHolders = ledger.getLeaseTable().getLeases().stream()
                 .filter(CellLease::isOpen)
                 .map(lease -> lease.getTerms().gateway())
                 .toList();
@@ -70,6 +73,7 @@ final class TableCopier {
                 .forEach(target -> failures.put(target, target.hasFailed));
         return failures.keySet().stream()
                 .sorted(Comparator.comparing((Target target) -> failures.getOrDefault(target, false))
+                        .thenComparing(target -> !leaseHolders.contains(target.gateway))
                         .thenComparing(target -> target.gateway.name()))
                 .limit(CopyPlacement.HOST_COUNT)
                 .toList();

@@ -227,4 +227,10 @@ abstract class ReceiptApiFixture {
         wallet.applyCommand(new LeaderCommand.MarkExpired(LEASE_ID));
         sendPost("/v1/leases/" + LEASE_ID + ":write-off", 200);
     }
+
+    TestNode startNode(String name) throws Exception {
+        var node = new TestNode(root, name, NodeInfo.Role.GATEWAY);
+        wallet.applyCommand(new AdminCommand.RegisterNode(node.info));
+        return node;
+    }
 }

@@ -144,9 +144,15 @@ class ReceiptApiTest extends ReceiptApiFixture {
         gateway.log.appendOutcome(STREAM_ID, 10, true);
         gateway.appendBids(STREAM_ID, 11, 12);
         reportRange(12, 2000);
+        List<String> bids = new ArrayList<>(exportBids("to=" + getBidTime(4)));
         sendPost("/v1/receipts:prune?before=" + getBidTime(4), 200);
         assertThat(exportBids("allow_incomplete=true")).isEqualTo(listConfirmedBids(4, 12));
-        assertThat(exportBids("")).containsAll(listConfirmedBids(4, 10)).contains("bid-2-11 confirmed");
+        // Bid 10 precedes the cutoff, so it is in the first of the two exports, and only there.
+        bids.addAll(exportBids(""));
+        assertThat(bids)
+                .containsExactlyElementsOf(LongStream.of(0, 1, 2, 3, 10, 4, 5, 6, 7, 8, 9, 11)
+                        .mapToObj("bid-2-%d confirmed"::formatted)
+                        .toList());
         assertReconciled(8000, 4000);
     }
 
@@ -229,6 +235,7 @@ class ReceiptApiTest extends ReceiptApiFixture {
         long position = gateway.appendBids(STREAM_ID, 10, 15);
         gateway.log.closeLog();
         waitUntil(() -> gateway.backedUpPosition > position);
+        reportRange(15, 5000);
         gateway.close();
         recoverStream(List.of());
         admin.sendRequest("DELETE", "/v1/nodes/gateway", "").expectStatus(200);

@@ -30,12 +30,6 @@ class ReceiptLossTest extends ReceiptApiFixture {
         return sendPost("/v1/receipts:prune?allow_incomplete=true&before=" + cutoff, 200);
     }
 
-    private TestNode startNode(String name) throws Exception {
-        var node = new TestNode(root, name, NodeInfo.Role.GATEWAY);
-        wallet.applyCommand(new AdminCommand.RegisterNode(node.info));
-        return node;
-    }
-
     /** Charges bids 10 and 11, of which the backup has only the later one, and stops the gateway. */
     private void stopGatewayWithOnlyCopy() {
         long position = gateway.appendBids(STREAM_ID, 11, 12);

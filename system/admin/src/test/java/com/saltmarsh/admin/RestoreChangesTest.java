@@ -63,9 +63,41 @@ class RestoreChangesTest extends RestoreFixture {
     }
 
     @Test
+    void restoresPauseWhileNoGatewayHadLease() throws Exception {
+        sendPost(SALE + ":pause", 200);
+        assertPausedAfterRestore();
+    }
+
+    @Test
     @ExpectedToFail("A change that is acknowledged while no gateway is reachable is only on the wallet's disks")
     void restoresPauseThatNoGatewayCouldStore() throws Exception {
+        runWithoutGateways(() -> sendPost(SALE + ":pause", 200));
+        assertPausedAfterRestore();
+    }
+
+    @Test
+    void restoresPauseIfOneCopyIsUnreadable() throws Exception {
+        gateway.close();
+        openLease(backup.info);
         sendPost(SALE + ":pause", 200);
+        publishMembership();
+        Files.createDirectory(root.resolve("gateway/receipts/campaigns-%x-0"
+                .formatted(copyLedger().getClusterHistory().clusterId())));
+        assertPausedAfterRestore();
+    }
+
+    @Test
+    void ignoresCopyOfLedgerThatPrecedesBackup() throws Exception {
+        openLease();
+        editSale("budget_micros", 90_000);
+        restartFromBackup(backupBytes);
+        sendPost(SALE + ":pause", 200);
+        sendPost(FINISH_RESTORE, 200);
+        backupBytes = createBackup();
+        assertPausedAfterRestore();
+    }
+
+    private void assertPausedAfterRestore() throws Exception {
         restartFromBackup(backupBytes);
         sendPost(FINISH_RESTORE, 200);
         assertThat(admin.getJson(SALE).path("status").asText()).isEqualTo("paused");
@@ -74,6 +106,7 @@ class RestoreChangesTest extends RestoreFixture {
     @Test
     void restoresLastOfSeveralLargeImportsFromCompactedFile() throws Exception {
         openLease();
+        backup.close();
         for (int round = 1; round <= 8; round++) {
             long budgetMicros = round * 10_000L;
             String lines = IntStream.range(0, 50)
@@ -85,6 +118,7 @@ class RestoreChangesTest extends RestoreFixture {
         }
         JsonNode expected = listCampaigns();
         assertThat(findCampaignFile().length()).isBetween(1_000_000L, 4_200_000L);
+        backup = startNode("backup");
 
         restartFromBackup(backupBytes);
         sendPost(FINISH_RESTORE, 200);
@@ -133,7 +167,9 @@ class RestoreChangesTest extends RestoreFixture {
     @Test
     void refusesRestoreWhoseOnlyCopyOfChangesIsDamaged() throws Exception {
         openLease();
+        backup.close();
         sendPost(SALE + ":pause", 200);
+        backup = startNode("backup");
         publishMembership();
         byte[] content = Files.readAllBytes(findCampaignFile().toPath());
         content[content.length - 1] ^= 1;
@@ -165,7 +201,7 @@ class RestoreChangesTest extends RestoreFixture {
 
     @Test
     void doesNotSkipRowThatWasExportedAfterBackup() throws Exception {
-        sendPost(SALE + ":pause", 200);
+        runWithoutGateways(() -> sendPost(SALE + ":pause", 200));
         String export = admin.sendGet("/v1/campaigns:export").getBody();
         restartFromBackup(backupBytes);
         admin.putCampaign("sale", "news.example", 40_000, 1000).expectStatus(200);
@@ -257,7 +293,9 @@ class RestoreChangesTest extends RestoreFixture {
     @Test
     void pausesCampaignThatWasEditedBeforeItsRecordedStateWasFound() throws Exception {
         openLease();
+        backup.close();
         admin.putCampaign("sale", "other.example", 90_000, 1000).expectStatus(200);
+        backup = startNode("backup");
         Path file = findCampaignFile().toPath();
         Path movedFile = Files.move(file, root.resolve("moved"));
         restartFromBackup(backupBytes);
@@ -289,7 +327,7 @@ class RestoreChangesTest extends RestoreFixture {
 
     @Test
     void refusesRestoreIfGatewayKnowsOfChangeThatItDidNotStore() throws Exception {
-        sendPost(SALE + ":pause", 200);
+        runWithoutGateways(() -> sendPost(SALE + ":pause", 200));
         publishMembership();
         restartFromBackup(backupBytes);
         assertThat(sendPost(FINISH_RESTORE, 409).toString()).contains("campaign changes up to version=2");

@@ -8,6 +8,7 @@ import com.saltmarsh.protocol.ledger.LedgerSnapshot;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.receipt.TestNode;
 import java.io.File;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
 import org.apache.commons.io.file.PathUtils;
@@ -71,7 +72,7 @@ class RestoreEvidenceTest extends RestoreFixture {
         byte[] newer = createBackup();
         restartFromBackup(older);
         sendPost(FINISH_RESTORE, 200);
-        admin.putCampaign("beta", "news.example", 5000, 1000).expectStatus(201);
+        createUnrecordedCampaign("beta");
         sendBid(gateway, 1);
 
         restartFromBackup(newer);
@@ -134,6 +135,11 @@ class RestoreEvidenceTest extends RestoreFixture {
     }
 
     private void restartFromBackupOfEarlierRelease() throws Exception {
+        startClusterOfEarlierRelease();
+        restartFromBackup(createBackup());
+    }
+
+    private void startClusterOfEarlierRelease() throws IOException {
         startLedgerOfEarlierRelease();
         for (TestNode node : List.of(gateway, backup)) {
             wallet.applyCommand(new AdminCommand.RegisterNode(node.info));
@@ -144,7 +150,38 @@ class RestoreEvidenceTest extends RestoreFixture {
                 Files.deleteIfExists(file.toPath());
             }
         }
-        restartFromBackup(createBackup());
+    }
+
+    /** Returns a backup from before the upgrade of a new cluster. */
+    private byte[] startUpgradedCluster(boolean hasCampaign) throws IOException {
+        startClusterOfEarlierRelease();
+        wallet.advanceClock(1);
+        if (hasCampaign) {
+            admin.putCampaign("sale", "news.example", 30_000, 1000).expectStatus(201);
+        }
+        byte[] bytes = createBackup();
+        publishMembership();
+        return bytes;
+    }
+
+    @Test
+    void distinguishesBackupsOfTwoUpgradedClusters() throws Exception {
+        byte[] foreignBytes = startUpgradedCluster(true);
+        byte[] ownBytes = startUpgradedCluster(true);
+        restartFromBackup(foreignBytes);
+        assertThat(sendPost(FINISH_RESTORE + "?confirm_gateways=backup,gateway", 409)
+                        .toString())
+                .contains("another cluster");
+        restartFromBackup(ownBytes);
+        sendPost(FINISH_RESTORE, 200);
+    }
+
+    @Test
+    void asksForConfirmationIfBackupHasNoClusterIdentity() throws Exception {
+        byte[] foreignBytes = startUpgradedCluster(false);
+        var _ = startUpgradedCluster(false);
+        restartFromBackup(foreignBytes);
+        assertThat(sendPost(FINISH_RESTORE, 409).toString()).contains("the backup is this cluster's");
     }
 
     @Test

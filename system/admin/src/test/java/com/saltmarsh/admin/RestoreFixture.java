@@ -2,6 +2,7 @@ package com.saltmarsh.admin;
 
 import static com.saltmarsh.receipt.TestNode.waitUntil;
 
+import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.LeaderCommand;
 import com.saltmarsh.protocol.ledger.Ledger;
@@ -40,8 +41,18 @@ abstract class RestoreFixture extends ReceiptApiFixture {
     }
 
     /** Creates a campaign of which no gateway learns. */
-    void createUnrecordedCampaign(String id) {
-        admin.putCampaign(id, "news.example", 5000, 1000).expectStatus(201);
+    void createUnrecordedCampaign(String id) throws Exception {
+        runWithoutGateways(
+                () -> admin.putCampaign(id, "news.example", 5000, 1000).expectStatus(201));
+    }
+
+    /** Runs {@code write} while both gateways are stopped. */
+    void runWithoutGateways(Runnable write) throws Exception {
+        gateway.close();
+        backup.close();
+        write.run();
+        gateway = startNode("gateway");
+        backup = startNode("backup");
     }
 
     void removeNode(String name) {
@@ -51,6 +62,9 @@ abstract class RestoreFixture extends ReceiptApiFixture {
     void restartFromBackup(byte[] bytes) throws Exception {
         restoreBackup(bytes);
         restartGateway();
+        if (copyLedger().findNode("backup") != null) {
+            wallet.applyCommand(new AdminCommand.RegisterNode(backup.info));
+        }
     }
 
     Ledger copyLedger() {

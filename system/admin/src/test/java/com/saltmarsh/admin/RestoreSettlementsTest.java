@@ -5,6 +5,7 @@ import static com.saltmarsh.receipt.TestNode.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;
 import java.io.File;
@@ -79,6 +80,46 @@ class RestoreSettlementsTest extends ReceiptApiFixture {
     @ExpectedToFail("A report shows a settlement before the leader has copied it to a gateway")
     void keepsPresumedSpendThatNoGatewayHasStoredYet() throws Exception {
         recoverStream(List.of(recoverReceipt(Kind.PRESUMED, 16)));
+        finishRestoreWithBothGateways();
+        assertSpend(17_000, 1000);
+    }
+
+    @Test
+    void keepsPresumedSpendThatWasPrunedAfterBackup() throws Exception {
+        recoverStream(List.of(recoverReceipt(Kind.PRESUMED, 16)));
+        sendPost("/v1/receipts:prune?before=" + getBidTime(1000), 200);
+        receiptApi.getRestoreRecorder().recordLeases();
+        finishRestoreWithBothGateways();
+        assertSpend(17_000, 1000);
+
+        receiptApi.getRestoreRecorder().recordLeases();
+        finishRestoreWithBothGateways();
+        assertSpend(17_000, 1000);
+        wallet.advanceClock(1);
+        sendPost("/v1/receipts:prune?before=" + getBidTime(60_001), 200);
+        assertReconciled(0, 17_000);
+    }
+
+    @Test
+    void keepsBudgetOfWriteOffThatWasPrunedAfterBackup() throws Exception {
+        gateway.appendBids(STREAM_ID, 16, 18);
+        gateway.close();
+        writeOffLease();
+        wallet.advanceClock(1000);
+        sendPost("/v1/receipts:prune?allow_incomplete=true&before=" + getBidTime(2000), 200);
+        receiptApi.getRestoreRecorder().recordLeases();
+        finishRestoreWithBothGateways();
+        assertSpend(30_000, 12_000);
+    }
+
+    @Test
+    void keepsPresumedSpendIfRecoveredReceiptsExceedCopyLimit() throws Exception {
+        recoverStream(LongStream.range(16, 1016)
+                .mapToObj(sequence -> new RecoveredReceipt(
+                        Kind.PRESUMED,
+                        new Receipt(STREAM_ID, sequence, 0, 1, getBidTime(16).toEpochMilli(), "r".repeat(17_000), "1")))
+                .toList());
+        receiptApi.getRestoreRecorder().recordLeases();
         finishRestoreWithBothGateways();
         assertSpend(17_000, 1000);
     }

@@ -92,7 +92,7 @@ final class BackupCommands {
                 names = "--confirm-gateways",
                 paramLabel = "NAME,...",
                 description =
-                        "State that no other gateway has bid since the backup. Needed only if the command asks for it.")
+                        "State that the backup is this cluster's, and that no other gateway has bid since. Needed only if the command asks for it.")
         private @Nullable String confirmedGateways;
 
         @Override

@@ -22,6 +22,7 @@ import com.saltmarsh.wire.Codecs;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,7 @@ public final class RecordedCampaigns {
     private final CampaignTable campaigns;
     private final List<FormerAdvertiser> formerAdvertisers = new ArrayList<>();
     private final List<CampaignChange> changes = new ArrayList<>();
+    private final Map<Integer, Long> budgetsByIndex = new HashMap<>();
     private final Set<String> createdIds = new HashSet<>();
     private final List<String> problems = new ArrayList<>();
     private final int sharedCount;
@@ -79,13 +81,14 @@ public final class RecordedCampaigns {
             if (state.version() > appliedVersion) {
                 changes.add(new CampaignChange(state.definition(), state.budgetMicros(), CampaignChange.ANY_VERSION));
                 formerAdvertisers.addAll(stored.formerAdvertisers());
+                budgetsByIndex.put(state.campaignIndex(), state.budgetMicros());
             }
         }
         Membership latest = evidence.getLatestMembership();
         long foundVersion = Math.max(
                 evidence.findSharedVersion(latest.restoreId()),
                 copy.restoreId() == latest.restoreId() ? copy.version() : 0);
-        if (foundVersion < latest.campaignVersion()) {
+        if (evidence.hasMembershipSinceBackup() && foundVersion < latest.campaignVersion()) {
             problems.add(
                     "no reachable gateway has the campaign changes up to version=%d, so repeat every pause and budget decrease since the backup"
                             .formatted(latest.campaignVersion()));
@@ -100,10 +103,7 @@ public final class RecordedCampaigns {
         Map<Integer, List<FormerAdvertiser>> advertisersByIndex = ledger.getDailySpend().formerAdvertisers().stream()
                 .collect(Collectors.groupingBy(FormerAdvertiser::campaignIndex));
         return new RestoreTable(
-                RestoreTable.formatFileName(
-                        TABLE_NAME,
-                        ledger.getClusterHistory().clusterId(),
-                        ledger.getLeaseTable().getRestoreId()),
+                RestoreTable.formatFileName(TABLE_NAME, ledger),
                 campaigns.getAuditLog().getLastVersion(),
                 afterVersion -> IntStream.range(0, campaigns.size())
                         .filter(index -> campaigns.getAccounts().get(index, Accounts.Field.VERSION) > afterVersion)
@@ -121,10 +121,10 @@ public final class RecordedCampaigns {
 
     /** Returns the command that applies what the reachable stores have recorded and {@code ledger}, a private copy with a pending restore, lacks. */
     public static Optional<AdminCommand.RestoreCampaigns> createCommand(
-            Ledger ledger, StoreClients clients, long nowMillis) throws StoreUnavailableException {
+            Ledger ledger, long clusterId, StoreClients clients, long nowMillis) throws StoreUnavailableException {
         Map<NodeInfo, StoreMessage.Logs> logsByStore =
                 RestorePlanner.fetchLogs(ledger, clients, Long.MAX_VALUE, MEMBERSHIP_TIMEOUT);
-        RestoreEvidence evidence = RestorePlanner.collectEvidence(ledger, logsByStore);
+        RestoreEvidence evidence = RestorePlanner.collectEvidence(ledger, clusterId, logsByStore);
         PendingRestore restore = ledger.getPendingRestore();
         RestoreTable.Copy copy = RestoreTable.readLatestCopy(
                 TABLE_NAME,
@@ -157,6 +157,12 @@ public final class RecordedCampaigns {
     /** Returns the changes in the order of the campaigns' indexes. */
     List<CampaignChange> listChanges() {
         return changes;
+    }
+
+    /** Returns the budget of a campaign after {@link #listChanges}. */
+    long getBudgetMicros(int campaignIndex) {
+        return budgetsByIndex.getOrDefault(
+                campaignIndex, campaigns.getAccounts().get(campaignIndex, Accounts.Field.REQUESTED_BUDGET));
     }
 
     /** Returns all former advertisers of the changed campaigns. */

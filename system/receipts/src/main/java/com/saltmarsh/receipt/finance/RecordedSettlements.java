@@ -118,10 +118,7 @@ public final class RecordedSettlements {
                                 Math.min(bytes.length, (index + 1) * ChangeFile.PAGE_BYTES))))
                 .toList();
         return new RestoreTable(
-                RestoreTable.formatFileName(
-                        TABLE_NAME,
-                        ledger.getClusterHistory().clusterId(),
-                        ledger.getLeaseTable().getRestoreId()),
+                RestoreTable.formatFileName(TABLE_NAME, ledger),
                 parts.getLast().version(),
                 // Two states of one ledger can differ by their inventories, so one never continues the other.
                 afterVersion -> (afterVersion < firstVersion ? parts : List.<ChangeFile.Entry>of()).iterator());

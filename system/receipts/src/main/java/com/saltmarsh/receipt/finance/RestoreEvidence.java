@@ -22,6 +22,7 @@ import java.util.stream.Stream;
 /** What the memberships on the reachable stores prove about the cluster since a backup. */
 final class RestoreEvidence {
     private final Ledger ledger;
+    private final long clusterId;
     private final Membership backup;
     private final Membership latest;
     private final Set<String> reachableNames;
@@ -32,14 +33,22 @@ final class RestoreEvidence {
     private final NavigableMap<Long, Restore> restoresByLastId = new TreeMap<>();
     private final Map<Long, Membership.Log> logsByLeaseId = new TreeMap<>();
 
-    /** {@code ledger} has a pending restore. */
-    RestoreEvidence(Ledger ledger, Map<String, List<Membership>> membershipsByNodeName) {
+    /** {@code ledger} has a pending restore. {@code clusterId} is that of its backup, or 0 if that has none. */
+    RestoreEvidence(Ledger ledger, long clusterId, Map<String, List<Membership>> membershipsByNodeName) {
         this.ledger = ledger;
+        this.clusterId = clusterId;
         backup = Membership.of(ledger);
         reachableNames = membershipsByNodeName.keySet();
         List<Membership> memberships = new ArrayList<>();
         membershipsByNodeName.forEach((name, stored) -> {
-            if (memberships.addAll(stored.stream().filter(this::isOfSameCluster).toList())) {
+            // The file of an earlier release names no cluster, so it counts only until that cluster's upgrade.
+            boolean isUpgraded = stored.stream()
+                    .anyMatch(membership ->
+                            hasHistory(membership) && !membership.history().isComplete());
+            if (memberships.addAll(stored.stream()
+                    .filter(membership -> hasHistory(membership) || !isUpgraded)
+                    .filter(this::isOfSameCluster)
+                    .toList())) {
                 informedNames.add(name);
             } else if (!stored.isEmpty()) {
                 foreignNames.add(name);
@@ -59,11 +68,11 @@ final class RestoreEvidence {
     }
 
     private boolean isOfSameCluster(Membership membership) {
-        // A backup of an earlier release has no cluster id, but cannot be that of a cluster which was created later.
+        // A backup of an earlier release cannot be that of a cluster which was created later.
         return membership.history().isComplete() == backup.history().isComplete()
-                && (!hasHistory(backup)
+                && (clusterId == 0
                         || !hasHistory(membership)
-                        || membership.history().clusterId() == backup.history().clusterId());
+                        || membership.history().clusterId() == clusterId);
     }
 
     /** Releases before 0.3.0 recorded no history and no logs, and admitted every gateway. */
@@ -73,6 +82,10 @@ final class RestoreEvidence {
 
     Membership getLatestMembership() {
         return latest;
+    }
+
+    boolean hasMembershipSinceBackup() {
+        return !latest.equals(backup);
     }
 
     List<String> listProblems() {
@@ -115,16 +128,17 @@ final class RestoreEvidence {
         if (latest.gateways().isEmpty()) {
             return ledger.getCampaigns().size() == 0;
         }
-        return hasHistory(latest)
+        return clusterId != 0
+                && hasHistory(latest)
                 && latest.isAdmissionRestricted()
-                && latest.listAdmittedGateways().stream().allMatch(gateway -> informedNames.contains(gateway.name()));
+                && informedNames.containsAll(latest.listGatewayNames());
     }
 
     /** Returns whether a lease of which no store has a record provably sent no bid. */
     boolean isLeaseUnused(long leaseId) {
         Membership.Log log = logsByLeaseId.get(leaseId);
         if (log == null) {
-            return hasHistory(latest) && !latest.equals(backup) && leaseId <= latest.lastId();
+            return hasHistory(latest) && hasMembershipSinceBackup() && leaseId <= latest.lastId();
         }
         // A lease gets no stream before its opening record is on its gateway's disk.
         return log.position() == 0 && informedNames.contains(log.gatewayName());
@@ -161,9 +175,13 @@ final class RestoreEvidence {
                         ancestorIds.contains(restore.restoreId()) != backupAncestorIds.contains(restore.restoreId()));
     }
 
-    /** Returns the restore ids of the latest ledger and its ancestors, newest first. */
-    Set<Long> listLatestAncestorIds() {
-        return latest.equals(backup) ? listBackupAncestorIds() : listAncestorIds(latest.restoreId());
+    /** Returns the restore ids of the latest ledger and its ancestors, newest first, without those that the backup's ledger has replaced. */
+    List<Long> listLatestAncestorIds() {
+        long backupRestoreId = ledger.getPendingRestore().backupRestoreId();
+        Set<Long> backupAncestorIds = listBackupAncestorIds();
+        return listAncestorIds(hasMembershipSinceBackup() ? latest.restoreId() : backupRestoreId).stream()
+                .filter(restoreId -> restoreId == backupRestoreId || !backupAncestorIds.contains(restoreId))
+                .toList();
     }
 
     private Set<Long> listBackupAncestorIds() {

@@ -1,11 +1,14 @@
 package com.saltmarsh.receipt.finance;
 
+import com.saltmarsh.protocol.ledger.Accounts;
+import com.saltmarsh.protocol.ledger.Accounts.Field;
 import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.AdminCommand.CampaignChange;
 import com.saltmarsh.protocol.ledger.ClosedStream;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.LedgerSnapshot;
 import com.saltmarsh.protocol.ledger.PendingRestore;
+import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.Receipt;
@@ -57,6 +60,7 @@ public final class RestorePlanner {
     private final RestoreEvidence evidence;
     private final RecordedCampaigns campaigns;
     private final RecordedSettlements settlements;
+    private final Amounts recordedPresumedSpend;
     private final Map<Long, Long> storedPositions;
     private final List<Part> parts;
     private final Map<Long, Long> chargedSequences = new HashMap<>();
@@ -66,8 +70,8 @@ public final class RestorePlanner {
     private final Map<Long, Integer> campaignCountsByLease = new TreeMap<>();
     private List<CampaignChange> placeholders = List.of();
 
-    /** Asks the stores what they hold. {@code ledger} must be a private copy with a pending restore. */
-    public RestorePlanner(Ledger ledger, ScanContext context) throws IOException {
+    /** Asks the stores what they hold. {@code ledger} must be a private copy with a pending restore, and {@code clusterId} is 0 if its backup has none. */
+    public RestorePlanner(Ledger ledger, long clusterId, ScanContext context) throws IOException {
         this.ledger = ledger;
         this.context = context;
         restore = ledger.getPendingRestore();
@@ -86,7 +90,7 @@ public final class RestorePlanner {
             replayPositions.put(lease.id(), lease.progress().replayPosition());
             lease.streams().forEach(stream -> chargedSequences.put(stream.id(), stream.reportedSequence()));
         }
-        evidence = collectEvidence(ledger, logsByStore);
+        evidence = collectEvidence(ledger, clusterId, logsByStore);
         for (Membership.Log log : evidence.getLatestMembership().logs()) {
             if (log.leaseId() > restore.lastId()) {
                 replayPositions.put(log.leaseId(), 0L);
@@ -108,6 +112,7 @@ public final class RestorePlanner {
         storedPositions = inventory.findLastPositions();
         campaigns = new RecordedCampaigns(ledger, evidence, readTable(RecordedCampaigns.TABLE_NAME));
         settlements = new RecordedSettlements(ledger, chargedSequences, readTable(RecordedSettlements.TABLE_NAME));
+        recordedPresumedSpend = RecordedPresumedSpend.decodeAmounts(readTable(RecordedPresumedSpend.TABLE_NAME));
         parts = inventory.listParts(ledger).stream()
                 .filter(part -> part.extent().lastPosition()
                         > replayPositions.getOrDefault(part.extent().leaseId(), Long.MAX_VALUE))
@@ -119,9 +124,11 @@ public final class RestorePlanner {
                 tableName, evidence, logsByStore.keySet(), context.clients(), (_, _) -> true);
     }
 
-    static RestoreEvidence collectEvidence(Ledger ledger, Map<NodeInfo, StoreMessage.Logs> logsByStore) {
+    static RestoreEvidence collectEvidence(
+            Ledger ledger, long clusterId, Map<NodeInfo, StoreMessage.Logs> logsByStore) {
         return new RestoreEvidence(
                 ledger,
+                clusterId,
                 logsByStore.values().stream()
                         .collect(Collectors.toMap(StoreMessage.Logs::nodeName, StoreMessage.Logs::memberships)));
     }
@@ -220,8 +227,36 @@ public final class RestorePlanner {
                 undecidedReceipts,
                 evidence.listRemovedGateways(),
                 evidence.createHistory(campaigns.getSharedCount(), lastId),
-                settlements.listNewReceipts(),
+                Stream.concat(settlements.listNewReceipts().stream(), createAdjustments(lastId, nowMillis).stream())
+                        .toList(),
                 campaigns.listFormerAdvertisers());
+    }
+
+    /** Returns an adjustment for each campaign whose recorded presumed spend lacks its receipts, as far as the budget covers it. */
+    private List<RecoveredReceipt> createAdjustments(long leaseId, long nowMillis) {
+        var settled = new ReceiptTotals();
+        settlements.listNewReceipts().forEach(recovered -> settled.addReceipt(recovered.kind(), recovered.receipt()));
+        var undecided = new ReceiptTotals();
+        undecidedReceipts.forEach(receipt -> undecided.addReceipt(Kind.PRESUMED, receipt));
+        Accounts accounts = ledger.getCampaigns().getAccounts();
+        List<RecoveredReceipt> adjustments = new ArrayList<>();
+        recordedPresumedSpend.forEach((index, recordedMicros) -> {
+            if (index >= campaigns.getSharedCount()) {
+                return;
+            }
+            long spentMicros = accounts.get(index, Field.SPENT)
+                    + totals.confirmedMicros.get(index)
+                    + undecided.presumedMicros.get(index);
+            long micros = Math.min(
+                            recordedMicros - accounts.get(index, Field.PRESUMED),
+                            campaigns.getBudgetMicros(index) - spentMicros)
+                    - settled.presumedMicros.get(index);
+            if (micros > 0) {
+                adjustments.add(new RecoveredReceipt(
+                        Kind.ADJUSTMENT, new Receipt(leaseId, index, index, micros, nowMillis, "", "")));
+            }
+        });
+        return adjustments;
     }
 
     /** Returns how many recorded campaigns were created or edited after the backup. */

@@ -1,5 +1,6 @@
 package com.saltmarsh.receipt.finance;
 
+import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.receipt.replication.StoreClient;
 import com.saltmarsh.receipt.replication.StoreClients;
@@ -30,7 +31,14 @@ public record RestoreTable(String fileName, long version, LongFunction<Iterator<
     /** The last whole state of a table in the ledger of {@code restoreId}, ordered by key. */
     record Copy(long restoreId, long version, List<Entry> entries) {}
 
-    static String formatFileName(String tableName, long clusterId, long restoreId) {
+    static String formatFileName(String tableName, Ledger ledger) {
+        return formatFileName(
+                tableName,
+                ledger.getClusterHistory().clusterId(),
+                ledger.getLeaseTable().getRestoreId());
+    }
+
+    private static String formatFileName(String tableName, long clusterId, long restoreId) {
         return "%s-%x-%x".formatted(tableName, clusterId, restoreId);
     }
 

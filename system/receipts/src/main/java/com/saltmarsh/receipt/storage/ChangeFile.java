@@ -14,6 +14,8 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A durable copy of a table of the ledger, for a restore. Entries are appended in version order, so any wallet replica can
@@ -23,6 +25,7 @@ public final class ChangeFile {
     /** A page ends with the entry that reaches this size. Each is synced, so the log's syncs never queue behind much data. */
     public static final int PAGE_BYTES = 256 << 10;
 
+    private static final Logger LOG = LoggerFactory.getLogger(ChangeFile.class);
     private static final Codec<Page> PAGE_CODEC = Codecs.deriveCodec(Page.class).withVersion(1);
     private static final long MIN_COMPACTION_BYTES = 1 << 20;
     private static final long MAX_BLOCK_BYTES = 64 << 20;
@@ -95,8 +98,8 @@ public final class ChangeFile {
         }
     }
 
-    /** Indexes the pages up to the first invalid one. */
-    private void loadFile() throws IOException {
+    /** Indexes the pages up to the first invalid or unreadable one. */
+    private void loadFile() {
         if (isLoaded && file.toFile().length() >= endOffset) {
             return;
         }
@@ -113,6 +116,9 @@ public final class ChangeFile {
                 for (StoredPage page; (page = tryReadPage(channel, endOffset)) != null; ) {
                     indexPage(page);
                 }
+            } catch (IOException exception) {
+                isLoaded = false;
+                LOG.warn("Cannot read file={} from offset={}: {}", file, endOffset, exception.toString());
             }
         }
     }
