@@ -41,7 +41,7 @@ void main(String[] arguments) throws Exception {
     }
     ReceiptNode gateway = ReceiptNode.open(root.resolve("gateway"), tls, new PrometheusRegistry());
     ReceiptLog log = gateway.startLog(Runnable::run, createListener(rate));
-    log.assignBackups(new NodeInfo(NodeInfo.Role.GATEWAY, "gateway", 1, "gateway", "", "", ""), stores);
+    log.assignBackups(new NodeInfo(NodeInfo.Role.GATEWAY, "gateway", 1, "gateway", "", "", ""), stores, 3);
     log.openLog(1);
 
     String requestId = UUID.randomUUID().toString();

@@ -62,7 +62,31 @@ class BackupScenarioTest {
                 .hasSize(2);
     }
 
+    @Test
+    void releasedReceiptSurvivesItsGatewayAndTwoOtherHostsWithThreeWitnesses() {
+        startCluster(Durability.LOCAL, new WitnessPolicy(3, 2));
+        sendBidAndAwaitRelease();
+        String replicaHostId = cluster.listNodes(Role.WALLET).stream()
+                .filter(node -> node.getDisk().getLog(lease.getId()).position()
+                        == gateway.getDisk().getLog(lease.getId()).position())
+                .findFirst()
+                .orElseThrow()
+                .getProcess()
+                .getInfo()
+                .hostId();
+        List.of("gateway-host", "shared-host", replicaHostId).forEach(this::destroyHost);
+        scheduler.runUntil(
+                "the lease is closed",
+                TIMEOUT,
+                () -> cluster.getLedger().getLeaseTable().findLease(lease.getId()) == null);
+        receiptChecker.reconcileReceipts();
+    }
+
     private void startCluster(Durability durability) {
+        startCluster(durability, WitnessPolicy.DEFAULT);
+    }
+
+    private void startCluster(Durability durability, WitnessPolicy witnesses) {
         cluster = new SimulatedCluster(
                 scheduler,
                 new ClusterConfig(
@@ -74,7 +98,7 @@ class BackupScenarioTest {
                         Latencies.DEFAULT,
                         _ -> new SyntheticMatcher(),
                         true,
-                        WitnessPolicy.DEFAULT));
+                        witnesses));
         receiptChecker = new DurabilityChecker(cluster);
         receiptChecker.forbidLoss();
         List.of(new MoneyChecker(cluster), receiptChecker).forEach(cluster::addObserver);

@@ -95,8 +95,8 @@ final class SimulatedReceiptLog implements ReceiptLog {
     }
 
     @Override
-    public void assignBackups(NodeInfo gatewayInfo, List<NodeInfo> assigned) {
-        selector = selector.withStores(gatewayInfo, assigned);
+    public void assignBackups(NodeInfo gatewayInfo, List<NodeInfo> assigned, int hostCount) {
+        selector = selector.withStores(gatewayInfo, assigned, hostCount);
         writers.forEach(this::startBackup);
     }
 

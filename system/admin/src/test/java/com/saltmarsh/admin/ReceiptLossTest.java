@@ -12,6 +12,7 @@ import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.message.BidderMessage;
 import com.saltmarsh.protocol.model.LeaseTerms;
 import com.saltmarsh.protocol.model.NodeInfo;
+import com.saltmarsh.protocol.model.WitnessPolicy;
 import com.saltmarsh.receipt.TestNode;
 import java.nio.file.Files;
 import java.util.ArrayList;
@@ -203,6 +204,26 @@ class ReceiptLossTest extends ReceiptApiFixture {
                             .acceptedLoss()
                             .leaseIds())
                     .containsExactly(LEASE_ID);
+        }
+    }
+
+    @Test
+    void requiresFourthCopyWithThreeWitnesses() throws Exception {
+        try (TestNode second = startNode("second");
+                TestNode third = startNode("third")) {
+            gateway.assignBackups(List.of(backup.info, second.info));
+            long position = gateway.appendBids(STREAM_ID, 10, 12);
+            waitUntil(() -> gateway.backedUpPosition == position);
+            reportRange(12, 2000);
+            wallet.applyCommand(new LeaderCommand.OpenLease(
+                    new LeaseTerms(
+                            third.info,
+                            LeaseTerms.Durability.LOCAL,
+                            LeaseTerms.GrantMode.COMMITTED,
+                            new WitnessPolicy(3, 2)),
+                    wallet.epochMillis));
+            assertThat(admin.getJson(STATUS).path("under_replicated_records").asLong())
+                    .isEqualTo(position);
         }
     }
 }

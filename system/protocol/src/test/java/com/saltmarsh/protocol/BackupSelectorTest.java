@@ -3,6 +3,7 @@ package com.saltmarsh.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.saltmarsh.protocol.cell.BackupSelector;
+import com.saltmarsh.protocol.model.CopyPlacement;
 import com.saltmarsh.protocol.model.NodeInfo;
 import java.util.List;
 import java.util.stream.Stream;
@@ -22,7 +23,7 @@ class BackupSelectorTest {
     }
 
     private static BackupSelector createSelector(String gateway, String stores) {
-        return BackupSelector.UNASSIGNED.withStores(parseNode(gateway), parseNodes(stores));
+        return BackupSelector.UNASSIGNED.withStores(parseNode(gateway), parseNodes(stores), CopyPlacement.HOST_COUNT);
     }
 
     @ParameterizedTest

@@ -15,6 +15,7 @@ class CopyPlacementTest {
                 .map(name -> new NodeInfo(NodeInfo.Role.WALLET, name, 1, name, "", name, ""))
                 .toList();
         var gateway = new NodeInfo(NodeInfo.Role.GATEWAY, "g", 1, "g", "", "g", "");
-        assertThat(CopyPlacement.selectNextStore(replicas, List.of(gateway))).contains(gateway);
+        assertThat(CopyPlacement.selectNextStore(replicas, List.of(gateway), CopyPlacement.HOST_COUNT))
+                .contains(gateway);
     }
 }

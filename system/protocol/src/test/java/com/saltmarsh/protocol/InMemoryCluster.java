@@ -260,7 +260,7 @@ final class InMemoryCluster implements Caller, ReceiptLog {
     public void closeLog() {}
 
     @Override
-    public void assignBackups(NodeInfo gateway, List<NodeInfo> stores) {}
+    public void assignBackups(NodeInfo gateway, List<NodeInfo> stores, int hostCount) {}
 
     @Override
     public void readLog(LogRequest request) {

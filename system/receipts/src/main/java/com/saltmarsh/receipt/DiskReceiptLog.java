@@ -72,7 +72,7 @@ final class DiskReceiptLog implements ReceiptLog, AutoCloseable {
                 "backup_lag_records", "Synced records that a backup has yet to acknowledge", shipper::countLagRecords);
         metrics.addGauge(
                 "missing_backup_hosts",
-                "How many of the two backups on other hosts new receipts lack",
+                "How many of the backups on other hosts new receipts lack",
                 shipper::countMissingHosts);
         metrics.addGauge("log_failed", "1 if the receipt log has failed", () -> writer.hasFailed() ? 1 : 0);
     }
@@ -140,9 +140,9 @@ final class DiskReceiptLog implements ReceiptLog, AutoCloseable {
     }
 
     @Override
-    public void assignBackups(NodeInfo gateway, List<NodeInfo> stores) {
+    public void assignBackups(NodeInfo gateway, List<NodeInfo> stores, int hostCount) {
         gatewayName = gateway.name();
-        shipper.assignStores(gateway, stores);
+        shipper.assignStores(gateway, stores, hostCount);
     }
 
     @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.saltmarsh.protocol.cell.ReceiptLog;
 import com.saltmarsh.protocol.message.CellMessage.LogReport;
+import com.saltmarsh.protocol.model.CopyPlacement;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.receipt.archive.ArchiveConfig;
@@ -57,7 +58,7 @@ public final class TestNode implements LogListener, AutoCloseable {
     }
 
     public void assignBackups(List<NodeInfo> stores) {
-        log.assignBackups(info, stores);
+        log.assignBackups(info, stores, CopyPlacement.HOST_COUNT);
     }
 
     /** Appends sent bids, waits for their sync, and returns the last position. */

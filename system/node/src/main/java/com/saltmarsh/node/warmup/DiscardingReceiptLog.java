@@ -49,7 +49,7 @@ final class DiscardingReceiptLog implements ReceiptLog {
     public void closeLog() {}
 
     @Override
-    public void assignBackups(NodeInfo gateway, List<NodeInfo> stores) {}
+    public void assignBackups(NodeInfo gateway, List<NodeInfo> stores, int hostCount) {}
 
     @Override
     public void readLog(LogRequest request) {}

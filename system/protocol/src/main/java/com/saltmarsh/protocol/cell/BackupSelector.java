@@ -11,10 +11,11 @@ import java.util.stream.Stream;
 /** Selects the stores that must all have a record of a gateway's log before it counts as backed up. Immutable. */
 public final class BackupSelector {
     /** The state before the wallet's first assignment. */
-    public static final BackupSelector UNASSIGNED =
-            new BackupSelector(new NodeInfo(NodeInfo.Role.GATEWAY, "", 0, "", "", "", ""), List.of(), Set.of());
+    public static final BackupSelector UNASSIGNED = new BackupSelector(
+            new NodeInfo(NodeInfo.Role.GATEWAY, "", 0, "", "", "", ""), CopyPlacement.HOST_COUNT, List.of(), Set.of());
 
     private final NodeInfo gateway;
+    private final int hostCount;
 
     /** In the wallet's order, except that each failure moves a store to the end. */
     private final List<NodeInfo> stores;
@@ -22,27 +23,30 @@ public final class BackupSelector {
     private final Set<NodeInfo> failedStores;
     private final List<NodeInfo> backups;
 
-    private BackupSelector(NodeInfo gateway, List<NodeInfo> stores, Set<NodeInfo> failedStores) {
+    private BackupSelector(NodeInfo gateway, int hostCount, List<NodeInfo> stores, Set<NodeInfo> failedStores) {
         this.gateway = gateway;
+        this.hostCount = hostCount;
         this.stores = List.copyOf(stores);
         this.failedStores = new HashSet<>(failedStores);
         this.failedStores.retainAll(stores);
         List<NodeInfo> workingStores =
                 stores.stream().filter(store -> !failedStores.contains(store)).toList();
         backups = selectBackups(
-                gateway, workingStores.isEmpty() ? stores.stream().limit(1).toList() : workingStores);
+                gateway,
+                hostCount,
+                workingStores.isEmpty() ? stores.stream().limit(1).toList() : workingStores);
     }
 
-    private static List<NodeInfo> selectBackups(NodeInfo gateway, List<NodeInfo> candidates) {
+    private static List<NodeInfo> selectBackups(NodeInfo gateway, int hostCount, List<NodeInfo> candidates) {
         List<NodeInfo> holders = new ArrayList<>(List.of(gateway));
-        for (int count = 1; count < CopyPlacement.HOST_COUNT; count++) {
-            CopyPlacement.selectNextStore(holders, candidates).ifPresent(holders::add);
+        for (int count = 1; count < hostCount; count++) {
+            CopyPlacement.selectNextStore(holders, candidates, hostCount).ifPresent(holders::add);
         }
         return List.copyOf(holders.subList(1, holders.size()));
     }
 
-    public BackupSelector withStores(NodeInfo assignedGateway, List<NodeInfo> assignedStores) {
-        return new BackupSelector(assignedGateway, assignedStores, failedStores);
+    public BackupSelector withStores(NodeInfo assignedGateway, List<NodeInfo> assignedStores, int assignedHostCount) {
+        return new BackupSelector(assignedGateway, assignedHostCount, assignedStores, failedStores);
     }
 
     public BackupSelector withFailedStore(NodeInfo store) {
@@ -52,16 +56,16 @@ public final class BackupSelector {
         }
         Set<NodeInfo> failed = new HashSet<>(failedStores);
         failed.add(store);
-        return new BackupSelector(gateway, reordered, failed);
+        return new BackupSelector(gateway, hostCount, reordered, failed);
     }
 
     public BackupSelector withWorkingStore(NodeInfo store) {
         Set<NodeInfo> failed = new HashSet<>(failedStores);
-        return failed.remove(store) ? new BackupSelector(gateway, stores, failed) : this;
+        return failed.remove(store) ? new BackupSelector(gateway, hostCount, stores, failed) : this;
     }
 
     /**
-     * Returns two stores, or one if the working stores are on too few hosts: waiting for a second would stop bidding. If
+     * Returns {@code hostCount - 1} stores, or fewer if the working stores are on too few hosts: waiting for more would stop bidding. If
      * all stores have failed, they are returned in turn.
      */
     public List<NodeInfo> getBackups() {
@@ -80,9 +84,9 @@ public final class BackupSelector {
         return failedStores.size() < stores.size();
     }
 
-    /** Returns by how many hosts the gateway and its working backups fall short of {@link CopyPlacement#HOST_COUNT}. */
+    /** Returns by how many hosts the gateway and its working backups fall short of {@code hostCount}. */
     public int countMissingHosts() {
-        return CopyPlacement.HOST_COUNT
+        return hostCount
                 - CopyPlacement.countHosts(Stream.concat(Stream.of(gateway), backups.stream())
                         .filter(store -> !failedStores.contains(store))
                         .toList());

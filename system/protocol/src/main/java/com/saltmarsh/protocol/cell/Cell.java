@@ -28,6 +28,7 @@ import com.saltmarsh.protocol.message.Message.LeaderAnnouncement;
 import com.saltmarsh.protocol.message.StreamMessage.StreamHello;
 import com.saltmarsh.protocol.model.Catalog;
 import com.saltmarsh.protocol.model.CatalogEntry;
+import com.saltmarsh.protocol.model.CopyPlacement;
 import com.saltmarsh.protocol.model.LeaseState;
 import com.saltmarsh.protocol.model.NoBidReason;
 import org.jspecify.annotations.Nullable;
@@ -153,7 +154,10 @@ public final class Cell implements ProtocolNode {
     private void onLeaderMessage(Message message) {
         switch (message) {
             case BackupAssignment assignment ->
-                receiptLog.assignBackups(config.terms().gateway(), assignment.stores());
+                receiptLog.assignBackups(
+                        config.terms().gateway(),
+                        assignment.stores(),
+                        CopyPlacement.computeHostCount(config.terms().witnesses()));
             case LogRequest request when findLease(request.leaseId()) == null -> logReporter.onRequest(request);
             case DrainConfirmation _ -> isDrainConfirmed = true;
             case LeaseOpened opened -> {

@@ -32,7 +32,7 @@ public interface ReceiptLog {
     }
 
     /** Sets the nodes that may hold the backups, from which a {@link BackupSelector} selects. */
-    void assignBackups(NodeInfo gateway, List<NodeInfo> stores);
+    void assignBackups(NodeInfo gateway, List<NodeInfo> stores, int hostCount);
 
     /** Reads the end of an earlier lease's log, and compares its length with its copies. */
     void readLog(LogRequest request);

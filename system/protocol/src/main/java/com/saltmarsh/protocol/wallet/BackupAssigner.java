@@ -3,6 +3,7 @@ package com.saltmarsh.protocol.wallet;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.message.CellMessage.BackupAssignment;
 import com.saltmarsh.protocol.model.CopyPlacement;
+import com.saltmarsh.protocol.model.LeaseTerms;
 import com.saltmarsh.protocol.model.NodeInfo;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -15,8 +16,6 @@ import java.util.Set;
 
 /** Tells each gateway which stores may hold its backups: its successors in a ring of the gateways, and the replicas. */
 final class BackupAssigner {
-    /** The backups and one spare, each on a host of its own. */
-    private static final int GATEWAY_CANDIDATE_COUNT = CopyPlacement.HOST_COUNT;
 
     private final Ledger ledger;
     private final CellSessions sessions;
@@ -44,7 +43,7 @@ final class BackupAssigner {
         }
         for (CellSession session : sessions.getAll()) {
             if (hasChanged || session.backupStores.isEmpty()) {
-                List<NodeInfo> stores = listCandidates(session.terms.gateway());
+                List<NodeInfo> stores = listCandidates(session.terms);
                 if (!stores.equals(session.backupStores)) {
                     session.backupStores = stores;
                     session.send(new BackupAssignment(stores));
@@ -66,14 +65,17 @@ final class BackupAssigner {
                 .toList();
     }
 
-    private List<NodeInfo> listCandidates(NodeInfo gateway) {
+    private List<NodeInfo> listCandidates(LeaseTerms terms) {
+        NodeInfo gateway = terms.gateway();
+        // The backups and one spare, each on a host of its own.
+        int gatewayCandidateCount = CopyPlacement.computeHostCount(terms.witnesses());
         List<NodeInfo> successors = new ArrayList<>(ring);
         Collections.rotate(successors, -ring.indexOf(gateway));
         successors.sort(Comparator.comparingInt(gateway::rankSharedFailure));
         List<NodeInfo> stores = new ArrayList<>();
         Set<String> hostIds = new HashSet<>();
         for (NodeInfo successor : successors) {
-            if (stores.size() < GATEWAY_CANDIDATE_COUNT
+            if (stores.size() < gatewayCandidateCount
                     && !successor.name().equals(gateway.name())
                     && hostIds.add(successor.hostId())) {
                 stores.add(successor);

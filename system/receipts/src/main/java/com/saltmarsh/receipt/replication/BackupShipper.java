@@ -68,8 +68,8 @@ public final class BackupShipper implements AutoCloseable {
         return shipper;
     }
 
-    public void assignStores(NodeInfo gateway, List<NodeInfo> stores) {
-        selector.updateAndGet(current -> current.withStores(gateway, stores));
+    public void assignStores(NodeInfo gateway, List<NodeInfo> stores, int hostCount) {
+        selector.updateAndGet(current -> current.withStores(gateway, stores, hostCount));
     }
 
     public int countMissingHosts() {

@@ -1,5 +1,6 @@
 package com.saltmarsh.receipt.replication;
 
+import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.model.CopyPlacement;
 import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.protocol.model.NodeInfo;
@@ -24,14 +25,23 @@ final class RepairPlanner {
     /** What one store fetches in one round. */
     record Transfer(NodeInfo source, List<Extent> extents) {}
 
+    /** The ledger keeps no terms of closed leases, so all records follow the most demanding of the others. */
+    static int computeHostCount(Ledger ledger) {
+        return ledger.getLeaseTable().getLeases().stream()
+                .mapToInt(
+                        lease -> CopyPlacement.computeHostCount(lease.getTerms().witnesses()))
+                .max()
+                .orElse(CopyPlacement.HOST_COUNT);
+    }
+
     /** Returns whether {@code part} has one copy, or {@link CopyPlacement} calls for a further one on {@code stores}. */
-    static boolean isUnderReplicated(Part part, Collection<NodeInfo> stores) {
+    static boolean isUnderReplicated(Part part, Collection<NodeInfo> stores, int hostCount) {
         List<NodeInfo> holders = part.holders();
         if (part.isArchived() || holders.isEmpty()) {
             return false;
         }
         return holders.size() == 1
-                || CopyPlacement.selectNextStore(holders, stores).isPresent();
+                || CopyPlacement.selectNextStore(holders, stores, hostCount).isPresent();
     }
 
     /**
@@ -42,6 +52,7 @@ final class RepairPlanner {
     static Map<NodeInfo, Transfer> planTransfers(
             List<Part> parts,
             Collection<NodeInfo> stores,
+            int hostCount,
             Set<String> failedAddresses,
             Map<String, Integer> failureCountsBySource) {
         Map<NodeInfo, Transfer> transfers = new LinkedHashMap<>();
@@ -60,8 +71,8 @@ final class RepairPlanner {
             List<NodeInfo> workingCandidates = candidates.stream()
                     .filter(store -> !failedAddresses.contains(store.peerAddress()))
                     .toList();
-            Optional<NodeInfo> target = CopyPlacement.selectNextStore(part.holders(), workingCandidates)
-                    .or(() -> CopyPlacement.selectNextStore(part.holders(), candidates));
+            Optional<NodeInfo> target = CopyPlacement.selectNextStore(part.holders(), workingCandidates, hostCount)
+                    .or(() -> CopyPlacement.selectNextStore(part.holders(), candidates, hostCount));
             if (target.isEmpty()) {
                 continue;
             }

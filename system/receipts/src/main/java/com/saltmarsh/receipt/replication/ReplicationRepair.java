@@ -99,9 +99,10 @@ public final class ReplicationRepair implements AutoCloseable {
             deletePrunedRecords(ledger, stores);
         }
 
+        int hostCount = RepairPlanner.computeHostCount(ledger);
         List<Part> allParts = inventory.listParts(ledger);
         List<Part> parts = allParts.stream()
-                .filter(part -> RepairPlanner.isUnderReplicated(part, stores))
+                .filter(part -> RepairPlanner.isUnderReplicated(part, stores, hostCount))
                 .toList();
         // Two rounds must agree, which excludes the newest records: they are on their way to the backups.
         List<Part> confirmedParts =
@@ -125,7 +126,8 @@ public final class ReplicationRepair implements AutoCloseable {
         previousReportSequences = ledger.getLeaseTable().getLeases().stream()
                 .collect(Collectors.toMap(
                         CellLease::getId, lease -> lease.getProgress().reportSequence()));
-        runTransfers(RepairPlanner.planTransfers(copiedParts, stores, failedAddresses, failureCountsBySource));
+        runTransfers(
+                RepairPlanner.planTransfers(copiedParts, stores, hostCount, failedAddresses, failureCountsBySource));
     }
 
     /**

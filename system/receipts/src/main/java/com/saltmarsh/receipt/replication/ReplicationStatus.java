@@ -57,9 +57,10 @@ public record ReplicationStatus(
 
     private static List<Extent> listUnderReplicatedExtents(
             Ledger ledger, Inventory inventory, Map<Long, Long> lastPositions) {
+        int hostCount = RepairPlanner.computeHostCount(ledger);
         return inventory.listParts(ledger).stream()
                 .filter(part -> RepairPlanner.isUnderReplicated(
-                        part, inventory.extentsByStore().keySet()))
+                        part, inventory.extentsByStore().keySet(), hostCount))
                 .map(Inventory.Part::extent)
                 .filter(extent -> extent.firstPosition() <= lastPositions.getOrDefault(extent.leaseId(), 0L))
                 .toList();

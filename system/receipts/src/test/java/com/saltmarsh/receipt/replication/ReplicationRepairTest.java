@@ -1,5 +1,6 @@
 package com.saltmarsh.receipt.replication;
 
+import static com.saltmarsh.protocol.model.CopyPlacement.HOST_COUNT;
 import static com.saltmarsh.protocol.model.NodeInfo.Role.GATEWAY;
 import static com.saltmarsh.protocol.model.NodeInfo.Role.WALLET;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -72,9 +73,9 @@ class ReplicationRepairTest {
     void countsTwoCopiesOnOneHostAsOneUnlessThereIsNoOtherHost() {
         List<NodeInfo> holders = List.of(createNode(GATEWAY, "a", "host-0"), createNode(GATEWAY, "b", "host-0"));
         var part = new Part(LOG, holders, false);
-        assertThat(RepairPlanner.isUnderReplicated(part, holders)).isFalse();
+        assertThat(RepairPlanner.isUnderReplicated(part, holders, HOST_COUNT)).isFalse();
         assertThat(RepairPlanner.isUnderReplicated(
-                        part, List.of(holders.getFirst(), createNode(WALLET, "c", "host-1"))))
+                        part, List.of(holders.getFirst(), createNode(WALLET, "c", "host-1")), HOST_COUNT))
                 .isTrue();
     }
 
@@ -84,14 +85,14 @@ class ReplicationRepairTest {
                 .map(name -> createNode(GATEWAY, name, name))
                 .toList();
         var onTwoHosts = new Part(LOG, stores.subList(0, 2), false);
-        assertThat(RepairPlanner.planTransfers(List.of(onTwoHosts), stores, Set.of(), Map.of()))
+        assertThat(RepairPlanner.planTransfers(List.of(onTwoHosts), stores, HOST_COUNT, Set.of(), Map.of()))
                 .containsOnlyKeys(stores.getLast());
         assertThat(RepairPlanner.isUnderReplicated(
-                        new Part(LOG, stores, false), List.of(createNode(GATEWAY, "d", "d"))))
+                        new Part(LOG, stores, false), List.of(createNode(GATEWAY, "d", "d")), HOST_COUNT))
                 .isFalse();
 
         var onOneHost = new Part(new Extent(9, 1, 5), stores.subList(0, 1), false);
-        assertThat(RepairPlanner.planTransfers(List.of(onTwoHosts, onOneHost), stores, Set.of(), Map.of())
+        assertThat(RepairPlanner.planTransfers(List.of(onTwoHosts, onOneHost), stores, HOST_COUNT, Set.of(), Map.of())
                         .values())
                 .extracting(transfer -> transfer.extents().getFirst())
                 .containsExactly(onOneHost.extent());
@@ -104,9 +105,9 @@ class ReplicationRepairTest {
         NodeInfo gateway = createNode(GATEWAY, "gateway", "host-2");
         List<NodeInfo> stores = List.of(source, createNode(GATEWAY, "local", "host-0"), wallet, gateway);
         List<Part> parts = List.of(new Part(LOG, List.of(source), false));
-        assertThat(RepairPlanner.planTransfers(parts, stores, Set.of(), Map.of()))
+        assertThat(RepairPlanner.planTransfers(parts, stores, HOST_COUNT, Set.of(), Map.of()))
                 .containsOnlyKeys(gateway);
-        assertThat(RepairPlanner.planTransfers(parts, stores, Set.of(gateway.peerAddress()), Map.of()))
+        assertThat(RepairPlanner.planTransfers(parts, stores, HOST_COUNT, Set.of(gateway.peerAddress()), Map.of()))
                 .containsOnlyKeys(wallet);
     }
 
@@ -116,8 +117,8 @@ class ReplicationRepairTest {
                 .map(name -> new NodeInfo(GATEWAY, name, 1, name, name.substring(0, 1), name + ":1", ""))
                 .toList();
         var part = new Part(LOG, stores.subList(0, 2), false);
-        assertThat(RepairPlanner.isUnderReplicated(part, stores)).isTrue();
-        assertThat(RepairPlanner.planTransfers(List.of(part), stores, Set.of(), Map.of()))
+        assertThat(RepairPlanner.isUnderReplicated(part, stores, HOST_COUNT)).isTrue();
+        assertThat(RepairPlanner.planTransfers(List.of(part), stores, HOST_COUNT, Set.of(), Map.of()))
                 .containsOnlyKeys(stores.getLast());
     }
 
@@ -127,7 +128,7 @@ class ReplicationRepairTest {
                 .map(name -> createNode(GATEWAY, name, name))
                 .toList();
         List<Part> parts = List.of(new Part(LOG, stores.subList(0, 2), false));
-        assertThat(RepairPlanner.planTransfers(parts, stores, Set.of(), Map.of("a:1", 1))
+        assertThat(RepairPlanner.planTransfers(parts, stores, HOST_COUNT, Set.of(), Map.of("a:1", 1))
                         .values())
                 .extracting(RepairPlanner.Transfer::source)
                 .containsExactly(stores.get(1));
