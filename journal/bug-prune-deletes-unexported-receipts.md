@@ -6,7 +6,7 @@ were in neither the file nor the cluster.
 **Cause.** An export held the charged bids, and did not check that all bids of its period were charged.
 
 **Fix.** An export of a past period waits until every lease has reported up to its end, and otherwise fails. Receipts that are found
-after a write-off can still arrive between an export and a prune: the wallet cannot know that they exist, or what was exported.
+after a write-off [have their own rule](bug-prune-deletes-late-receipts.md).
 
 **Test.** `ReceiptApiTest.refusesExportOfPastPeriodUntilItsBidsAreCharged`.
 

@@ -48,7 +48,7 @@ final class BackupEndpoints {
     void finishRestore(HttpExchange exchange) throws IOException {
         boolean isDryRun = Exchanges.getBoolean(exchange, "dry_run");
         boolean allowIncomplete = Exchanges.getBoolean(exchange, "allow_incomplete");
-        copyRestoredLedger();
+        Ledger restoredLedger = copyRestoredLedger();
         scans.sendResult(exchange, context -> {
             Ledger ledger = ledgerClient.getHistory().addArchivedStreams(copyRestoredLedger());
             List<String> problems = new ArrayList<>();
@@ -65,7 +65,7 @@ final class BackupEndpoints {
                 var _ = ledger.applyCommand(
                         ledger.getAppliedIndex(),
                         0,
-                        new AdminCommand.UpdateArchive(List.of(), ledger.getArchivedExtents()));
+                        new AdminCommand.UpdateArchive(ledger, List.of(), ledger.getArchivedExtents()));
             }
             var planner = new RestorePlanner(ledger, ledgerClient.getHistory().findClusterId(ledger), context);
             List<String> gateways = planner.listUnrestartedGateways();
@@ -104,7 +104,7 @@ final class BackupEndpoints {
             if (!isDryRun) {
                 // An object that the listing lacks stays in the index, because the archive may be only unavailable.
                 LedgerClient.awaitProposal(ledgerClient.startProposal(
-                        new AdminCommand.UpdateArchive(ledger.getArchivedExtents(), List.of())));
+                        new AdminCommand.UpdateArchive(restoredLedger, ledger.getArchivedExtents(), List.of())));
                 ledgerClient.proposeCommand(exchange, stageCampaigns(command));
                 LOG.warn("Finished the restore: problems={} token_name={}", problems, exchange.getTokenName());
             }

@@ -7,7 +7,9 @@ import com.saltmarsh.http.ApiJson;
 import com.saltmarsh.http.HttpExchange;
 import com.saltmarsh.http.HttpProblem;
 import com.saltmarsh.protocol.Clock;
+import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.CellLease;
+import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.PrunedReceipts;
 import com.saltmarsh.protocol.model.Extent;
@@ -74,7 +76,7 @@ final class ReceiptEndpoints {
         if (!allowIncomplete && timeRange.toMillis() <= clock.getEpochMillis()) {
             awaitReports(timeRange.toMillis());
         }
-        Ledger ledger = scans.runScan(_ -> {}, ledgerReader::copyLedger);
+        Ledger ledger = copyLedgerForExport();
         if (!allowIncomplete) {
             requireUnpruned(timeRange, ledger.getPrunedReceipts());
         }
@@ -113,6 +115,23 @@ final class ReceiptEndpoints {
                     return writer;
                 })
                 .flush();
+        var finish = new AdminCommand.FinishExport(
+                ledger.getAppliedIndex(), timeRange.fromMillis(), timeRange.toMillis(), campaignIndex);
+        if (ledger.getMissedReceipts().entries().stream().anyMatch(finish::includesEntry)) {
+            LedgerClient.awaitProposal(ledgerClient.startProposal(finish));
+        }
+    }
+
+    /** Returns a ledger after which no receipt of its written-off leases is found unnoticed by a prune. */
+    private Ledger copyLedgerForExport() throws IOException {
+        while (true) {
+            Ledger ledger = scans.runScan(_ -> {}, ledgerReader::copyLedger);
+            List<Long> leaseIds = ledger.getMissedReceipts().listUnexportedLeaseIds(ledger.getLeaseTable());
+            if (leaseIds.isEmpty()) {
+                return ledger;
+            }
+            LedgerClient.awaitProposal(ledgerClient.startProposal(new AdminCommand.StartExport(leaseIds)));
+        }
     }
 
     /** An export of a past period has all of its bids, because a prune of that period deletes them all. */
@@ -176,6 +195,11 @@ final class ReceiptEndpoints {
         boolean isDryRun = Exchanges.getBoolean(exchange, "dry_run");
         boolean allowIncomplete = Exchanges.getBoolean(exchange, "allow_incomplete");
         Ledger ledger = scans.runScan(_ -> {}, ledgerReader::copyLedger);
+        // A receipt that is found after this check changes the plan's expectedAdjustmentCount.
+        CommandResult.Refused refusal = ledger.getMissedReceipts().checkPrune(beforeMillis);
+        if (refusal != null) {
+            throw new HttpProblem(409, refusal.detail());
+        }
         scans.sendResult(exchange, context -> {
             PrunePlanner.Plan plan = PrunePlanner.createPlan(ledger, context, beforeMillis, allowIncomplete);
             Reconciliation reconciliation = plan.reconciliation();

@@ -379,7 +379,7 @@ class ReceiptArchiveTest extends ReceiptApiFixture {
 
         sendPost("/v1/receipts:prune?before=" + getBidTime(1000), 200);
         wallet.applyCommand(new AdminCommand.UpdateArchive(
-                List.of(), wallet.readLedger(Ledger::getArchivedExtents).join()));
+                List.of(), wallet.readLedger(Ledger::getArchivedExtents).join(), 0));
         receiptApi.runArchiveRound();
         assertThat(directory).isEmptyDirectory();
     }
@@ -396,5 +396,36 @@ class ReceiptArchiveTest extends ReceiptApiFixture {
         Files.write(objects.getFirst().toPath(), new byte[1]);
         assertThat(admin.sendGet("/v1/receipts?format=csv").expectStatus(503).toString())
                 .contains("is damaged");
+    }
+
+    @Test
+    void refusesOutdatedCopyOfArchive() throws Exception {
+        appendLargeBids();
+        archiveLog();
+        Files.delete(listFiles("archive").getLast().toPath());
+        receiptApi.runArchiveRound();
+        assertThat(getStatus().at("/archive_failures/gateway").asText()).contains("outdated copy");
+
+        assertThat(sendPost(RESCAN, 200).path("removed_extents")).hasSize(1);
+        receiptApi.runArchiveRound();
+        assertThat(getStatus().path("archive_failures")).isEmpty();
+    }
+
+    @Test
+    void refusesRescanThatAnotherHasOvertaken() throws Exception {
+        appendLargeBids();
+        archiveLog();
+        JsonNode expectedCount = getStatus().required("archived_records");
+        File object = listFiles("archive").getFirst();
+        File movedObject = root.resolve("moved").toFile();
+        assertThat(object.renameTo(movedObject)).isTrue();
+        wallet.beforeProposal = _ -> {
+            wallet.beforeProposal = _ -> {};
+            sendPost(RESCAN, 200);
+            assertThat(movedObject.renameTo(object)).isTrue();
+            sendPost(RESCAN, 200);
+        };
+        sendPost(RESCAN, 409);
+        assertThat(getStatus().required("archived_records")).isEqualTo(expectedCount);
     }
 }

@@ -12,15 +12,14 @@ import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.message.BidderMessage;
 import com.saltmarsh.protocol.model.LeaseTerms;
 import com.saltmarsh.protocol.model.NodeInfo;
+import com.saltmarsh.protocol.model.RecoveredReceipt;
 import com.saltmarsh.protocol.model.WitnessPolicy;
 import com.saltmarsh.receipt.TestNode;
 import java.nio.file.Files;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Receipts on nodes that are stopped, or that have lost their disk. */
 class ReceiptLossTest extends ReceiptApiFixture {
@@ -151,17 +150,24 @@ class ReceiptLossTest extends ReceiptApiFixture {
     }
 
     @Test
-    @ExpectedToFail("The wallet cannot know that a written-off lease has further receipts, or what was exported")
     void keepsWrittenOffBidThatReturnsBetweenExportAndPrune() throws Exception {
         gateway.assignBackups(List.of());
         gateway.appendBids(STREAM_ID, 10, 11);
         gateway.close();
         writeOffLease();
-        List<String> bids = new ArrayList<>(exportBids("to=" + getBidTime(1000)));
+        String range = "to=" + getBidTime(1000);
+        String prune = "/v1/receipts:prune?before=" + getBidTime(1000);
+        assertThat(exportBids(range)).doesNotContain("bid-2-10 confirmed");
         gateway = startNode("gateway");
-        sendPost("/v1/receipts:prune?before=" + getBidTime(1000), 200);
-        bids.addAll(exportBids(""));
-        assertThat(bids).contains("bid-2-10 confirmed");
+        assertThat(sendPost(prune, 409).toString()).contains("export that period again");
+        sendPost(prune + "&dry_run=true", 409);
+        sendPost("/v1/receipts:prune?before=" + getBidTime(10), 200);
+        assertThat(exportBids("from=" + getBidTime(11))).doesNotContain("bid-2-10 confirmed");
+        wallet.restoreSnapshot(wallet.readLedger(Ledger::captureSnapshot).join());
+        sendPost(prune + "&allow_incomplete=true", 409);
+
+        assertThat(exportBids(range)).contains("bid-2-10 confirmed");
+        sendPost(prune, 200);
     }
 
     @Test
@@ -225,5 +231,18 @@ class ReceiptLossTest extends ReceiptApiFixture {
             assertThat(admin.getJson(STATUS).path("under_replicated_records").asLong())
                     .isEqualTo(position);
         }
+    }
+
+    @Test
+    void refusesPruneIfBidderReportsDuringExport() throws Exception {
+        writeOffLease();
+        assertThat(exportBids("")).contains("bid-2-9 confirmed");
+        recoverStream(
+                List.of(new RecoveredReceipt(RecoveredReceipt.Kind.CONFIRMED, TestNode.createReceipt(STREAM_ID, 10))));
+        wallet.beforeProposal = _ -> recoverStream(
+                List.of(new RecoveredReceipt(RecoveredReceipt.Kind.CONFIRMED, TestNode.createReceipt(STREAM_ID, 11))));
+        assertThat(exportBids("")).contains("bid-2-10 confirmed").doesNotContain("bid-2-11 confirmed");
+        sendPost("/v1/receipts:prune?before=" + getBidTime(11), 200);
+        sendPost("/v1/receipts:prune?before=" + getBidTime(12), 409);
     }
 }

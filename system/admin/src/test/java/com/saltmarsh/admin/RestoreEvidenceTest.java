@@ -1,15 +1,22 @@
 package com.saltmarsh.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.LedgerSnapshot;
+import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.receipt.TestNode;
+import com.saltmarsh.receipt.replication.StoreClients;
+import com.saltmarsh.receipt.replication.StoreMessage;
+import com.saltmarsh.receipt.storage.LedgerIdentity;
+import com.saltmarsh.receipt.storage.Membership;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.List;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
@@ -57,6 +64,7 @@ class RestoreEvidenceTest extends RestoreFixture {
 
     @Test
     void asksForConfirmationIfClusterHasHadOneGateway() throws Exception {
+        deleteMemberships(gateway);
         wallet.restoreSnapshot(LedgerSnapshot.createEmpty());
         openLease();
         publishMembership();
@@ -143,12 +151,7 @@ class RestoreEvidenceTest extends RestoreFixture {
         startLedgerOfEarlierRelease();
         for (TestNode node : List.of(gateway, backup)) {
             wallet.applyCommand(new AdminCommand.RegisterNode(node.info));
-            for (File file : root.resolve(node.info.name())
-                    .resolve("receipts")
-                    .toFile()
-                    .listFiles((_, name) -> name.startsWith("membership-"))) {
-                Files.deleteIfExists(file.toPath());
-            }
+            deleteMemberships(node);
         }
     }
 
@@ -238,5 +241,44 @@ class RestoreEvidenceTest extends RestoreFixture {
         sendPost(FINISH_RESTORE, 200);
         assertThat(getSpentMicros("lost-campaign-2")).isZero();
         assertThat(getSpentMicros("lost-campaign-2-2")).isEqualTo(1000);
+    }
+
+    @Test
+    void storeRefusesLedgerOfAnotherCluster() {
+        wallet.restoreSnapshot(LedgerSnapshot.createEmpty());
+        publishMembership();
+        assertStoreRefusesLedger(copyLedger(), "another cluster");
+    }
+
+    @Test
+    void storeRefusesLedgerThatRestoreHasReplaced() throws Exception {
+        Ledger replaced = copyLedger();
+        restartFromBackup(createBackup());
+        sendPost(FINISH_RESTORE, 200);
+        publishMembership();
+        assertStoreRefusesLedger(replaced, "has replaced this one");
+    }
+
+    private void assertStoreRefusesLedger(Ledger ledger, String expectedMessage) {
+        try (StoreClients clients = backup.node.createClients()) {
+            for (StoreMessage request : List.of(
+                    new StoreMessage.StoreMembership(Membership.of(ledger)),
+                    new StoreMessage.DeleteExtents(
+                            LedgerIdentity.of(ledger), List.of(new Extent(LEASE_ID, 1, 1000))))) {
+                assertThatThrownBy(() -> clients.getClient(gateway.info.peerAddress())
+                                .sendRequest(request, StoreMessage.Done.class, Duration.ofSeconds(30)))
+                        .hasMessageContaining(expectedMessage);
+            }
+        }
+        assertThat(root.resolve("gateway/receipts/lease-1")).isNotEmptyDirectory();
+    }
+
+    private void deleteMemberships(TestNode node) throws IOException {
+        for (File file : root.resolve(node.info.name())
+                .resolve("receipts")
+                .toFile()
+                .listFiles((_, name) -> name.startsWith("membership-"))) {
+            Files.delete(file.toPath());
+        }
     }
 }

@@ -187,8 +187,29 @@ public sealed interface AdminCommand extends Command {
             @Since(3) ReceiptLoss acceptedLoss)
             implements AdminCommand {}
 
-    /** Changes the ledger's index of the records that the receipt archive holds. */
-    record UpdateArchive(List<Extent> addedExtents, List<Extent> removedExtents) implements AdminCommand {}
+    /** Changes the ledger's index of the records that the receipt archive holds, unless its {@link ArchiveIndex#removalCount} has changed. */
+    record UpdateArchive(
+            List<Extent> addedExtents,
+            List<Extent> removedExtents,
+            @Since(3) long expectedRemovalCount) implements AdminCommand {
+        /** Creates an update from what was found in the archive after {@code ledger} was read. */
+        public UpdateArchive(Ledger ledger, List<Extent> addedExtents, List<Extent> removedExtents) {
+            this(addedExtents, removedExtents, ledger.getArchiveIndex().removalCount());
+        }
+    }
+
+    /** Makes the receipts that are found from now on, for the written-off {@code leaseIds}, {@link MissedReceipts}. */
+    record StartExport(List<Long> leaseIds) implements AdminCommand {}
+
+    /** Removes the {@link MissedReceipts} that an export of the ledger at {@code appliedIndex} has sent. A negative {@code campaignIndex} means all. */
+    record FinishExport(long appliedIndex, long fromMillis, long toMillis, long campaignIndex) implements AdminCommand {
+        public boolean includesEntry(MissedReceipts.Entry entry) {
+            return entry.appliedIndex() <= appliedIndex
+                    && entry.timeMillis() >= fromMillis
+                    && entry.timeMillis() < toMillis
+                    && (campaignIndex < 0 || entry.campaignIndex() == campaignIndex);
+        }
+    }
 
     /** Stores receipts from the logs of written-off leases. It is idempotent, and changes no campaign's spend. */
     record RecordLateReceipts(List<RecoveredReceipt> receipts) implements AdminCommand {}

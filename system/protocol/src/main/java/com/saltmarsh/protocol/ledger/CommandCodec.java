@@ -38,6 +38,8 @@ public final class CommandCodec {
             AdminCommand.UpdateArchive.class,
             LeaderCommand.ReadBarrier.class,
             AdminCommand.AdmitGateways.class,
+            AdminCommand.StartExport.class,
+            AdminCommand.FinishExport.class,
             AdminCommand.RecordWrite.class,
             AdminCommand.OpenWrites.class,
             AdminCommand.DropWrite.class,

@@ -41,7 +41,8 @@ public final class Ledger {
     private final LateReceiptRules lateReceiptRules;
     private final DailySpendRules dailySpendRules;
     private final RestoreRules restoreRules;
-    private List<Extent> archivedExtents;
+    private ArchiveIndex archiveIndex;
+    private MissedReceipts missedReceipts;
     private long appliedIndex;
 
     /** Creates a ledger that reports to nobody. */
@@ -64,7 +65,8 @@ public final class Ledger {
         pruneRules = new PruneRules(snapshot.prunedReceipts(), recoveredReceipts);
         lateReceiptRules = new LateReceiptRules(campaigns, leases, pruneRules, recoveredReceipts);
         dailySpendRules = new DailySpendRules(snapshot.dailySpend());
-        archivedExtents = snapshot.archivedExtents();
+        archiveIndex = snapshot.archiveIndex();
+        missedReceipts = snapshot.missedReceipts();
         nodes = new NodeTable(snapshot.nodes(), snapshot.clusterHistory());
         restoreRules = new RestoreRules(snapshot.pendingRestore(), campaigns, leases, escrow, nodes, dailySpendRules);
     }
@@ -122,12 +124,12 @@ public final class Ledger {
                 applyToLease(leaseId, List.of(LeaseState.FENCED), recoveryRules::markInDoubt);
             case LeaderCommand.RecoverStream(var report) -> {
                 if (formatVersion >= 2) {
-                    lateReceiptRules.recordReceipts(report.receipts());
+                    recordLateReceipts(report.receipts());
                 }
                 yield recoveryRules.recoverStream(report, formatVersion);
             }
             case LeaderCommand.RecoverFromWitness(var report) -> {
-                lateReceiptRules.recordReceipts(report.offers().receipts());
+                recordLateReceipts(report.offers().receipts());
                 yield recoveryRules.recoverFromWitness(report, formatVersion);
             }
             case LeaderCommand.RecoverLog(var report) ->
@@ -151,11 +153,16 @@ public final class Ledger {
                 formatVersion >= 2 ? pruneReceipts(prune) : pruneRules.pruneReceipts(prune, _ -> {});
             case AdminCommand.StoreDaySegment _ -> dailySpendRules.allocateSegmentId();
             case AdminCommand.CommitRollup rollup -> dailySpendRules.commitRollup(rollup, getPrunedReceipts());
-            case AdminCommand.RecordLateReceipts(var receipts) -> lateReceiptRules.recordReceipts(receipts);
-            case AdminCommand.UpdateArchive(var added, var removed) -> {
-                archivedExtents = Extent.subtractExtents(Extent.mergeExtents(archivedExtents, added), removed);
+            case AdminCommand.RecordLateReceipts(var receipts) -> recordLateReceipts(receipts);
+            case AdminCommand.StartExport(var leaseIds) -> {
+                missedReceipts = missedReceipts.withStartedExport(leaseIds);
                 yield new Applied();
             }
+            case AdminCommand.FinishExport export -> {
+                missedReceipts = missedReceipts.withFinishedExport(export);
+                yield new Applied();
+            }
+            case AdminCommand.UpdateArchive update -> updateArchive(update, formatVersion);
             case AdminCommand.RestoreCampaigns restore -> restoreRules.applyRecordedCampaigns(restore);
             case AdminCommand.FinishRestore finish -> restoreRules.finishRestore(finish, formatVersion);
             case AdminCommand.WriteOffLease(long leaseId, long expectedMicros) ->
@@ -205,9 +212,28 @@ public final class Ledger {
         CommandResult result = recoveryRules.writeOffExactly(lease, campaigns.size(), expectedMicros);
         if (result instanceof Applied) {
             recoveryRules.storeReportedReceipts(stagedReceipts);
-            lateReceiptRules.recordReceipts(stagedReceipts);
+            recordLateReceipts(stagedReceipts);
         }
         return result;
+    }
+
+    private CommandResult recordLateReceipts(List<RecoveredReceipt> receipts) {
+        missedReceipts =
+                missedReceipts.withLateReceipts(lateReceiptRules.selectNewReceipts(receipts), appliedIndex, leases);
+        return lateReceiptRules.recordReceipts(receipts);
+    }
+
+    private CommandResult updateArchive(AdminCommand.UpdateArchive update, int formatVersion) {
+        if (formatVersion >= 3 && update.expectedRemovalCount() != archiveIndex.removalCount()) {
+            return new Refused(
+                    Reason.WRONG_STATE, "a rescan has changed the archive's index meanwhile; repeat the request");
+        }
+        archiveIndex = archiveIndex.withUpdate(update, getPrunedReceipts());
+        if (formatVersion < 3) {
+            // A replica that has this entry in an old snapshot must reach the same state.
+            archiveIndex = new ArchiveIndex(archiveIndex.extents(), List.of(), 0);
+        }
+        return new Applied();
     }
 
     private CommandResult pruneReceipts(AdminCommand.PruneReceipts command) {
@@ -319,7 +345,15 @@ public final class Ledger {
     }
 
     public List<Extent> getArchivedExtents() {
-        return archivedExtents;
+        return archiveIndex.extents();
+    }
+
+    public ArchiveIndex getArchiveIndex() {
+        return archiveIndex;
+    }
+
+    public MissedReceipts getMissedReceipts() {
+        return missedReceipts;
     }
 
     /** Removes from {@code extents} the opening record of each lease that is not closed, which its recovery needs. */
@@ -405,9 +439,10 @@ public final class Ledger {
                 List.copyOf(getNodes()),
                 getPrunedReceipts(),
                 dailySpendRules.captureSnapshot(),
-                archivedExtents,
+                archiveIndex,
                 getPendingRestore(),
                 getTokens(),
-                getClusterHistory());
+                getClusterHistory(),
+                missedReceipts);
     }
 }

@@ -3,7 +3,6 @@ package com.saltmarsh.protocol.ledger;
 import com.saltmarsh.protocol.message.CellMessage;
 import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.Catalog;
-import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.protocol.model.Grant;
 import com.saltmarsh.protocol.model.LeaseState;
 import com.saltmarsh.protocol.model.LeaseTerms;
@@ -27,10 +26,11 @@ public record LedgerSnapshot(
         List<NodeInfo> nodes,
         PrunedReceipts prunedReceipts,
         @Since(2) DailySpend dailySpend,
-        @Since(2) List<Extent> archivedExtents,
+        @Since(2) ArchiveIndex archiveIndex,
         PendingRestore pendingRestore,
         @Since(2) TokenTable tokens,
-        @Since(3) ClusterHistory clusterHistory) {
+        @Since(3) ClusterHistory clusterHistory,
+        @Since(3) MissedReceipts missedReceipts) {
     /** The version of the stored forms of the ledger: its snapshots, commands and backups. */
     public static final int FORMAT_VERSION = 3;
 
@@ -109,9 +109,10 @@ public record LedgerSnapshot(
                 List.of(),
                 PrunedReceipts.createEmpty(),
                 DailySpend.EMPTY,
-                List.of(),
+                ArchiveIndex.EMPTY,
                 PendingRestore.NONE,
                 TokenTable.EMPTY,
-                ClusterHistory.EMPTY);
+                ClusterHistory.EMPTY,
+                MissedReceipts.NONE);
     }
 }

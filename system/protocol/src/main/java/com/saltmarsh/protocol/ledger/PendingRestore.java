@@ -66,7 +66,7 @@ public record PendingRestore(
                         .toList(),
                 backup.prunedReceipts(),
                 backup.dailySpend(),
-                backup.archivedExtents(),
+                backup.archiveIndex(),
                 backup.pendingRestore().isPending()
                         ? backup.pendingRestore()
                         : new PendingRestore(
@@ -80,7 +80,8 @@ public record PendingRestore(
                                 0,
                                 0),
                 backup.tokens(),
-                backup.clusterHistory());
+                backup.clusterHistory(),
+                backup.missedReceipts());
     }
 
     PendingRestore withEditedFieldMasks(LongColumn masks) {

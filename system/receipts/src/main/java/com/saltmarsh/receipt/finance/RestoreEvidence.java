@@ -5,6 +5,7 @@ import com.saltmarsh.protocol.ledger.ClusterHistory.Restore;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.protocol.model.NodeInfo;
+import com.saltmarsh.receipt.storage.LedgerIdentity;
 import com.saltmarsh.receipt.storage.Membership;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -68,11 +69,8 @@ final class RestoreEvidence {
     }
 
     private boolean isOfSameCluster(Membership membership) {
-        // A backup of an earlier release cannot be that of a cluster which was created later.
-        return membership.history().isComplete() == backup.history().isComplete()
-                && (clusterId == 0
-                        || !hasHistory(membership)
-                        || membership.history().clusterId() == clusterId);
+        return new LedgerIdentity(clusterId, backup.history().isComplete(), backup.restoreId(), backup.lastId())
+                .isOfSameCluster(LedgerIdentity.of(membership));
     }
 
     /** Releases before 0.3.0 recorded no history and no logs, and admitted every gateway. */

@@ -7,6 +7,7 @@ import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.receipt.replication.Inventory.Part;
 import com.saltmarsh.receipt.storage.ArchiveEvidence;
+import com.saltmarsh.receipt.storage.LedgerIdentity;
 import com.saltmarsh.receipt.storage.SegmentArchiver;
 import java.io.IOException;
 import java.time.Duration;
@@ -56,6 +57,7 @@ public final class ArchiveCoordinator {
                             indexed.reversed().stream()
                                     .limit(MAX_EVIDENCE_EXTENT_COUNT)
                                     .toList(),
+                            listLatestExtents(ledger),
                             ""));
         }
         return ArchiveProbe.createSharedProbe(ledger, inventory, clients).flatMap(probe -> {
@@ -77,6 +79,16 @@ public final class ArchiveCoordinator {
                 ledger.getArchivedExtents(), ledger.getPrunedReceipts().listExtents());
     }
 
+    private static List<Extent> listLatestExtents(Ledger ledger) {
+        return Extent.subtractExtents(
+                        ledger.getArchiveIndex().latestExtents(),
+                        ledger.getPrunedReceipts().listExtents())
+                .reversed()
+                .stream()
+                .limit(MAX_EVIDENCE_EXTENT_COUNT)
+                .toList();
+    }
+
     private Optional<AdminCommand.UpdateArchive> runTasks(
             Ledger ledger, Inventory inventory, StoreClients clients, ArchiveEvidence evidence) {
         List<NodeInfo> stores = sortByHealth(inventory);
@@ -86,12 +98,14 @@ public final class ArchiveCoordinator {
         List<Extent> deletions = listPrunedExtents(ledger);
         Map<NodeInfo, StoreMessage.ArchiveResult> replies = clients.sendRequests(
                 stores,
-                store -> new StoreMessage.RunArchiveTask(new SegmentArchiver.Task(
-                        uploads.getOrDefault(store, List.of()),
-                        evictions,
-                        store.equals(stores.getFirst()) ? deletions : List.of(),
-                        TASK_DURATION.toMillis(),
-                        evidence)),
+                store -> new StoreMessage.RunArchiveTask(
+                        LedgerIdentity.of(ledger),
+                        new SegmentArchiver.Task(
+                                uploads.getOrDefault(store, List.of()),
+                                evictions,
+                                store.equals(stores.getFirst()) ? deletions : List.of(),
+                                TASK_DURATION.toMillis(),
+                                evidence)),
                 StoreMessage.ArchiveResult.class,
                 TASK_TIMEOUT);
         List<Extent> added = replies.values().stream()
@@ -104,7 +118,7 @@ public final class ArchiveCoordinator {
 
         return added.isEmpty() && removed.isEmpty()
                 ? Optional.empty()
-                : Optional.of(new AdminCommand.UpdateArchive(added, removed));
+                : Optional.of(new AdminCommand.UpdateArchive(ledger, added, removed));
     }
 
     /** The order is stable, because two nodes' segments have different boundaries and would be archived with overlaps. */
@@ -182,23 +196,27 @@ public final class ArchiveCoordinator {
                 allowEmpty ? stores : selectMountedStores(ledger, stores, clients), clients, leaseIds);
         List<Extent> indexed = ledger.getArchivedExtents();
         return Optional.of(new AdminCommand.UpdateArchive(
+                ledger,
                 Extent.subtractExtents(
                         found,
                         Extent.mergeExtents(indexed, ledger.getPrunedReceipts().listExtents())),
                 Extent.subtractExtents(indexed, found)));
     }
 
-    /** Returns the stores that find indexed objects, or all if each finds the storage that has lost them. */
+    /** Returns the stores that find the latest objects, or else any indexed ones, or all if each finds the storage that has lost them. */
     private static List<NodeInfo> selectMountedStores(Ledger ledger, List<NodeInfo> stores, StoreClients clients)
             throws IOException {
-        var evidence = new ArchiveEvidence(listUnprunedExtents(ledger), "");
+        var evidence = new ArchiveEvidence(listUnprunedExtents(ledger), List.of(), "");
         if (evidence.equals(ArchiveEvidence.NONE)) {
             return stores;
         }
-        for (boolean allowLostObjects : List.of(false, true)) {
-            Set<NodeInfo> mounted =
-                    checkArchives(stores, clients, new StoreMessage.CheckArchive(evidence, allowLostObjects));
-            if (mounted.size() >= (allowLostObjects ? stores.size() : 1)) {
+        var latestEvidence = new ArchiveEvidence(evidence.indexedExtents(), listLatestExtents(ledger), "");
+        for (StoreMessage.CheckArchive check : List.of(
+                new StoreMessage.CheckArchive(latestEvidence, false),
+                new StoreMessage.CheckArchive(evidence, false),
+                new StoreMessage.CheckArchive(evidence, true))) {
+            Set<NodeInfo> mounted = checkArchives(stores, clients, check);
+            if (mounted.size() >= (check.allowLostObjects() ? stores.size() : 1)) {
                 return List.copyOf(mounted);
             }
         }

@@ -6,6 +6,7 @@ import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.receipt.replication.Inventory.Part;
 import com.saltmarsh.receipt.replication.RepairPlanner.Transfer;
+import com.saltmarsh.receipt.storage.LedgerIdentity;
 import com.saltmarsh.transport.Transport;
 import java.time.Duration;
 import java.util.Collection;
@@ -57,7 +58,10 @@ public final class ReplicationRepair implements AutoCloseable {
                 ledger.excludeOpeningRecords(ledger.getPrunedReceipts().listExtents());
         if (!extents.isEmpty()) {
             clients.sendRequests(
-                    stores, _ -> new StoreMessage.DeleteExtents(extents), StoreMessage.Done.class, REQUEST_TIMEOUT);
+                    stores,
+                    _ -> new StoreMessage.DeleteExtents(LedgerIdentity.of(ledger), extents),
+                    StoreMessage.Done.class,
+                    REQUEST_TIMEOUT);
         }
     }
 

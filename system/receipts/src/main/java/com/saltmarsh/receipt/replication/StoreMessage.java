@@ -3,6 +3,7 @@ package com.saltmarsh.receipt.replication;
 import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.receipt.storage.ArchiveEvidence;
 import com.saltmarsh.receipt.storage.ChangeFile;
+import com.saltmarsh.receipt.storage.LedgerIdentity;
 import com.saltmarsh.receipt.storage.LogScanner;
 import com.saltmarsh.receipt.storage.Membership;
 import com.saltmarsh.receipt.storage.SegmentArchiver;
@@ -71,7 +72,7 @@ public sealed interface StoreMessage {
     record CopyExtents(String sourceAddress, List<Extent> extents, long durationMillis) implements StoreMessage {}
 
     /** Asks the store to delete records whose pruning the ledger has committed. */
-    record DeleteExtents(List<Extent> extents) implements StoreMessage {}
+    record DeleteExtents(LedgerIdentity ledger, List<Extent> extents) implements StoreMessage {}
 
     /** Asks for {@link Logs} from {@code firstLeaseId} on. */
     record ListLogs(long firstLeaseId) implements StoreMessage {}
@@ -117,7 +118,7 @@ public sealed interface StoreMessage {
     record Changes(ChangeFile.StoredPage stored) implements StoreMessage {}
 
     /** Asks a store that has an archive for an {@link ArchiveResult}. */
-    record RunArchiveTask(SegmentArchiver.Task task) implements StoreMessage {}
+    record RunArchiveTask(LedgerIdentity ledger, SegmentArchiver.Task task) implements StoreMessage {}
 
     /** What a store did in one archiving round. */
     record ArchiveResult(SegmentArchiver.Result result) implements StoreMessage {}

@@ -97,7 +97,8 @@ public final class StoreServer implements ConnectionListener {
                         store.listDamagedLogs(),
                         archiver != null,
                         archiver == null ? "" : archiver.getLastFailure());
-            case StoreMessage.RunArchiveTask(var task) -> {
+            case StoreMessage.RunArchiveTask(var ledger, var task) -> {
+                store.getDirectory().getMembershipFiles().requireCurrentLedger(ledger);
                 lowerWorkerPriority();
                 yield new StoreMessage.ArchiveResult(requireArchiver().runTask(task));
             }
@@ -129,7 +130,8 @@ public final class StoreServer implements ConnectionListener {
                 copyExtents(copy);
                 yield new StoreMessage.Done();
             }
-            case StoreMessage.DeleteExtents(List<Extent> extents) -> {
+            case StoreMessage.DeleteExtents(var ledger, List<Extent> extents) -> {
+                store.getDirectory().getMembershipFiles().requireCurrentLedger(ledger);
                 for (Extent extent : extents) {
                     store.deleteSegments(extent);
                 }

@@ -44,8 +44,27 @@ public final class MembershipFiles {
                 .toList();
     }
 
+    /** Throws if this store belongs to another cluster than {@code ledger}, or to a later restore. */
+    public void requireCurrentLedger(LedgerIdentity ledger) throws IOException {
+        for (Membership stored : readMemberships()) {
+            if (!ledger.isOfSameCluster(LedgerIdentity.of(stored))) {
+                throw new IOException(
+                        "directory=%s has the receipts of another cluster; restore that cluster's wallet, or give this node an empty data directory"
+                                .formatted(directory));
+            }
+            if (stored.restoreId() != ledger.restoreId()
+                    && stored.lastId() > ledger.lastId()
+                    && stored.history().clusterId() != 0) {
+                throw new IOException(
+                        "directory=%s has the receipts of a restored wallet that has replaced this one; start that wallet, or restore a backup"
+                                .formatted(directory));
+            }
+        }
+    }
+
     /** Stores {@code membership} durably, unless a later one is stored: the sender can be an outdated leader. */
     public synchronized void storeMembership(Membership membership) throws IOException {
+        requireCurrentLedger(LedgerIdentity.of(membership));
         Path file = directory.resolve(
                 FILE_PREFIX + "%x-%x".formatted(membership.history().clusterId(), membership.restoreId()));
         if (readFile(file)
