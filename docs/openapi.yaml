@@ -304,6 +304,10 @@ paths:
       security: [{adminToken: []}]
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
+        - name: confirm_erased
+          in: query
+          description: States that the node's data directory is erased or lost. Without it, removing the last of several gateways gets 409.
+          schema: {type: boolean, default: false}
       responses:
         "200": {$ref: "#/components/responses/Cluster"}
         default: {$ref: "#/components/responses/Problem"}

@@ -9,10 +9,14 @@
 **Fix.** The leader copies the recovered receipts, the streams that no gateway closed, and the needed length of each closed lease's log to three gateways, whenever the leases change.
 `node remove` and a write-off do so before they reply. The restore charges those streams as the wallet did, and accepts a copy of that length.
 
-**What remains.** A report can show a settlement before its copy exists. Holding reports back was rejected, because they must stay current without any gateway.
-The copy is not used after a prune of receipts newer than the backup, or above 16 MiB, because the restore is one Raft entry. The logs then decide, as before.
+That copy can be later than a report, and is not used after a prune of receipts newer than the backup, or above 16 MiB. The original logs then decide the confirmed bids.
+So the gateways also store each campaign's presumed total, before any spend report shows it, and a restore adds what the receipts lack as an adjustment.
+A presumed bid that the log confirms then counts twice, within the budget, and is invoiced once.
 
-**Test.** `RestoreSettlementsTest`, in which `keepsPresumedSpendThatNoGatewayHasStoredYet` is expected to fail. On real processes, with a gateway killed under load and removed,
+**What remains.** If no gateway stores the total within 250 ms, the report is sent anyway, because reports must stay current without any gateway.
+If the wallet's disks are lost before one does, no disk has that presumed spend. The original logs still charge every sent bid.
+
+**Test.** `RestoreSettlementsTest`, in which `keepsPresumedSpendThatNoGatewayCouldStore` is expected to fail. On real processes, with a gateway killed under load and removed,
 spend, receipts and daily rows were equal after each of two restores, under both durabilities.
 
-**Cost.** Each change of the leases sends all unpruned recovered receipts to three gateways again.
+**Cost.** Each change of the leases sends all unpruned recovered receipts to three gateways again. A replica's first report after a change of presumed spend waits for one sync.

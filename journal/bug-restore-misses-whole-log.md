@@ -18,7 +18,7 @@ Always asking for confirmation was rejected, because it breaks every scripted re
 earlier release's file if it named two gateways. A second independent test, by a model, overspent through that, so it now needs confirmation too.
 
 A removed gateway's disk still holds the list from before its removal. If all gateways were removed while down, and a restore starts those and none
-of their successors, nothing reveals it. The manual says not to start removed gateways.
+of their successors, nothing reveals it. [The last removal is now guarded](bug-restore-trusts-removed-gateways.md).
 
 **Test.** `RestoreEvidenceTest`, `CopyPlacementTest`.
 

@@ -36,7 +36,7 @@ public final class AdminApi {
         campaigns = new CampaignEndpoints(ledgerClient, campaignWriter, delivery, clock);
         imports = new ImportEndpoints(ledgerClient, campaignWriter);
         audit = new AuditEndpoints(ledgerClient);
-        spend = new SpendEndpoints(wallet, clock);
+        spend = new SpendEndpoints(wallet, clock, recorder);
         explain = new ExplainEndpoint(wallet, clock);
         cluster = new ClusterEndpoints(wallet, timeouts, recorder);
     }
@@ -95,6 +95,6 @@ public final class AdminApi {
                 .addRoute("GET", "/v1/cluster/write-count", READ_ONLY, cluster::getWriteCount)
                 .addRoute("POST", "/v1/leases/{id}:write-off{?expected_micros}", ADMIN, cluster::writeOffLease)
                 .addRoute("POST", "/v1/leases/{id}:confirm-log", ADMIN, cluster::confirmLog)
-                .addRoute("DELETE", "/v1/nodes/{name}", ADMIN, cluster::removeNode);
+                .addRoute("DELETE", "/v1/nodes/{name}{?confirm_erased}", ADMIN, cluster::removeNode);
     }
 }

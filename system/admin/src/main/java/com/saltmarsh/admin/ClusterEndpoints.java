@@ -83,7 +83,10 @@ final class ClusterEndpoints {
     }
 
     void removeNode(HttpExchange exchange) throws InterruptedException {
-        applyCommand(exchange, new AdminCommand.RemoveNode(exchange.getPathParameter("name")));
+        applyCommand(
+                exchange,
+                new AdminCommand.RemoveNode(
+                        exchange.getPathParameter("name"), !Exchanges.getBoolean(exchange, "confirm_erased")));
     }
 
     private void applyCommand(HttpExchange exchange, AdminCommand command) throws InterruptedException {

@@ -60,11 +60,13 @@ final class SpendEndpoints {
     private final WalletAccess wallet;
     private final LedgerClient ledgerClient;
     private final Clock clock;
+    private final RestoreRecorder recorder;
 
-    SpendEndpoints(WalletAccess wallet, Clock clock) {
+    SpendEndpoints(WalletAccess wallet, Clock clock, RestoreRecorder recorder) {
         this.wallet = wallet;
         this.ledgerClient = new LedgerClient(wallet);
         this.clock = clock;
+        this.recorder = recorder;
     }
 
     void getReport(HttpExchange exchange) throws IOException {
@@ -78,6 +80,7 @@ final class SpendEndpoints {
         int index = ledgerClient.requireLocalCampaignIndex(campaignId);
         SpendReport report =
                 ledgerClient.readLocalLedger(ledger -> ledger.getSpendReport(index, barrier.completeUntilMillis()));
+        recorder.recordPresumedSpend();
         boolean isStale = barrier.isStale(report, clock.getEpochMillis());
         String asOf = formatTime(report.asOfMillis());
         if (isStale && allowStale == AllowStale.FALSE) {
@@ -101,6 +104,7 @@ final class SpendEndpoints {
             // An empty list has no line to mark as stale.
             barrier.requireQuorum();
         }
+        recorder.recordPresumedSpend();
         long nowMillis = clock.getEpochMillis();
         Map<Long, String> formattedTimes = new HashMap<>();
         try (JsonGenerator output = JSON.createGenerator(exchange.openResponseStream(200, Exchanges.NDJSON))) {

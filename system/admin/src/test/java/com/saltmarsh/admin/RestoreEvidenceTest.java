@@ -281,4 +281,25 @@ class RestoreEvidenceTest extends RestoreFixture {
             Files.delete(file.toPath());
         }
     }
+
+    @Test
+    void removesLastGatewayOnlyOnceItsDirectoryIsErased() throws Exception {
+        byte[] bytes = createBackup();
+        gateway.close();
+        backup.close();
+        removeNode("backup");
+        assertThat(admin.sendRequest("DELETE", "/v1/nodes/gateway", "")
+                        .expectStatus(409)
+                        .toString())
+                .contains("confirm_erased");
+        PathUtils.deleteDirectory(root.resolve("gateway"));
+        removeNode("gateway?confirm_erased=true");
+        try (var added = new TestNode(root, "added", NodeInfo.Role.GATEWAY)) {
+            sendBid(added, 0);
+        }
+
+        backup = new TestNode(root, "backup", NodeInfo.Role.GATEWAY);
+        restartFromBackup(bytes);
+        assertThat(sendPost(FINISH_RESTORE, 409).toString()).contains("no reachable node can prove");
+    }
 }

@@ -77,10 +77,24 @@ class RestoreSettlementsTest extends ReceiptApiFixture {
     }
 
     @Test
-    @ExpectedToFail("A report shows a settlement before the leader has copied it to a gateway")
     void keepsPresumedSpendThatNoGatewayHasStoredYet() throws Exception {
         recoverStream(List.of(recoverReceipt(Kind.PRESUMED, 16)));
+        assertSpend(17_000, 1000);
         finishRestoreWithBothGateways();
+        assertSpend(17_000, 1000);
+    }
+
+    @Test
+    @ExpectedToFail("Presumed spend that is reported while no gateway is reachable is only on the wallet's disks")
+    void keepsPresumedSpendThatNoGatewayCouldStore() throws Exception {
+        gateway.close();
+        backup.close();
+        recoverStream(List.of(recoverReceipt(Kind.PRESUMED, 16)));
+        admin.sendGet("/v1/spend").expectStatus(200);
+        restoreBackup(backupBytes);
+        restartGateway();
+        backup = startNode("backup");
+        sendPost(FINISH_RESTORE, 200);
         assertSpend(17_000, 1000);
     }
 

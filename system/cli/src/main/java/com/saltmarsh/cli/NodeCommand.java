@@ -5,6 +5,7 @@ import com.saltmarsh.admin.client.AdminClient;
 import java.io.IOException;
 import java.util.Map;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code saltmarsh node}. */
@@ -56,9 +57,18 @@ final class NodeCommand {
         @Parameters(paramLabel = "NAME", description = "The node's name.")
         private String name;
 
+        @Option(
+                names = "--confirm-erased",
+                description =
+                        "State that the gateway's data directory is erased or lost. Needed only for the last gateway.")
+        private boolean isErased;
+
         @Override
         void runCommand(AdminClient client) throws IOException {
-            printNodes(client.sendJson("DELETE", "/v1/nodes/" + AdminClient.encodeComponent(name), Map.of()));
+            printNodes(client.sendJson(
+                    "DELETE",
+                    "/v1/nodes/" + AdminClient.encodeComponent(name) + (isErased ? "?confirm_erased=true" : ""),
+                    Map.of()));
         }
     }
 }

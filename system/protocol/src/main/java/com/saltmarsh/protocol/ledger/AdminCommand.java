@@ -151,8 +151,12 @@ public sealed interface AdminCommand extends Command {
     /** Lets the named gateways bid, and sets the {@link ClusterHistory#clusterId} if there is none. */
     record AdmitGateways(long clusterId, long expectedRevision, List<String> names) implements AdminCommand {}
 
-    /** Forgets a wallet replica or gateway that will not return. */
-    record RemoveNode(String name) implements AdminCommand {}
+    /** Forgets a wallet replica or gateway that will not return. With {@code keepsLastGateway}, it is refused if no other gateway could then store the name of a successor. */
+    record RemoveNode(String name, @Since(3) boolean keepsLastGateway) implements AdminCommand {
+        public RemoveNode(String name) {
+            this(name, false);
+        }
+    }
 
     /**
      * Replaces the receipts below each stream's bound by their totals, and old adjustments likewise.

@@ -185,7 +185,8 @@ public final class Ledger {
                 yield new Applied();
             }
             case AdminCommand.AdmitGateways admit -> nodes.admitGateways(admit);
-            case AdminCommand.RemoveNode(var name) -> removeNode(name, formatVersion);
+            case AdminCommand.RemoveNode(var name, boolean keepsLastGateway) ->
+                removeNode(name, keepsLastGateway, formatVersion);
         };
     }
 
@@ -280,7 +281,7 @@ public final class Ledger {
         return validator;
     }
 
-    private CommandResult removeNode(String name, int formatVersion) {
+    private CommandResult removeNode(String name, boolean keepsLastGateway, int formatVersion) {
         // Before version 3 a replica could take the name of a gateway, which gets it back only through this removal.
         NodeInfo node = nodes.findNode(name);
         boolean isReplica = formatVersion >= 3 && node != null && node.role() == NodeInfo.Role.WALLET;
@@ -291,6 +292,12 @@ public final class Ledger {
             return new Refused(
                     Reason.WRONG_STATE,
                     "gateway %s still has a lease; drain the gateway, or settle the lease".formatted(name));
+        }
+        if (keepsLastGateway && !getPendingRestore().isPending() && nodes.isLastOfSeveralGateways(name)) {
+            return new Refused(
+                    Reason.WRONG_STATE,
+                    "%s is the last gateway, and its disk would tell a restore that no later one has bid. Start it and its successor first, or erase its data directory and set confirm_erased"
+                            .formatted(name));
         }
         // A pending restore compares its backup's history with the stored memberships.
         return nodes.removeNode(name, formatVersion >= 3 && !getPendingRestore().isPending())

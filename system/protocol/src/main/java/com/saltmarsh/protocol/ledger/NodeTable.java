@@ -72,6 +72,16 @@ final class NodeTable {
         }
     }
 
+    /** A cluster's first and only gateway does not count, because a restore never trusts its list. */
+    boolean isLastOfSeveralGateways(String name) {
+        return hasRemovedGateway
+                && nodes.values().stream()
+                        .filter(node -> node.role() == NodeInfo.Role.GATEWAY && !unadmittedNames.contains(node.name()))
+                        .map(NodeInfo::name)
+                        .toList()
+                        .equals(List.of(name));
+    }
+
     /** Returns whether the node was registered. */
     boolean removeNode(String name, boolean changesHistory) {
         NodeInfo node = nodes.remove(name);
