@@ -35,7 +35,6 @@ import picocli.CommandLine.Parameters;
         footer = {"", "Examples:", "  bin/fault-suite", "  bin/fault-suite kill-gateway 'quorum-partition-.*'"})
 final class FaultSuite implements Callable<Integer> {
     private static final int CORES_PER_SCENARIO = 4;
-    private static final int CORES_PER_SAFETY_SCENARIO = 2;
     private static final long BYTES_PER_SCENARIO = 8L << 30;
 
     @Parameters(
@@ -50,7 +49,7 @@ final class FaultSuite implements Callable<Integer> {
     @Option(
             names = "--jobs",
             paramLabel = "N",
-            description = "Scenarios at a time. Default: one per 4 cores (2 with --safety-only) and 8 GiB of memory.")
+            description = "Scenarios at a time. Default: one per 4 cores and 8 GiB of memory.")
     private @Nullable Integer requestedJobCount;
 
     @Option(
@@ -60,7 +59,7 @@ final class FaultSuite implements Callable<Integer> {
             description = "Where to create the directory of logs and records. Default: ${DEFAULT-VALUE}.")
     private Path outputDirectory;
 
-    @Option(names = "--safety-only", description = "Check only what does not depend on the machine's speed.")
+    @Option(names = "--safety-only", description = "Skip the checks that need idle CPUs.")
     private boolean isSafetyOnly;
 
     @Option(names = "--node-option", paramLabel = "OPTION", description = "An option for every node. Repeatable.")
@@ -128,8 +127,7 @@ final class FaultSuite implements Callable<Integer> {
 
     private int computeDefaultJobCount() {
         OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
-        int coreLimit =
-                system.getAvailableProcessors() / (isSafetyOnly ? CORES_PER_SAFETY_SCENARIO : CORES_PER_SCENARIO);
+        int coreLimit = system.getAvailableProcessors() / CORES_PER_SCENARIO;
         return Math.clamp(system.getTotalMemorySize() / BYTES_PER_SCENARIO, 1, Math.max(1, coreLimit));
     }
 

@@ -47,6 +47,11 @@ record Scenario(
                         Phase.createEdits(0, durationSeconds, 4)));
     }
 
+    /** Returns this scenario with 1.5 times its duration, so that slow restarts also end under load. */
+    Scenario extendLoad() {
+        return new Scenario(name, setup, requirement, limits, durationSeconds * 3 / 2, script);
+    }
+
     /** Whether the campaign is one of those that are exhausted just after the fault. */
     static boolean isFaultProbe(String campaignId) {
         return campaignId.contains("-phase0-c");

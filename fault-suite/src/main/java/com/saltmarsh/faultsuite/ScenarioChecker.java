@@ -18,8 +18,11 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -34,6 +37,12 @@ final class ScenarioChecker {
             EnumSet.of(Check.Name.P1, Check.Name.ANSWERS, Check.Name.ACCOUNTING, Check.Name.RECEIPTS);
     /** A request is in flight until its outcome reaches the bidder or the wallet, with their next messages. */
     private static final long OUTCOME_DELAY_MICROS = 200_000;
+    /** P4's limit on the lag of a report, which bounds that delay on a slow machine too. */
+    private static final long MAX_OUTCOME_DELAY_MICROS = 2_000_000;
+    /** P3's limit. */
+    private static final long RETURN_LIMIT_MILLIS = 30_000;
+
+    private static final long FAULT_MICROS = Scenario.FAULT_SECOND * 1_000_000L;
     /** Offers may still be made while the loss of a gateway is being detected. */
     private static final long DETECTION_MICROS = 2_000_000;
 
@@ -42,8 +51,9 @@ final class ScenarioChecker {
     private final List<FaultEvent> events;
     private final VerificationReport report;
     private final List<Exchange> exchanges = new ArrayList<>();
-    private final List<String> figures = new ArrayList<>();
-    private final List<String> failures = new ArrayList<>();
+    private final Set<String> presumedRequestIds = new HashSet<>();
+    private final Map<String, Long> figures = new LinkedHashMap<>();
+    private final Set<String> failures = new LinkedHashSet<>();
 
     ScenarioChecker(Scenario scenario, History history, List<FaultEvent> events, VerificationReport report) {
         this.scenario = scenario;
@@ -53,33 +63,24 @@ final class ScenarioChecker {
         history.forEachSecond((secondExchanges, _) -> exchanges.addAll(secondExchanges));
     }
 
-    /** These checks hold however slow the machine is. */
-    void checkSafety(JsonNode reconciliation) {
+    /** These checks need no fast machine. Their only time limit is {@link #RETURN_LIMIT_MILLIS}. */
+    void checkSafety(JsonNode reconciliation, Path receiptsFile) throws IOException {
         SAFETY_CHECKS.forEach(this::requirePassed);
+        Stream.of(Check.Name.P2, Check.Name.P3).forEach(this::requireNotViolated);
+        if (report.wrongReportCount() > 0) {
+            failures.add("P4 has wrongReportCount=" + report.wrongReportCount());
+        }
         if (!reconciliation.required("mismatches").isEmpty()
                 || !reconciliation.required("missing_extents").isEmpty()) {
             failures.add("the receipts do not reconcile: %.300s".formatted(reconciliation));
         }
-    }
-
-    void checkRecovery(Path receiptsFile) throws IOException {
-        Stream.of(Check.Name.P4, Check.Name.P5, Check.Name.EXHAUSTION).forEach(this::requirePassed);
-        if (report.getCheck(Check.Name.EDITS).verdict() == Check.Verdict.VIOLATED) {
-            failures.add("Edits is VIOLATED");
-        }
-        if (events.stream().anyMatch(event -> event.kind() == FaultEvent.Kind.CUT_OFF)) {
-            requirePassed(Check.Name.P2);
-        }
-        if (!events.isEmpty()) {
-            requirePassed(Check.Name.P3);
-        }
-        RecoveryLimits limits = scenario.limits();
-        long startMicros = limits == RecoveryLimits.AFTER_REPAIR
-                ? toRunMicros(events.getLast())
-                : Scenario.FAULT_SECOND * 1_000_000L;
-        checkMetric("money_ms", Math.max(0, findProbeExhaustionMicros() - startMicros) / 1_000, limits.moneyMillis);
-        checkMetric("reports_ms", computeLongestRefusalMicros(startMicros) / 1_000, limits.reportMillis);
-        if (limits == RecoveryLimits.WITNESSED) {
+        checkBidsBeforeFault();
+        long startMicros =
+                scenario.limits() == RecoveryLimits.AFTER_REPAIR ? toRunMicros(events.getLast()) : FAULT_MICROS;
+        checkMetric("money_ms", Math.max(0, findProbeExhaustionMicros() - startMicros) / 1_000, RETURN_LIMIT_MILLIS);
+        checkMetric("reports_ms", computeLongestRefusalMicros(startMicros) / 1_000, RETURN_LIMIT_MILLIS);
+        checkMetric("first_bid_ms", computeFirstBidDelayMicros() / 1_000, RETURN_LIMIT_MILLIS);
+        if (scenario.limits() == RecoveryLimits.WITNESSED) {
             checkMetric(
                     "in_doubt_micros",
                     history.getPolls().stream()
@@ -88,9 +89,25 @@ final class ScenarioChecker {
                             .orElseThrow(),
                     0);
         }
-        checkFailedRequests();
-        checkPresumedReceipts(receiptsFile);
+        readPresumedRequestIds(receiptsFile);
+        checkPresumedRequests(MAX_OUTCOME_DELAY_MICROS);
         checkGatewaysBid();
+    }
+
+    /** These checks need idle CPUs. They follow {@link #checkSafety}, whose figures they use. */
+    void checkRecovery() {
+        Stream.of(Check.Name.P4, Check.Name.P5, Check.Name.EXHAUSTION).forEach(this::requirePassed);
+        requireNotViolated(Check.Name.EDITS);
+        if (events.stream().anyMatch(event -> event.kind() == FaultEvent.Kind.CUT_OFF)) {
+            requirePassed(Check.Name.P2);
+        }
+        if (!events.isEmpty()) {
+            requirePassed(Check.Name.P3);
+        }
+        checkLimit("money_ms", scenario.limits().moneyMillis);
+        checkLimit("reports_ms", scenario.limits().reportMillis);
+        checkFailedRequests();
+        checkPresumedRequests(OUTCOME_DELAY_MICROS);
     }
 
     boolean hasPassed() {
@@ -98,8 +115,40 @@ final class ScenarioChecker {
     }
 
     String formatSummary() {
-        return String.join(" ", figures)
+        return figures.entrySet().stream().map(Object::toString).collect(Collectors.joining(" "))
                 + failures.stream().map(failure -> "; " + failure).collect(Collectors.joining());
+    }
+
+    /** A fault in a cluster that is not bidding would pass every other check. */
+    private void checkBidsBeforeFault() {
+        long faultMicros = events.isEmpty() ? FAULT_MICROS : toRunMicros(events.getFirst());
+        if (streamBids()
+                .noneMatch(
+                        bid -> bid.receivedMicros() > faultMicros - 1_000_000 && bid.receivedMicros() <= faultMicros)) {
+            failures.add("no bid was received in the second before faultMicros=" + faultMicros);
+        }
+    }
+
+    /** Returns the time from the last event until every repaired gateway has bid. */
+    private long computeFirstBidDelayMicros() {
+        return events.stream()
+                .filter(event -> event.kind().isRepair() && event.gatewayUrl() != null)
+                .mapToLong(repair -> findFirstBidMicros(repair) - toRunMicros(events.getLast()))
+                .reduce(0, Math::max);
+    }
+
+    private long findFirstBidMicros(FaultEvent repair) {
+        long repairMicros = toRunMicros(repair);
+        return streamBids()
+                .filter(bid ->
+                        bid.sentMicros() >= repairMicros && bid.gatewayUrl().equals(repair.gatewayUrl()))
+                .mapToLong(Exchange::receivedMicros)
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    private Stream<Exchange> streamBids() {
+        return exchanges.stream().filter(exchange -> exchange.answer().bid() != null);
     }
 
     /** Returns the time of the fault probes' last bid. By then all of their money had been spendable. */
@@ -143,7 +192,7 @@ final class ScenarioChecker {
                 !mayFailRequests() && scenario.setup().durability == Durability.QUORUM && !events.isEmpty();
         checkMetric("failed_requests", failed.size(), mayFailRequests() || hasQuorumElection ? Long.MAX_VALUE : 0);
         if (hasQuorumElection) {
-            long startMicros = Scenario.FAULT_SECOND * 1_000_000L - TestCluster.DEADLINE.toMillis() * 1_000;
+            long startMicros = FAULT_MICROS - TestCluster.DEADLINE.toMillis() * 1_000;
             long endMicros = toRunMicros(events.getFirst()) + scenario.limits().reportMillis * 1_000L;
             checkMetric(
                     "failed_outside_election",
@@ -168,20 +217,23 @@ final class ScenarioChecker {
         };
     }
 
-    private void checkPresumedReceipts(Path receiptsFile) throws IOException {
-        Set<String> requestIds = new HashSet<>();
+    private void readPresumedRequestIds(Path receiptsFile) throws IOException {
         try (MappingIterator<JsonNode> receipts =
                 new ObjectMapper().readerFor(JsonNode.class).readValues(receiptsFile.toFile())) {
             receipts.forEachRemaining(receipt -> {
                 if (receipt.required("status").asText().equals("presumed")) {
-                    requestIds.add(receipt.required("request_id").asText());
+                    presumedRequestIds.add(receipt.required("request_id").asText());
                 }
             });
         }
-        figures.add("presumed_requests=" + requestIds.size());
+        figures.put("presumed_requests", (long) presumedRequestIds.size());
+    }
+
+    private void checkPresumedRequests(long outcomeDelayMicros) {
         exchanges.stream()
                 .filter(exchange ->
-                        requestIds.contains(exchange.request().formatId()) && !wasInFlightAtGatewayFault(exchange))
+                        presumedRequestIds.contains(exchange.request().formatId())
+                                && !wasInFlightAtGatewayFault(exchange, outcomeDelayMicros))
                 .findFirst()
                 .ifPresent(exchange ->
                         failures.add("request %s with sentMicros=%d is presumed, but was not in flight when %s failed"
@@ -189,11 +241,11 @@ final class ScenarioChecker {
                                         exchange.request().formatId(), exchange.sentMicros(), exchange.gatewayUrl())));
     }
 
-    private boolean wasInFlightAtGatewayFault(Exchange exchange) {
+    private boolean wasInFlightAtGatewayFault(Exchange exchange, long outcomeDelayMicros) {
         return events.stream()
                 .anyMatch(event -> !event.kind().isRepair()
                         && exchange.gatewayUrl().equals(event.gatewayUrl())
-                        && exchange.receivedMicros() >= toRunMicros(event) - OUTCOME_DELAY_MICROS
+                        && exchange.receivedMicros() >= toRunMicros(event) - outcomeDelayMicros
                         && (event.kind() == FaultEvent.Kind.DEGRADE
                                 || exchange.sentMicros() <= toRunMicros(event) + DETECTION_MICROS));
     }
@@ -204,9 +256,8 @@ final class ScenarioChecker {
                 .filter(exchange -> exchange.answer().outcome().isAnswered())
                 .map(Exchange::gatewayUrl)
                 .collect(Collectors.toCollection(TreeSet::new));
-        exchanges.stream()
-                .filter(exchange -> exchange.answer().bid() != null
-                        && exchange.sentMicros() >= (scenario.durationSeconds() - 1) * 1_000_000L)
+        streamBids()
+                .filter(exchange -> exchange.sentMicros() >= (scenario.durationSeconds() - 1) * 1_000_000L)
                 .forEach(exchange -> idleUrls.remove(exchange.gatewayUrl()));
         Map<String, FaultEvent.Kind> lastKindsByUrl = new HashMap<>();
         events.forEach(event -> lastKindsByUrl.put(String.valueOf(event.gatewayUrl()), event.kind()));
@@ -221,9 +272,19 @@ final class ScenarioChecker {
         }
     }
 
+    private void requireNotViolated(Check.Name name) {
+        if (report.getCheck(name).verdict() != Check.Verdict.NOT_EXERCISED) {
+            requirePassed(name);
+        }
+    }
+
     private void checkMetric(String name, long value, long limit) {
-        figures.add(name + "=" + value);
-        if (value > limit) {
+        figures.put(name, value);
+        checkLimit(name, limit);
+    }
+
+    private void checkLimit(String name, long limit) {
+        if (Objects.requireNonNull(figures.get(name)) > limit) {
             failures.add("%s exceeds %d".formatted(name, limit));
         }
     }

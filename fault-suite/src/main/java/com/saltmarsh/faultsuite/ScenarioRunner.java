@@ -66,6 +66,7 @@ final class ScenarioRunner implements Callable<Integer> {
     public Integer call() throws Exception {
         Scenario scenario = Scenarios.listScenarios().stream()
                 .filter(candidate -> candidate.name().equals(name))
+                .map(candidate -> isSafetyOnly ? candidate.extendLoad() : candidate)
                 .findFirst()
                 .orElseThrow();
         Path recordFile = directory.resolve("run.record");
@@ -105,9 +106,9 @@ final class ScenarioRunner implements Callable<Integer> {
             report.timeline().writeCsv(writer);
         }
         var checker = new ScenarioChecker(scenario, History.readRecords(List.of(recordFile)), events, report);
-        checker.checkSafety(reconciliation);
+        checker.checkSafety(reconciliation, receiptsFile);
         if (!isSafetyOnly) {
-            checker.checkRecovery(receiptsFile);
+            checker.checkRecovery();
         }
         System.out.println(checker.formatSummary());
         return checker.hasPassed() ? 0 : VIOLATION_STATUS;
@@ -143,12 +144,12 @@ final class ScenarioRunner implements Callable<Integer> {
         var injector = new FaultInjector(cluster);
         Thread.sleep(Instant.now().until(faultTime));
         scenario.script().injectFaults(injector);
-        if (!isSafetyOnly && Instant.now().isAfter(startTime.plusSeconds(scenario.durationSeconds()))) {
+        if (Instant.now().isAfter(startTime.plusSeconds(scenario.durationSeconds()))) {
             throw new IllegalStateException(
                     "the script outlasted the load of durationSeconds=" + scenario.durationSeconds());
         }
         Thread.sleep(Instant.now().until(startTime.plusSeconds(scenario.durationSeconds())));
-        if (!isSafetyOnly && injector.hasElectionFencedCell()) {
+        if (injector.hasElectionFencedCell()) {
             throw new IllegalStateException("a cell was fenced, although only wallet replicas failed");
         }
         return injector.getEvents();

@@ -32,10 +32,35 @@ final class ReportChecker {
 
     Check checkReports(long maxRefusalMicros) {
         Violations violations = new Violations(Check.Name.P4);
+        checkContents(violations);
+        history.getPolls().forEach(poll -> checkAvailability(poll, violations));
+        long reportCount = history.getPolls().stream()
+                .flatMap(poll -> poll.reports().stream())
+                .filter(report -> report.spentMicros() > 0)
+                .count();
+        for (Incident incident : schedule.incidents) {
+            long refusalMicros = computeLongestRefusalMicros(incident);
+            if (refusalMicros > maxRefusalMicros && !incident.exceedsFaultModel()) {
+                violations.addViolation("after %s, no report was current for %s"
+                        .formatted(incident.describeFaults(), formatSeconds(refusalMicros)));
+            }
+        }
+        return violations.toCheck(
+                reportCount > 0,
+                "%d reports with spend in %d polls"
+                        .formatted(reportCount, history.getPolls().size()));
+    }
+
+    long countWrongReports() {
+        Violations violations = new Violations(Check.Name.P4);
+        checkContents(violations);
+        return violations.getCount();
+    }
+
+    private void checkContents(Violations violations) {
         // Polls overlap, and a report need only be as high as those received before it was requested.
         Queue<SpendPoll> openPolls = new PriorityQueue<>(Comparator.comparingLong(SpendPoll::receivedMicros));
         long[] highestSpentMicros = new long[campaigns.size()];
-        long reportCount = 0;
         for (SpendPoll poll : history.getPolls()) {
             while (!openPolls.isEmpty() && openPolls.element().receivedMicros() < poll.sentMicros()) {
                 for (Report report : openPolls.remove().reports()) {
@@ -44,7 +69,7 @@ final class ReportChecker {
                 }
             }
             openPolls.add(poll);
-            checkAvailability(poll, violations);
+            checkCampaignCount(poll, violations);
             for (Report report : poll.reports()) {
                 String error = findReportError(poll, report, highestSpentMicros[report.campaignIndex()]);
                 if (error != null) {
@@ -58,20 +83,8 @@ final class ReportChecker {
                                     error,
                                     report));
                 }
-                reportCount += report.spentMicros() > 0 ? 1 : 0;
             }
         }
-        for (Incident incident : schedule.incidents) {
-            long refusalMicros = computeLongestRefusalMicros(incident);
-            if (refusalMicros > maxRefusalMicros && !incident.exceedsFaultModel()) {
-                violations.addViolation("after %s, no report was current for %s"
-                        .formatted(incident.describeFaults(), formatSeconds(refusalMicros)));
-            }
-        }
-        return violations.toCheck(
-                reportCount > 0,
-                "%d reports with spend in %d polls"
-                        .formatted(reportCount, history.getPolls().size()));
     }
 
     /** The other checks cover what an edit means for bids. */
@@ -142,6 +155,9 @@ final class ReportChecker {
                                     formatSeconds(poll.sentMicros()),
                                     formatSeconds(poll.receivedMicros())));
         }
+    }
+
+    private void checkCampaignCount(SpendPoll poll, Violations violations) {
         if (poll.scope() != Scope.ONE_CAMPAIGN
                 && !poll.reports().isEmpty()
                 && poll.reports().size() != campaigns.size()) {

@@ -9,11 +9,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * The verdict on a run. Checks and misses cover all of it; the traffic figures leave out the warm-up.
  *
+ * @param wrongReportCount the violations of P4 that are wrong reports, and not refusals
  * @param goodputPerSecond correct answers within the latency limit; a miss at 5% is not correct
  * @param strictMisses as {@code missesAtFivePercent}, but bids in flight do not count as spent
  */
 public record VerificationReport(
         List<Check> checks,
+        @JsonIgnore long wrongReportCount,
         long requestCount,
         double goodputPerSecond,
         double goodShare,

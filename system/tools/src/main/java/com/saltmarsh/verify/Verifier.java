@@ -123,6 +123,7 @@ public final class Verifier {
         IntStream.range(firstSecond, endSecond).forEach(second -> latenciesMicros.add(history.decodeLatencies(second)));
         return new VerificationReport(
                 runChecks(budgets),
+                reports.countWrongReports(),
                 measured.requestCount,
                 (double) measured.goodCount / (endSecond - firstSecond),
                 measured.computeGoodShare(),

@@ -27,6 +27,10 @@ final class Violations {
         }
     }
 
+    long getCount() {
+        return count;
+    }
+
     Check toCheck(boolean isExercised, String evidence) {
         Verdict withoutViolations = isExercised ? Verdict.PASSED : Verdict.NOT_EXERCISED;
         return new Check(

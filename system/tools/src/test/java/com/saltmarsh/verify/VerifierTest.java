@@ -150,6 +150,7 @@ class VerifierTest {
     void detectsDecreasingReport() throws Exception {
         run.reportFilter = (second, original) -> second == 9 ? adjustReport(original, 1_000_000, 0, 0, 0) : original;
         assertViolated(Name.P4, "decreased");
+        assertThat(report.wrongReportCount()).isPositive();
     }
 
     @Test
@@ -181,6 +182,7 @@ class VerifierTest {
     void detectsRefusedReportInAHealthyCluster() throws Exception {
         run.refusesReports = second -> second == 9;
         assertViolated(Name.P4, "outside any fault window");
+        assertThat(report.wrongReportCount()).isZero();
     }
 
     @Test
