@@ -77,6 +77,22 @@ class ZonePlacementTest {
                 .allSatisfy(lease -> assertThat(listHosts(lease)).contains("b0"));
     }
 
+    @ParameterizedTest
+    @CsvSource({"a0 a0 a0 a1 a2 a3", "a0 a0 a0 a1 a1 a2", "a0 a0 a1 a2"})
+    void witnessOutranksAvoidingTheGatewaysHost(String bidderHosts) {
+        var fixture = new ScenarioFixture();
+        List.of("a0", "a9").forEach(hostId -> fixture.cluster.addNode(Role.GATEWAY, hostId));
+        fixture.runForSeconds(2);
+        for (String hostId : bidderHosts.split(" ", -1)) {
+            fixture.cluster.addNode(Role.BIDDER, hostId);
+        }
+        fixture.runForSeconds(5);
+
+        assertThat(fixture.cluster.getLedger().getLeaseTable().getLeases())
+                .hasSize(2)
+                .allSatisfy(lease -> assertThat(listHosts(lease)).hasSizeGreaterThan(1));
+    }
+
     @Test
     void cellThatIsLeftWithOneLocalBidderGetsARemoteOne() {
         var fixture = new ScenarioFixture();

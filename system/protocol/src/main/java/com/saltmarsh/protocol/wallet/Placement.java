@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 
 /**
  * One round of assigning bidders to cells. In order of priority: a bidder can reach its gateway, no cell is empty, a
- * cell has a bidder outside its gateway's zone, a bidder is not on its gateway's host, cells have equal sizes, a cell's
+ * cell has a bidder outside its gateway's zone, a bidder has a witness, it is not on its gateway's host, cells have equal sizes, a cell's
  * bidders are on three hosts, or on one more than a stream has witnesses, and as many of those as a stream has witnesses
  * are outside the gateway's zone. With fewer hosts, a restart of one leaves the cell with no alternative to a slow one.
  * Each further host makes it more likely that a partition takes a gateway together with one of its bidders. See
@@ -116,6 +116,26 @@ final class Placement {
 
         private int countRemoteHostsWithout(BidderSession member) {
             return remoteHostCount - (isRemote(member) && countOnHost(member) == 1 ? 1 : 0);
+        }
+
+        /** Returns how many fewer members lack any witness once {@code bidder} replaces {@code member}. */
+        long countNewlyWitnessed(BidderSession member, BidderSession bidder) {
+            List<BidderSession> swapped = new ArrayList<>(members);
+            Collections.replaceAll(swapped, member, bidder);
+            return countUnwitnessed(members) - countUnwitnessed(swapped);
+        }
+
+        /** A witness is on neither its bidder's host nor the gateway's. */
+        private long countUnwitnessed(List<BidderSession> cellBidders) {
+            List<String> witnessHostIds = cellBidders.stream()
+                    .map(bidder -> bidder.getNode().hostId())
+                    .filter(hostId -> !hostId.equals(cell.terms.gateway().hostId()))
+                    .distinct()
+                    .toList();
+            return cellBidders.stream()
+                    .filter(bidder ->
+                            witnessHostIds.stream().allMatch(bidder.getNode().hostId()::equals))
+                    .count();
         }
 
         private boolean hasZone() {
@@ -226,7 +246,11 @@ final class Placement {
                         && (source.size() > target.size() + 1
                                 || addsFirstRemoteHost(computeHostGain(member, source, target)))
                         && (target.size() == 0
-                                || isRiskAcceptable(member, source, target, computeHostGain(member, source, target))))
+                                || isRiskAcceptable(
+                                        member,
+                                        source,
+                                        target,
+                                        addsFirstRemoteHost(computeHostGain(member, source, target)))))
                 .min(Comparator.comparingInt(target::rankRisk)
                         .thenComparingLong(member -> -computeHostGain(member, source, target)))
                 .ifPresent(member -> moveMember(member, source, target));
@@ -257,8 +281,7 @@ final class Placement {
                 long gain = source.scoreReplacement(bidder, other) + target.scoreReplacement(other, bidder);
                 if (gain > bestGain
                         && !other.getNode().hostId().equals(bidder.getNode().hostId())
-                        && isRiskAcceptable(bidder, source, target, gain)
-                        && isRiskAcceptable(other, target, source, gain)) {
+                        && isSwapAcceptable(bidder, source, other, target, gain)) {
                     bestGain = gain;
                     bestSwap = () -> {
                         moveMember(bidder, source, target);
@@ -270,9 +293,16 @@ final class Placement {
         bestSwap.run();
     }
 
-    private static boolean isRiskAcceptable(BidderSession member, Group from, Group to, long gain) {
-        return to.rankRisk(member) <= from.rankRisk(member)
-                || (to.rankRisk(member) < UNREACHABLE_RANK && addsFirstRemoteHost(gain));
+    private static boolean isSwapAcceptable(
+            BidderSession bidder, Group source, BidderSession other, Group target, long gain) {
+        boolean mayShareHost = addsFirstRemoteHost(gain)
+                || source.countNewlyWitnessed(bidder, other) + target.countNewlyWitnessed(other, bidder) > 0;
+        return isRiskAcceptable(bidder, source, target, mayShareHost)
+                && isRiskAcceptable(other, target, source, mayShareHost);
+    }
+
+    private static boolean isRiskAcceptable(BidderSession member, Group from, Group to, boolean mayShareHost) {
+        return to.rankRisk(member) <= from.rankRisk(member) || (to.rankRisk(member) < UNREACHABLE_RANK && mayShareHost);
     }
 
     private static boolean addsFirstRemoteHost(long gain) {
