@@ -6,8 +6,8 @@
 
 **Cause.** The wallet deferred a request only for the money of other cells.
 
-**Fix.** It also counts the asking cell's balance, up to just under one price. Two runs then had 0 and 1 of 200. That miss, on a
-busy machine, is not traced.
+**Fix.** It also counts the asking cell's balance, up to just under one price. Two runs then had 0 and 1 of 200. [Later fixes](bug-small-budgets-miss-at-long-deadline.md)
+removed more causes.
 
 **Test.** `RemainderTest.floorIsPaidFromMoneyThatIsSplitBetweenTheCellAndTheWallet`.
 

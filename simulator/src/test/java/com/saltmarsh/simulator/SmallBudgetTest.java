@@ -19,6 +19,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** P5 for budgets that are spent within a second, on four gateways. */
@@ -41,12 +42,94 @@ class SmallBudgetTest {
                 .containsOnly("bid");
     }
 
+    /** Each of these seeds has shown a miss. */
+    @ParameterizedTest
+    @ValueSource(longs = {7, 33, 42, 59, 62, 77, 80, 94, 218, 279, 417})
+    void missesNoImpressionOfACascadeIfTheDeadlineAllowsARecall(long seed) {
+        var scenario = new SmallBudgetScenario(seed);
+        assertThat(scenario.findMisses()).as("%s", scenario).isEmpty();
+    }
+
+    @Test
+    void requestWithAShortTmaxIsNotDeferredForARecall() {
+        ScenarioFixture fixture = startTwoCells();
+        // The first cell and the wallet hold one price of campaign 1 each. Only the wallet can pay for campaign 2.
+        fixture.cluster.putCampaigns(List.of(
+                SyntheticMatcher.createCampaign(1, 4 * PRICE, 2 * PRICE, 2 * PRICE),
+                SyntheticMatcher.createCampaign(2, PRICE, PRICE, PRICE)));
+        fixture.runForSeconds(1);
+        SimulatedNode gateway = fixture.cluster.listNodes(Role.GATEWAY).stream()
+                .filter(node -> fixture.findLease(node).getHeldMicros(1) == 0)
+                .findFirst()
+                .orElseThrow();
+
+        for (int index = 0; index < 2; index++) {
+            fixture.cluster.sendRequest(
+                    gateway, SyntheticMatcher.createRequest(0b110, 0, 1, 8), new RecordingCaller(fixture.answers));
+        }
+        fixture.runForSeconds(1);
+
+        assertThat(fixture.answers).containsExactly("bid", "bid");
+    }
+
     @Test
     @ExpectedToFail(value = "A recall takes longer than the deadline", withExceptions = AssertionError.class)
     void refusesNoRequestThatTheBudgetCoversWithinTenMilliseconds() {
         assertThat(spendBudget(Duration.ofMillis(10), Durability.LOCAL, 40, 1, 2000)
                         .subList(0, 38))
                 .containsOnly("bid");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The wallet keeps the last price unless every cell's grants are late",
+            withExceptions = AssertionError.class)
+    void spendsTheLastPriceThroughAGatewayWhoseGrantsAreLate() {
+        ScenarioFixture fixture = startTwoCellsWithFortyBids();
+        SimulatedNode gateway = fixture.cluster.listNodes(Role.GATEWAY).getFirst();
+        gateway.setExtraWalletDelay(Duration.ofMillis(110));
+
+        sendRequests(fixture, gateway, 1000);
+
+        assertThat(fixture.sumSentMicros()).isEqualTo(40 * PRICE);
+    }
+
+    @Test
+    @ExpectedToFail(value = "A stalled gateway cannot return its slice", withExceptions = AssertionError.class)
+    void refusesNoRequestThatTheBudgetCoversWhileAnotherGatewayStalls() {
+        ScenarioFixture fixture = startTwoCellsWithFortyBids();
+        List<SimulatedNode> gateways = fixture.cluster.listNodes(Role.GATEWAY);
+        gateways.getLast().getProcess().pauseFor(Duration.ofMillis(500));
+
+        sendRequests(fixture, gateways.getFirst(), 38);
+
+        assertThat(fixture.answers).containsOnly("bid");
+    }
+
+    private static ScenarioFixture startTwoCells() {
+        var fixture = new ScenarioFixture();
+        for (int index = 0; index < 2; index++) {
+            fixture.cluster.addNode(Role.GATEWAY, "gateway-host-" + index);
+            fixture.cluster.addNode(Role.BIDDER, "bidder-host-" + index);
+        }
+        fixture.runForSeconds(3);
+        return fixture;
+    }
+
+    private static ScenarioFixture startTwoCellsWithFortyBids() {
+        ScenarioFixture fixture = startTwoCells();
+        fixture.cluster.putCampaigns(List.of(SyntheticMatcher.createCampaign(1, 40 * PRICE, PRICE, PRICE)));
+        fixture.runForSeconds(1);
+        return fixture;
+    }
+
+    private static void sendRequests(ScenarioFixture fixture, SimulatedNode gateway, int requestCount) {
+        for (int index = 0; index < requestCount; index++) {
+            fixture.cluster.sendRequest(
+                    gateway, SyntheticMatcher.createRequest(0b10, 0, 1, 0), new RecordingCaller(fixture.answers));
+            fixture.scheduler.runFor(Duration.ofMillis(5));
+        }
+        fixture.runForSeconds(1);
     }
 
     private static List<String> spendBudget(

@@ -97,7 +97,7 @@ public final class MoneyChecker implements ClusterObserver {
         history.sentMicros += receipt.priceMicros();
         // A closed stream's bid was charged before the acknowledgement, and no node can stop it.
         if (history.pauseAcknowledged && leases.findOpenStream(receipt.streamId()) != null) {
-            throw new CheckFailure("pause: %s was sent after its campaign's pause was acknowledged", receipt);
+            throw new CheckFailure("pause: %s was sent after its campaign's pause or end was acknowledged", receipt);
         }
         unsettledBids.add(new SentBid(
                 receipt,
@@ -164,9 +164,10 @@ public final class MoneyChecker implements ClusterObserver {
             checkBalance(campaignIndex, report);
             checkSpend(history, report);
             checkUnsettledBids(campaignIndex, report);
-            history.pauseAcknowledged =
-                    ledger.getCampaigns().getDefinition(campaignIndex).isPaused()
-                            && (history.pauseAcknowledged || ledger.isChangeBound(campaignIndex));
+            history.pauseAcknowledged = !ledger.getCampaigns()
+                            .getDefinition(campaignIndex)
+                            .isActiveAt(cluster.getScheduler().getEpochMillis())
+                    && (history.pauseAcknowledged || ledger.isChangeBound(campaignIndex));
         }
     }
 

@@ -8,9 +8,11 @@ import com.saltmarsh.simulator.cluster.Scheduler;
 import com.saltmarsh.simulator.cluster.SimulatedCluster;
 import com.saltmarsh.simulator.cluster.SimulatedNode;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The campaigns, edits and requests of a fault simulation. Budgets are small, so that faults meet their last micros. */
 final class RandomWorkload {
@@ -68,16 +70,17 @@ final class RandomWorkload {
         }
     }
 
-    /** Pauses, resumes, reprices or adds a campaign, or moves a budget to somewhere near its spend. */
+    /** Pauses, ends, resumes, reprices or adds a campaign, or moves a budget to somewhere near its spend. */
     void editCampaign() {
         int index = random.nextInt(campaigns.size());
         Campaign campaign = campaigns.getCampaign(index);
         long nearSpendMicros = Math.max(1, getSpentMicros(index) + random.nextLong(-2000, 40_000));
         adminCaller.putCampaign(
-                switch (random.nextInt(5)) {
+                switch (random.nextInt(6)) {
                     case 0 -> campaign.withStatus(Campaign.Status.PAUSED);
-                    case 1 -> campaign.withStatus(Campaign.Status.ACTIVE);
+                    case 1 -> activateUntil(campaign, null);
                     case 2 -> createCampaign(random.nextInt(Math.min(campaigns.size() + 1, MAX_CAMPAIGN_COUNT)));
+                    case 3 -> activateUntil(campaign, Instant.ofEpochMilli(1));
                     default -> campaign.withBudgetMicros(nearSpendMicros);
                 });
         if (random.nextInt(4) == 0) {
@@ -89,10 +92,24 @@ final class RandomWorkload {
     /** Resumes every campaign, and lowers each budget that would take long to spend. */
     void limitBudgets() {
         for (int index = 0; index < campaigns.size(); index++) {
-            Campaign campaign = campaigns.getCampaign(index).withStatus(Campaign.Status.ACTIVE);
+            Campaign campaign = activateUntil(campaigns.getCampaign(index), null);
             long limitMicros = getSpentMicros(index) + 60 * campaign.maxBidPriceMicros();
             cluster.putCampaigns(List.of(campaign.withBudgetMicros(Math.min(campaign.budgetMicros(), limitMicros))));
         }
+    }
+
+    private static Campaign activateUntil(Campaign campaign, @Nullable Instant endTime) {
+        return new Campaign(
+                campaign.id(),
+                campaign.advertiserId(),
+                Campaign.Status.ACTIVE,
+                campaign.budgetMicros(),
+                campaign.bidPriceMicros(),
+                campaign.maxBidPriceMicros(),
+                null,
+                endTime,
+                campaign.targeting(),
+                campaign.creatives());
     }
 
     boolean areBudgetsSpent() {

@@ -1,6 +1,8 @@
 package com.saltmarsh.simulator.slice;
 
+import com.saltmarsh.protocol.model.LeaseTerms.Durability;
 import com.saltmarsh.protocol.model.LeaseTerms.GrantMode;
+import java.time.Duration;
 
 /** The size and the network of a {@link SliceSimulation}. */
 record SliceConfig(
@@ -13,4 +15,33 @@ record SliceConfig(
         int campaignCount,
         long roundTripMicros,
         long commitMicros,
-        NetworkProfile network) {}
+        NetworkProfile network,
+        Durability durability,
+        Duration deadline) {
+    /** Uses a gateway's default durability and deadline. */
+    SliceConfig(
+            long seed,
+            GrantMode grantMode,
+            int requestsPerSecond,
+            int durationSeconds,
+            int cellCount,
+            int bidderCount,
+            int campaignCount,
+            long roundTripMicros,
+            long commitMicros,
+            NetworkProfile network) {
+        this(
+                seed,
+                grantMode,
+                requestsPerSecond,
+                durationSeconds,
+                cellCount,
+                bidderCount,
+                campaignCount,
+                roundTripMicros,
+                commitMicros,
+                network,
+                Durability.LOCAL,
+                Duration.ofMillis(10));
+    }
+}

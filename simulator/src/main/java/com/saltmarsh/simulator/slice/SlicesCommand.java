@@ -1,6 +1,8 @@
 package com.saltmarsh.simulator.slice;
 
+import com.saltmarsh.protocol.model.LeaseTerms.Durability;
 import com.saltmarsh.protocol.model.LeaseTerms.GrantMode;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine;
@@ -20,7 +22,10 @@ public final class SlicesCommand implements Callable<Integer> {
     private List<GrantMode> grantModes = List.of(GrantMode.MEMORY, GrantMode.COMMITTED);
 
     @Option(names = "--seed", description = "The seed of the campaigns, the traffic and the delays.")
-    private long seed = 1;
+    private long firstSeed = 1;
+
+    @Option(names = "--count", description = "The number of consecutive seeds.")
+    private int seedCount = 1;
 
     @Option(names = "--rate", description = "Requests per second.")
     private int requestsPerSecond = 250_000;
@@ -46,8 +51,23 @@ public final class SlicesCommand implements Callable<Integer> {
     @Option(names = "--network", description = "One of ${COMPLETION-CANDIDATES}. See docs/slices.md.")
     private NetworkProfile network = NetworkProfile.UNIFORM;
 
+    @Option(names = "--receipt-durability", description = "One of ${COMPLETION-CANDIDATES}.")
+    private Durability durability = Durability.LOCAL;
+
+    @Option(names = "--deadline-ms", description = "The gateways' deadline.")
+    private int deadlineMillis = 10;
+
     @Override
     public Integer call() {
+        boolean allTargetsMet = true;
+        for (int offset = 0; offset < seedCount; offset++) {
+            allTargetsMet &= runWorkloads(firstSeed + offset);
+        }
+        return allTargetsMet ? 0 : 1;
+    }
+
+    /** Returns whether every workload met its targets. */
+    private boolean runWorkloads(long seed) {
         boolean allTargetsMet = true;
         for (GrantMode grantMode : grantModes) {
             var config = new SliceConfig(
@@ -60,13 +80,15 @@ public final class SlicesCommand implements Callable<Integer> {
                     campaignCount,
                     roundTripMicros,
                     commitMicros,
-                    network);
+                    network,
+                    durability,
+                    Duration.ofMillis(deadlineMillis));
             for (SliceWorkload workload : workloads) {
                 SliceResult result = new SliceSimulation(workload, config).runWorkload();
                 System.out.print(result.formatReport());
                 allTargetsMet &= result.listMissedTargets().isEmpty();
             }
         }
-        return allTargetsMet ? 0 : 1;
+        return allTargetsMet;
     }
 }

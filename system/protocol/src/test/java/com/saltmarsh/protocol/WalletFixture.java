@@ -179,9 +179,14 @@ final class WalletFixture {
     }
 
     void putCampaign(long budgetMicros, long maxPriceMicros) {
+        putCampaign(budgetMicros, maxPriceMicros, Long.MAX_VALUE);
+    }
+
+    void putCampaign(long budgetMicros, long maxPriceMicros, long activeUntilMillis) {
         // The ledger compares definitions by their bytes.
-        byte[] markup = Long.toString(maxPriceMicros).getBytes(StandardCharsets.UTF_8);
-        var definition = new CampaignDefinition("campaign", PRICE, maxPriceMicros, Long.MAX_VALUE, new byte[0], markup);
+        byte[] markup = (maxPriceMicros + " " + activeUntilMillis).getBytes(StandardCharsets.UTF_8);
+        var definition =
+                new CampaignDefinition("campaign", PRICE, maxPriceMicros, activeUntilMillis, new byte[0], markup);
         applyCommand(new PutCampaigns(
                 0, 0, List.of(new CampaignChange(definition, budgetMicros, CampaignChange.ANY_VERSION)), "test", 0));
     }

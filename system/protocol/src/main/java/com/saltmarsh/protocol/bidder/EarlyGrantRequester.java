@@ -37,7 +37,7 @@ final class EarlyGrantRequester {
     }
 
     /** Asks for the candidates above the first one that the cell can pay for, and returns their number. */
-    int requestGrant(long streamId, long sequence, List<Candidate> candidates) {
+    int requestGrant(long streamId, long sequence, List<Candidate> candidates, int tmaxMillis) {
         if (timeoutNanos == 0 || !emptySlices.get(candidates.getFirst().campaignIndex())) {
             return 0;
         }
@@ -48,7 +48,9 @@ final class EarlyGrantRequester {
             }
             prices.add(candidate.campaignIndex(), candidate.priceMicros());
         }
-        requests.add(new GrantRequest(streamId, sequence, prices));
+        long requestNanos = tmaxMillis > 0 ? Math.min(timeoutNanos, tmaxMillis * 1_000_000L) : timeoutNanos;
+        requests.add(new GrantRequest(
+                streamId, sequence, prices, requestNanos - GrantRequest.computeStoreNanos(requestNanos)));
         return prices.size();
     }
 

@@ -98,7 +98,8 @@ final class LocalWallet {
             long sequence = retainedOffers.getNextSequence();
             int requestedCount = match.funded()
                     ? 0
-                    : grants.requestGrant(retainedOffers.getStreamId(), sequence, match.candidates());
+                    : grants.requestGrant(
+                            retainedOffers.getStreamId(), sequence, match.candidates(), request.tmaxMillis());
             var offer = new Offer(sequence, match.impressionId(), match.funded(), requestedCount, match.candidates());
             retainedOffers.addOffer(requestId, offer, epochMillis);
             offers.add(offer);

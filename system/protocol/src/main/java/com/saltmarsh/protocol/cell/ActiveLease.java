@@ -48,7 +48,7 @@ final class ActiveLease {
         long deadlineNanos = config.deadline().toNanos();
         List<BidderStream> streams = new ArrayList<>();
         ticker = new Ticker(clock);
-        wallet = new CellWallet(ticker);
+        wallet = new CellWallet(ticker, config.canAwaitRecall());
         log = new LeaseLog(id, receiptLog, ticker);
         var limiter = new GrantLimiter(clock, deadlineNanos);
         var unusedGrants = new UnusedGrants(wallet);

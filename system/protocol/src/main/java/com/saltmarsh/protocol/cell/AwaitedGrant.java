@@ -1,5 +1,6 @@
 package com.saltmarsh.protocol.cell;
 
+import com.saltmarsh.protocol.message.CellMessage.GrantRequest;
 import com.saltmarsh.protocol.model.OfferId;
 
 /** An offer for which its gateway or its bidder asks the wallet. */
@@ -12,6 +13,9 @@ final class AwaitedGrant {
     /** The first request of each batch carries the batch's token of the {@link GrantLimiter}. */
     boolean holdsToken;
 
+    /** The number of leading candidates that the request covers, once it is sent. */
+    int requestedCount;
+
     /** When the gateway sent the request, or learned that the bidder had. */
     long sendNanos;
 
@@ -19,11 +23,16 @@ final class AwaitedGrant {
         this.request = request;
         this.pending = pending;
         this.isFromBidder = isFromBidder;
+        this.requestedCount = pending.offer.requestedCount();
         this.isNeeded = pending.needsFunding();
     }
 
     OfferId getOfferId() {
         return new OfferId(pending.offerStream.id, pending.offer.sequence());
+    }
+
+    long getMaxStoreNanos() {
+        return GrantRequest.computeStoreNanos(request.getTimeoutNanos());
     }
 
     boolean isObsolete() {

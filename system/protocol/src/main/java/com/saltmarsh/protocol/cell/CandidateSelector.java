@@ -62,6 +62,7 @@ final class CandidateSelector {
      * so it keeps its part of each runner-up's budget until the cell has spent its own.
      */
     void reserveFallback(PendingOffer pending) {
+        releaseFallback(pending);
         int index = findPayableCandidate(pending, /* usesUnusedGrants= */ false);
         if (index < pending.offer.candidates().size()) {
             pending.fallbackIndex = index;
@@ -92,8 +93,10 @@ final class CandidateSelector {
 
     Amounts listGrantablePrices(PendingOffer pending) {
         var prices = new Amounts();
-        for (Candidate candidate : pending.listCandidatesAboveFallback()) {
-            if (isGrantable(candidate)) {
+        List<Candidate> candidates = pending.listCandidatesAboveFallback();
+        for (int index = 0; index < candidates.size(); index++) {
+            if (isGrantable(pending, index)) {
+                Candidate candidate = candidates.get(index);
                 prices.add(candidate.campaignIndex(), candidate.priceMicros());
             }
         }
@@ -103,14 +106,16 @@ final class CandidateSelector {
     /** Returns the index of the first candidate that the wallet may fund, or {@code maxIndex} if that is lower. */
     private int findGrantableCandidate(PendingOffer pending, int maxIndex) {
         int index = 0;
-        while (index < maxIndex && !isGrantable(pending.offer.candidates().get(index))) {
+        while (index < maxIndex && !isGrantable(pending, index)) {
             index++;
         }
         return index;
     }
 
-    private boolean isGrantable(Candidate candidate) {
+    /** The exhaustion that the offer's own grant causes can be announced before the offer arrives. */
+    private boolean isGrantable(PendingOffer pending, int index) {
+        Candidate candidate = pending.offer.candidates().get(index);
         CellAccount account = findCurrentAccount(candidate);
-        return account != null && account.canWalletGrant(candidate.priceMicros());
+        return account != null && (index < pending.unansweredCount || account.canWalletGrant(candidate.priceMicros()));
     }
 }

@@ -31,6 +31,9 @@ final class CellWallet {
     private static final int EXCESS_FACTOR = 4;
 
     private final Ticker ticker;
+    /** Requests of other cells may be waiting at the wallet for this cell's money, or to learn that it is spent. */
+    final boolean canAwaitRecall;
+
     private final List<@Nullable CellAccount> accounts = new ArrayList<>();
     private final List<BidderSlices> bidders = new ArrayList<>();
     /** Their slices are reclaimed over several ticks, or when a debit needs them, so that requests do not wait. */
@@ -52,7 +55,8 @@ final class CellWallet {
     private boolean hasUrgentRefill;
     private boolean hasUrgentReturn;
 
-    CellWallet(Ticker ticker) {
+    CellWallet(Ticker ticker, boolean canAwaitRecall) {
+        this.canAwaitRecall = canAwaitRecall;
         this.ticker = ticker;
     }
 
@@ -229,11 +233,15 @@ final class CellWallet {
 
     /** Waiting offers spend their fallbacks, and a burst its slice, sooner than the wallet could grant that money again. */
     private long computeKeptMicros(CellAccount account) {
+        long allowedMicros = Math.min(account.limitMicros, computeCellTarget(account));
+        if (account.paused || canAwaitRecall) {
+            return allowedMicros;
+        }
         long burstMicros = account.heldMicros < account.maxPriceMicros
                 ? 0
                 : account.getBurstDemandMicros(ticker.getRunningNanos());
         long neededMicros = Math.max(account.reservedMicros, burstMicros - burstMicros % account.maxPriceMicros);
-        return Math.max(Math.min(account.limitMicros, computeCellTarget(account)), account.paused ? 0 : neededMicros);
+        return Math.max(allowedMicros, neededMicros);
     }
 
     /** Applies the answer to a report that stated {@code balances}. */
@@ -266,7 +274,9 @@ final class CellWallet {
         notice.recalls().forEach((campaignIndex, keptMicros) -> {
             CellAccount account = getAccount(campaignIndex);
             applyRecall(account, keptMicros);
-            hasUrgentReturn |= notice.urgent() && account.heldMicros > computeKeptMicros(account);
+            hasUrgentReturn |= notice.urgent()
+                    && (account.heldMicros > computeKeptMicros(account)
+                            || (canAwaitRecall && account.statedMicros > keptMicros));
         });
     }
 

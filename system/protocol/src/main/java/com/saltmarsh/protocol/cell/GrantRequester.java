@@ -24,6 +24,9 @@ final class GrantRequester {
     /** A deadline of this length has ample time for a grant, so a longer one keeps more time for the fallback. */
     private static final long LONG_DEADLINE_NANOS = 50_000_000;
 
+    /** A batch that is unanswered for longer may be waiting for a recall, which must not delay other campaigns. */
+    private static final long MAX_HOLD_NANOS = 5_000_000;
+
     /** A grant that arrives within this time after the deadline can still fund another offer. */
     private static final long MAX_REUSABLE_DELAY_NANOS = 100_000_000;
 
@@ -68,8 +71,7 @@ final class GrantRequester {
         this.deadlineNanos = config.deadline().toNanos();
         this.matcher = new GrantMatcher(link, deadlineNanos + MAX_REUSABLE_DELAY_NANOS);
         // A committed grant is slow even without a queue, so its answer leaves no time for the next batch.
-        this.maxHoldNanos =
-                config.terms().grantMode() == GrantMode.MEMORY ? Math.min(deadlineNanos, LONG_DEADLINE_NANOS) / 2 : 0;
+        this.maxHoldNanos = config.terms().grantMode() == GrantMode.MEMORY ? MAX_HOLD_NANOS : 0;
     }
 
     boolean hasGrantBurst() {
@@ -158,7 +160,11 @@ final class GrantRequester {
         if (unsent.isEmpty() || !limiter.hasToken()) {
             return Long.MAX_VALUE;
         }
-        long delayNanos = Math.max(maxHoldNanos - matcher.getNewestWaitNanos(nowNanos), pacer.getDelayNanos(nowNanos));
+        long holdNanos = maxHoldNanos;
+        for (AwaitedGrant awaited : unsent) {
+            holdNanos = Math.min(holdNanos, awaited.request.getTimeoutNanos() / 2);
+        }
+        long delayNanos = Math.max(holdNanos - matcher.getNewestWaitNanos(nowNanos), pacer.getDelayNanos(nowNanos));
         if (delayNanos > 0) {
             return delayNanos;
         }
@@ -167,10 +173,13 @@ final class GrantRequester {
         List<GrantRequest> requests = new ArrayList<>(unsent.size());
         for (AwaitedGrant awaited : unsent) {
             matcher.addRequest(awaited, nowNanos);
+            awaited.requestedCount =
+                    awaited.pending.listCandidatesAboveFallback().size();
             requests.add(new GrantRequest(
                     awaited.pending.offerStream.id,
                     awaited.pending.offer.sequence(),
-                    selector.listGrantablePrices(awaited.pending)));
+                    selector.listGrantablePrices(awaited.pending),
+                    Math.max(0, awaited.request.cutoffNanos - nowNanos - awaited.getMaxStoreNanos())));
         }
         unsent.clear();
         link.send(new GrantBatch(leaseId, deadlineNanos, requests));
@@ -204,7 +213,6 @@ final class GrantRequester {
         int localIndex = selector.findLocalCandidate(pending);
         if (selector.hasBetterGrantableCandidate(pending, localIndex)) {
             pending.awaitingGrant = true;
-            selector.releaseFallback(pending);
             selector.reserveFallback(pending);
         } else {
             funder.fundLocally(pending, localIndex, FundingSource.CELL);
@@ -228,12 +236,14 @@ final class GrantRequester {
             limiter.refundTokens();
         }
         PendingOffer pending = awaited.pending;
+        pending.unansweredCount = 0;
         if (awaited.isObsolete()) {
             funder.keepUnusedGrant(pending, grant);
             return;
         }
         pending.awaitingGrant = false;
-        if (grant == null && awaited.isFromBidder && hasUnrequestedCandidate(pending)) {
+        if (grant == null && hasUnrequestedCandidate(awaited)) {
+            selector.reserveFallback(pending);
             requestGrant(awaited.request, pending);
         } else if (grant == null || !funder.tryUseGrant(pending, grant)) {
             funder.keepUnusedGrant(pending, grant);
@@ -242,10 +252,11 @@ final class GrantRequester {
         continueIfFunded(awaited.request, continuation);
     }
 
-    /** The bidder's request ends at a candidate that the cell could pay for at its latest update. */
-    private boolean hasUnrequestedCandidate(PendingOffer pending) {
+    /** A request ends at a candidate that the cell could pay for, whose money may since be spent or recalled. */
+    private boolean hasUnrequestedCandidate(AwaitedGrant awaited) {
+        PendingOffer pending = awaited.pending;
         int localIndex = selector.findLocalCandidate(pending);
-        return pending.offer.requestedCount() < localIndex && selector.hasBetterGrantableCandidate(pending, localIndex);
+        return awaited.requestedCount < localIndex && selector.hasBetterGrantableCandidate(pending, localIndex);
     }
 
     /**
@@ -264,9 +275,7 @@ final class GrantRequester {
             if (awaited.isObsolete()) {
                 continue;
             }
-            long delayNanos = awaited.request.cutoffNanos
-                    - nowNanos
-                    - Math.min(storeNanos, awaited.request.getTimeoutNanos() / 4);
+            long delayNanos = awaited.request.cutoffNanos - nowNanos - Math.min(storeNanos, awaited.getMaxStoreNanos());
             if (delayNanos > 0) {
                 return delayNanos;
             }

@@ -84,8 +84,10 @@ final class OfferFunder {
     }
 
     private boolean needsGrant(PendingOffer pending, int localIndex) {
+        // Paying for a candidate that the bidder has asked for leaves a grant unused, which the wallet counts as spent.
+        boolean isRequested = wallet.canAwaitRecall && localIndex < pending.unansweredCount;
         // Waiting for a wallet that does not answer would only delay the runner-up's bid.
-        return selector.hasBetterGrantableCandidate(pending, localIndex)
+        return (isRequested || selector.hasBetterGrantableCandidate(pending, localIndex))
                 && (localIndex == pending.offer.candidates().size() || reporter.isWalletResponsive());
     }
 
@@ -95,10 +97,10 @@ final class OfferFunder {
         voidOffer(pending);
     }
 
-    /** The cell may have confirmed a pause while the offer's receipt was being stored. */
-    void voidIfPaused(PendingOffer pending) {
+    /** The cell may have confirmed a pause or a past end time while the offer's receipt was being stored. */
+    void voidIfStopped(PendingOffer pending) {
         PendingOffer.Funding funding = pending.funding;
-        if (funding != null && funding.account().paused) {
+        if (funding != null && funding.campaign().revision() < funding.account().minFundableRevision) {
             voidOffer(pending);
         }
     }
@@ -164,7 +166,8 @@ final class OfferFunder {
     /** Fails if the campaign has changed, or if the cell can pay for a better candidate. */
     boolean tryUseGrant(PendingOffer pending, Grant grant) {
         List<Candidate> candidates = pending.offer.candidates();
-        for (int index = 0; index < candidates.size(); index++) {
+        int localIndex = selector.findLocalCandidate(pending);
+        for (int index = 0; index <= localIndex && index < candidates.size(); index++) {
             CellAccount account = selector.findCurrentAccount(candidates.get(index));
             if (account != null && account.campaignIndex == grant.campaignIndex()) {
                 selector.releaseFallback(pending);
@@ -176,12 +179,6 @@ final class OfferFunder {
                         grant.priceMicros(),
                         FundingSource.ON_DEMAND);
                 return true;
-            }
-            if (account != null
-                    && (index == pending.fallbackIndex
-                            || Math.max(account.heldMicros - account.reservedMicros, account.unusedGrantMicros)
-                                    >= candidates.get(index).priceMicros())) {
-                return false;
             }
         }
         return false;

@@ -30,6 +30,9 @@ final class PendingOffer {
     /** The gateway or the bidder has asked for an on-demand grant, and the offer has not been funded otherwise. */
     boolean awaitingGrant;
 
+    /** The number of leading candidates in the bidder's own grant request, until its answer. */
+    int unansweredCount;
+
     /** The candidate whose price is reserved in the cell's slice until the offer is funded or void; -1 if none is. */
     int fallbackIndex = -1;
 
@@ -43,6 +46,7 @@ final class PendingOffer {
         this.offerStream = stream.chain.current;
         this.offer = offer;
         this.awaitingGrant = offer.requestedCount() > 0;
+        this.unansweredCount = offer.requestedCount();
     }
 
     boolean isWitnessed() {

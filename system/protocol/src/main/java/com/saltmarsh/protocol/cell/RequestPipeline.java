@@ -20,6 +20,8 @@ import java.util.Queue;
 /** The life of a bid request: dispatch, funding, receipt, sync, response, or a no-bid just before the deadline. */
 final class RequestPipeline {
     private static final int MAX_DISPATCH_COUNT = 3;
+    /** Enough time for another auction, even if the first one took longer because it waited for a recall. */
+    private static final long RETRY_NANOS = 25_000_000;
 
     /** Each response is a system call. Between these many, the event loop serves the bidders and the log. */
     private static final int MAX_RESPONSES_PER_POLL = 32;
@@ -279,10 +281,10 @@ final class RequestPipeline {
     }
 
     private void prepareResponse(PendingRequest request) {
-        request.offers.forEach(funder::voidIfPaused);
+        request.offers.forEach(funder::voidIfStopped);
         List<Caller.Bid> bids = request.listBids();
         if (bids.isEmpty()) {
-            // Every winner was paused while its receipt was being stored, and a runner-up may still be eligible.
+            // Every winner was stopped while its receipt was being stored, and a runner-up may still be eligible.
             request.offers = List.of();
             retryRequest(request, NoBidReason.BUDGET);
             return;
@@ -366,7 +368,7 @@ final class RequestPipeline {
     }
 
     private static boolean canRetry(PendingRequest request, long nowNanos) {
-        return nowNanos - request.arrivalNanos < request.cutoffNanos - nowNanos
+        return Math.min(nowNanos - request.arrivalNanos, RETRY_NANOS) < request.cutoffNanos - nowNanos
                 && request.dispatchCount < MAX_DISPATCH_COUNT;
     }
 

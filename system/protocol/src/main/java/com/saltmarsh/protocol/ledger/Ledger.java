@@ -414,9 +414,12 @@ public final class Ledger {
     /** Returns whether every cell that could bid has the latest definition. */
     public boolean isDefinitionBound(int campaignIndex) {
         long revision = campaigns.getCatalog().getEntry(campaignIndex).revision();
+        // The ledger has no clock, so only a pause makes it refuse the refills and grants that are already appended.
+        boolean canLeaseMoney = !campaigns.getDefinition(campaignIndex).isPaused();
         for (CellLease lease : leases.getLeases()) {
             if (lease.progress.catalogVersion() < revision
-                    && lease.couldHoldMoney(campaignIndex, campaigns.getAccounts())) {
+                    && ((canLeaseMoney && lease.isOpen())
+                            || lease.couldHoldMoney(campaignIndex, campaigns.getAccounts()))) {
                 return false;
             }
         }

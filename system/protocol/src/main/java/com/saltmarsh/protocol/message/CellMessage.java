@@ -208,17 +208,31 @@ public sealed interface CellMessage extends Message {
     /** The nodes that may store the copy of the cell's receipt log, in order of preference. */
     record BackupAssignment(List<NodeInfo> stores) implements CellMessage {}
 
-    /** Asks for a grant for the first of {@code prices} that the wallet can fund. */
-    record GrantRequest(long streamId, long sequence, Amounts prices) implements Writable {
+    /**
+     * Asks for a grant for the first of {@code prices} that the wallet can fund.
+     *
+     * @param maxWaitNanos how long the offer can wait for an answer that needs a recall
+     */
+    record GrantRequest(long streamId, long sequence, Amounts prices, long maxWaitNanos) implements Writable {
+        public GrantRequest(long streamId, long sequence, Amounts prices) {
+            this(streamId, sequence, prices, 0);
+        }
+
+        /** Returns the end of a bid request's timeout that is kept for storing a receipt. */
+        public static long computeStoreNanos(long timeoutNanos) {
+            return timeoutNanos / 4;
+        }
+
         @Override
         public void write(WireWriter output) {
             output.writeLong(streamId);
             output.writeLong(sequence);
             prices.write(output);
+            output.writeLong(maxWaitNanos);
         }
 
         public static GrantRequest read(WireReader input) {
-            return new GrantRequest(input.readLong(), input.readLong(), Amounts.read(input));
+            return new GrantRequest(input.readLong(), input.readLong(), Amounts.read(input), input.readLong());
         }
     }
 

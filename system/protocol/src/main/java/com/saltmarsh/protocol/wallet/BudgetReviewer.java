@@ -205,9 +205,7 @@ final class BudgetReviewer {
         }
         long leasedMicros = slices.getTotalMicros(campaignIndex);
         long remainingMicros = allocator.getRemainingMicros(campaignIndex, leasedMicros);
-        long toleratedMicros = isExhausted(campaignIndex)
-                ? 0
-                : SlicePolicy.computeToleratedSlices(accounts.get(campaignIndex, Field.REQUESTED_BUDGET));
+        long toleratedMicros = isExhausted(campaignIndex) ? 0 : getToleratedMicros(campaignIndex);
         return SlicePolicy.computeCap(
                 remainingMicros,
                 leasedMicros,
@@ -217,27 +215,44 @@ final class BudgetReviewer {
                 definition.maxPriceMicros());
     }
 
-    /** Returns the cells' money that a recall can bring back in time, less what deferred grant requests wait for. */
+    /**
+     * Returns the cells' money that a recall can bring back in time. A claim on it can fail and leave enough for a cheaper
+     * request, so claims are subtracted only from a remainder that P5 does not cover.
+     */
     private long getRecallableMicros(int campaignIndex) {
-        return canAwaitRecalls
-                ? slices.getTotalMicros(campaignIndex)
-                        + allocator.getUncommittedReturnMicros(campaignIndex)
-                        - awaitedRecalls.get(campaignIndex)
-                : 0;
+        if (!canAwaitRecalls) {
+            return 0;
+        }
+        long micros = slices.getTotalMicros(campaignIndex) + allocator.getUncommittedReturnMicros(campaignIndex);
+        long claimedMicros = awaitedRecalls.get(campaignIndex);
+        return claimedMicros == 0 || getRemainingMicros(campaignIndex) > getToleratedMicros(campaignIndex)
+                ? micros
+                : micros - claimedMicros;
     }
 
-    /** Starts a recall for a grant request of {@code lease}, unless the cells lack its price or time is too short. */
-    boolean tryAwaitRecall(CellLease lease, int campaignIndex, long priceMicros) {
-        if (!canAwaitRecalls) {
-            return false;
-        }
-        // Less than one price is left of the stated balance, or the cell would not ask.
-        long statedMicros = slices.getBalances(lease).get(campaignIndex);
-        long recalledMicros = getRecallableMicros(campaignIndex) - Math.max(0, statedMicros - (priceMicros - 1));
-        if (!RefusedPrice.canPay(allocator.getRefusedPriceMicros(campaignIndex, recalledMicros), priceMicros)) {
+    private long getRemainingMicros(int campaignIndex) {
+        return allocator.getRemainingMicros(campaignIndex, slices.getTotalMicros(campaignIndex));
+    }
+
+    private long getToleratedMicros(int campaignIndex) {
+        return SlicePolicy.computeToleratedSlices(accounts.get(campaignIndex, Field.REQUESTED_BUDGET));
+    }
+
+    /** The asking cell's slice counts too, because it can be a fraction of the price, or another offer's fallback. */
+    boolean canRecallPrice(int campaignIndex, long priceMicros) {
+        return canAwaitRecalls
+                && RefusedPrice.canPay(
+                        allocator.getRefusedPriceMicros(campaignIndex, getRecallableMicros(campaignIndex)),
+                        priceMicros);
+    }
+
+    /** Includes the price of a deferred request in the next recall, unless earlier ones have claimed the remainder. */
+    boolean tryClaimMoney(int campaignIndex, long priceMicros) {
+        if (getRemainingMicros(campaignIndex) - awaitedRecalls.get(campaignIndex) < priceMicros) {
             return false;
         }
         awaitedRecalls.addTo(campaignIndex, priceMicros);
+        scheduleReview(campaignIndex);
         return true;
     }
 

@@ -166,8 +166,8 @@ final class CellService {
         });
     }
 
-    void retryDeferredGrants() {
-        granter.retryDeferredRequests();
+    void retryDeferredGrants(boolean isTick) {
+        granter.retryDeferredRequests(isTick);
     }
 
     void retryRefusedHellos() {
@@ -211,13 +211,16 @@ final class CellService {
             }
             sessions.recordContact(session);
             if (!report.returns().isEmpty()) {
-                granter.retryDeferredRequests();
+                granter.scheduleRetry();
             }
             reviewer.reviewReturns(report);
             session.sendBudgetNotice();
             connection.send(createReply(
                     report, result instanceof CommandResult.Refilled(var leased) ? leased : new Amounts(), limits));
         });
+        if (!report.balances().isEmpty()) {
+            granter.scheduleRetry(); // The money that deferred requests wait for may be spent.
+        }
     }
 
     private void onGrantBatch(GrantBatch batch) {

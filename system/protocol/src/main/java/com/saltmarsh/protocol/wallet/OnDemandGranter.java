@@ -31,6 +31,9 @@ final class OnDemandGranter {
     /** While commits lag by more than this and the deadline, grants are dropped to keep the log free for reports. */
     static final long MAX_COMMIT_LAG_NANOS = 100_000_000;
 
+    /** One tick until the next retry, and one for the answer's commit and delivery. */
+    private static final long DEFERRAL_MARGIN_NANOS = 2 * Timeouts.TICK_NANOS;
+
     private record DeferredBatch(CellSession session, GrantBatch batch, long arrivalNanos) {}
 
     private final CampaignTable campaigns;
@@ -41,6 +44,7 @@ final class OnDemandGranter {
     private final CellSessions sessions;
     private final Clock clock;
     private final ArrayDeque<DeferredBatch> deferredBatches = new ArrayDeque<>();
+    private boolean isRetryScheduled;
 
     OnDemandGranter(
             Ledger ledger,
@@ -63,7 +67,16 @@ final class OnDemandGranter {
         answerBatch(session, lease, batch, clock.getNanos(), /* isRetry= */ false);
     }
 
-    void retryDeferredRequests() {
+    void scheduleRetry() {
+        isRetryScheduled = true;
+    }
+
+    /** Runs at most once in each event-loop iteration, because a burst defers many requests and causes many reports. */
+    void retryDeferredRequests(boolean isTick) {
+        if (!isTick && !isRetryScheduled) {
+            return;
+        }
+        isRetryScheduled = false;
         reviewer.clearAwaitedRecalls();
         for (int count = deferredBatches.size(); count > 0; count--) {
             DeferredBatch deferred = deferredBatches.remove();
@@ -85,9 +98,10 @@ final class OnDemandGranter {
         List<Grant> unanswered = new ArrayList<>();
         List<OfferId> refusals = new ArrayList<>();
         List<GrantRequest> deferred = new ArrayList<>();
-        boolean canDefer = clock.getNanos() - arrivalNanos + Timeouts.TICK_NANOS < batch.timeoutNanos() / 2;
+        long waitNanos = clock.getNanos() - arrivalNanos;
         for (GrantRequest request : batch.requests()) {
-            Grant grant = isUnreported(request, lease) ? selectGrant(lease, request, canDefer, isRetry) : null;
+            boolean canDefer = waitNanos + DEFERRAL_MARGIN_NANOS < request.maxWaitNanos();
+            Grant grant = isUnreported(request, lease) ? selectGrant(request, canDefer, isRetry) : null;
             if (grant == null) {
                 refusals.add(new OfferId(request.streamId(), request.sequence()));
             } else if (!tryReserveGrant(grant)) {
@@ -173,8 +187,9 @@ final class OnDemandGranter {
     }
 
     /** Returns the first price of {@code request} that the wallet can grant now or, if it {@code canDefer}, after a recall. */
-    private @Nullable Grant selectGrant(CellLease lease, GrantRequest request, boolean canDefer, boolean isRetry) {
+    private @Nullable Grant selectGrant(GrantRequest request, boolean canDefer, boolean isRetry) {
         Amounts prices = request.prices();
+        Grant selected = null;
         for (int index = 0; index < prices.size(); index++) {
             int campaignIndex = prices.getCampaignIndex(index);
             long priceMicros = prices.getMicros(index);
@@ -185,16 +200,26 @@ final class OnDemandGranter {
             if (!isRetry) {
                 reviewer.recordGrantDemand(campaignIndex, priceMicros);
             }
-            if (allocator.getGrantableMicros(campaignIndex) < priceMicros) {
+            boolean needsRecall = allocator.getGrantableMicros(campaignIndex) < priceMicros;
+            if (needsRecall) {
                 reviewer.scheduleReview(campaignIndex);
-                if (!canDefer || !reviewer.tryAwaitRecall(lease, campaignIndex, priceMicros)) {
+                if (!canDefer || !reviewer.canRecallPrice(campaignIndex, priceMicros)) {
                     reviewer.updateExhaustion(campaignIndex);
                     continue;
                 }
             }
-            return new Grant(request.streamId(), request.sequence(), campaignIndex, priceMicros);
+            if (selected == null) {
+                selected = new Grant(request.streamId(), request.sequence(), campaignIndex, priceMicros);
+                if (!needsRecall) {
+                    break;
+                }
+            }
+            // If earlier requests have claimed all of this campaign, the recall of a runner-up must start too.
+            if (reviewer.tryClaimMoney(campaignIndex, priceMicros)) {
+                break;
+            }
         }
-        return null;
+        return selected;
     }
 
     private boolean tryReserveGrant(Grant grant) {

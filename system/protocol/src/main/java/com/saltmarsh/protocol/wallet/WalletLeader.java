@@ -106,8 +106,10 @@ final class WalletLeader implements ProtocolNode {
             cellService.retryRefusedHellos();
             cellService.answerRefusedReports();
             drainConfirmer.confirmDrains();
-            cellService.retryDeferredGrants();
+            cellService.retryDeferredGrants(/* isTick= */ true);
             reviewer.reviewCampaigns();
+        } else {
+            cellService.retryDeferredGrants(/* isTick= */ false);
         }
 
         return ticker.getNanosUntilTick();

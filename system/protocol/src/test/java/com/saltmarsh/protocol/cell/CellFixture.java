@@ -31,7 +31,7 @@ abstract class CellFixture {
 
     final ManualClock clock = new ManualClock();
     final Ticker ticker = new Ticker(clock);
-    final CellWallet wallet = new CellWallet(ticker);
+    final CellWallet wallet = new CellWallet(ticker, /* canAwaitRecall= */ false);
     final SupersededEntries supersededEntries = new SupersededEntries(ticker);
     final CandidateSelector selector = new CandidateSelector(wallet, supersededEntries);
     final UnusedGrants unusedGrants = new UnusedGrants(wallet);

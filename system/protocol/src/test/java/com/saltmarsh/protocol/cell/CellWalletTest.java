@@ -31,7 +31,7 @@ class CellWalletTest {
             return 0;
         }
     });
-    private final CellWallet wallet = new CellWallet(ticker);
+    private final CellWallet wallet = new CellWallet(ticker, /* canAwaitRecall= */ false);
     private final BidderSlices bidder = new BidderSlices();
 
     @BeforeEach

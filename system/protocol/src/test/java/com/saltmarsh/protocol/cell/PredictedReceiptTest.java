@@ -3,8 +3,12 @@ package com.saltmarsh.protocol.cell;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.saltmarsh.protocol.message.AuctionReply.Offers;
+import com.saltmarsh.protocol.message.CellMessage.BudgetNotice;
 import com.saltmarsh.protocol.message.CellMessage.GrantBatch;
 import com.saltmarsh.protocol.message.StreamMessage.ReplyBatch;
+import com.saltmarsh.protocol.model.Amounts;
+import com.saltmarsh.protocol.model.CampaignDefinition;
+import com.saltmarsh.protocol.model.CatalogEntry;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -37,6 +41,35 @@ class PredictedReceiptTest extends PipelineFixture {
         advanceMillis(0);
 
         assertThat(answers).containsExactly("bid 0");
+    }
+
+    @Test
+    void awaitsTheBiddersGrantAfterTheExhaustionThatItCauses() {
+        wallet.creditAccount(wallet.getAccount(RUNNER_UP), PRICE);
+        var exhaustionChanges = new Amounts();
+        exhaustionChanges.add(WINNER, 1);
+        wallet.applyNotice(new BudgetNotice(new Amounts(), exhaustionChanges, false));
+        requestedCount = 1;
+
+        receiveOffer();
+        receiveGrant(WINNER);
+        finishSync();
+
+        assertThat(answers).containsExactly("bid 0");
+    }
+
+    @Test
+    void sendsNoBidForACampaignThatIsEndedDuringTheSync() {
+        wallet.creditAccount(wallet.getAccount(WINNER), PRICE);
+        receiveOffer();
+        var ended =
+                new CatalogEntry(WINNER, 2, new CampaignDefinition("c0", PRICE, PRICE, 1, new byte[0], new byte[0]));
+        supersededEntries.supersedeEntry(wallet.getAccount(WINNER), ended, clock.getEpochMillis());
+        wallet.putCampaign(ended);
+
+        finishSync();
+
+        assertThat(logRecords).containsExactly("receipt 0", "void");
     }
 
     @Test
