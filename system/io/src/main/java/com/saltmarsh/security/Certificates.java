@@ -16,6 +16,7 @@ import java.security.PublicKey;
 import java.security.Signature;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.security.interfaces.EdECKey;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.time.Instant;
 
@@ -35,8 +36,10 @@ public final class Certificates {
         X509Certificate[] chain = readValidChain(chainFile);
         PrivateKey key = PemReader.readKey(keyFile);
         requireMatchingKey(chain[0], chainFile, key, keyFile);
-        return SslContextBuilder.forServer(key, chain)
-                .sslProvider(SslProvider.OPENSSL)
+        SslContextBuilder builder = chain[0].getPublicKey() instanceof EdECKey
+                ? SslContextBuilder.forServer(new Ed25519KeyManager(key, chain))
+                : SslContextBuilder.forServer(key, chain);
+        return builder.sslProvider(SslProvider.OPENSSL)
                 .applicationProtocolConfig(offersHttp2 ? HTTP2_ALPN : null)
                 .build();
     }

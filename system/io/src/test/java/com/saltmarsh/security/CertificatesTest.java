@@ -3,6 +3,10 @@ package com.saltmarsh.security;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.saltmarsh.http.HttpBinding;
+import com.saltmarsh.transport.Address;
+import com.saltmarsh.transport.EventLoops;
+import io.netty.channel.EventLoop;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.CertificateBuilder.Algorithm;
 import io.netty.pkitesting.X509Bundle;
@@ -11,6 +15,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -55,6 +62,28 @@ class CertificatesTest {
         Files.writeString(keyFile, createBundle(otherAlgorithm, -1).getPrivateKeyPEM());
         assertThatThrownBy(() -> Certificates.createHttpsContext(file, keyFile, false))
                 .hasMessage("key %s does not match certificate %s", keyFile, file);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"ed25519, TLSv1.2", "ed25519, TLSv1.3", "ecp256, TLSv1.2", "rsa2048, TLSv1.2"})
+    void completesHttpsHandshake(Algorithm algorithm, String protocol) throws Exception {
+        X509Bundle bundle = createBundle(algorithm, -1);
+        Path file = Files.writeString(directory.resolve("https.pem"), bundle.getCertificatePEM());
+        Path keyFile = Files.writeString(directory.resolve("key.pem"), bundle.getPrivateKeyPEM());
+        var binding =
+                new HttpBinding(new Address("127.0.0.1", 0), Certificates.createHttpsContext(file, keyFile, false));
+        SSLContext client = SSLContext.getInstance(protocol);
+        client.init(null, new TrustManager[] {bundle.toTrustManager()}, null);
+        EventLoop loop = EventLoops.createLoop("https-test");
+
+        try (var server = binding.listen(loop, _ -> {});
+                var socket = (SSLSocket) client.getSocketFactory().createSocket("127.0.0.1", server.getPort())) {
+            socket.startHandshake();
+
+            assertThat(socket.getSession().getProtocol()).isEqualTo(protocol);
+        } finally {
+            loop.shutdownGracefully();
+        }
     }
 
     /** Returns a certificate that is valid for two days from {@code startDay}, which counts from now. */
