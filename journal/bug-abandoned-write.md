@@ -16,6 +16,7 @@ partition. It also repeated a superseded write for 5 s. Both relied on an open s
 - Writes that the replica learns of within 300 ms of that moment still count as earlier, while the caller is connected. A
   follower learns of a commit after the leader has answered it, so without this window a caller's own previous write could
   supersede its next one, and so could any concurrent writer.
+- A campaign write [takes a number on arrival](bug-concurrent-writes-superseded.md), which ends its window.
 - The command line reads the count first and sends it as `X-Write-Count`, which needs no clock and has no window. It repeats
   a superseded write, since it knows that it is still waiting.
 - A change of replicas had the same gap while it searched for the leader. It now commits an empty write first.
@@ -30,14 +31,20 @@ partition. It also repeated a superseded write for 5 s. Both relied on an open s
 - A count that was read during an [open import](bug-import-refused-during-edits.md) included that import. A caller's count is now
   also compared with the import's commit.
 
-**Limit.** No server can order a request by a delay before its arrival. Without `X-Write-Count`, a write can still follow a
-later one that was committed before it reached the replica's machine, or within the window. A request that is pipelined in a later
-packet than its predecessor counts from that one's response.
+**Limits**, for writes without `X-Write-Count`. Each has a test that is expected to fail.
+
+- A request that a proxy held has the same bytes and arrival time as one that was just sent, and that one must apply. No fix is possible.
+- A fault of under 300 ms can delay the numbering on one replica while a later write is answered by another. On processes, a raise in the socket of a
+  follower that was paused for 100 or 200 ms overwrote a decrease sent 40 ms later; after 400 ms it got 503. That follower sees the same if the raise was sent after the
+  decrease, or together with it, so any rule that refuses the first case refuses some of the others.
+
+An attempt without a window delayed each answer by 50 ms, so that the other replicas knew of the write. No decrease was overwritten (2 rounds), and 150 sequential
+writes succeeded, but 116 of 400 writes by 4 concurrent writers got 503, and 828 of 1,600 by 16. A window only for writes that loosen nothing would not help those 4,
+whose budgets rose with each request. Not built: a round through all replicas before each commit, followed by applying concurrent writes from the loosest to the strictest. It would
+delay every pause by the slowest replica, and protect neither prices nor targeting.
 
 **Tests.** `AbandonedWriteTest`, `ArrivalClockTest` and `AdminClientTest`. On processes, 8 requests waited in the sockets of replicas that were paused for
 0.5 to 3 s, and a proxy held 2 of the command line. All 10 undid a later write in 0.2.0, and none does now (one run each).
 
-**Cost.** A write that loses races for its target for the whole window, or that waits through a fault while its target is
-written, gets 503 and must be repeated. With 16 closed loops on one campaign and the cluster on 4 CPUs, 176 and 96 of 1,600 writes did
-(0.2.0: none); of 1,000 sequential writes over three replicas, none. The command line makes one more call per write. A wallet's HTTP loop probes 40 times a
+**Cost.** A write that waits through a fault while its target is written gets 503 and must be repeated. The command line makes one more call per write. A wallet's HTTP loop probes 40 times a
 second. The ledger's format changes.

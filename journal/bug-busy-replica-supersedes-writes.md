@@ -7,8 +7,9 @@
 **Cause.** A request counted from the last moment at which all sockets were empty. A saturated loop had no such moment, so the
 caller's own previous write counted as a later one.
 
-**Fix.** `ArrivalClock` tracks each socket, and the accept queue, by itself.
+**Fix.** `ArrivalClock` tracks each socket, and the accept queue, by itself. For a queue that is never empty, it reads the queue's length at
+each accept: a connection beyond that length arrived later (`AcceptQueueHistory`).
 
 **Test.** `ArrivalClockTest`.
 
-**Limit.** While the accept queue is never empty, the first request of a connection still counts from when it last was.
+**Cost.** One system call per connection to a replica.

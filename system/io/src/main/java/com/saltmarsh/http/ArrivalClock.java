@@ -1,10 +1,13 @@
 package com.saltmarsh.http;
 
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
+import io.netty.channel.epoll.EpollServerSocketChannel;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the time at which the request that an event loop is reading reached the machine: after the last poll that found
@@ -20,23 +23,46 @@ final class ArrivalClock {
     /** A poll that returns this many sockets may have omitted others. */
     private static final int MAX_POLL_EVENT_COUNT = 1024;
 
+    /** While a request is served, its socket is polled only until a pipelined one arrives, which bounds the buffered input. */
+    private enum Polling {
+        ON,
+        UNTIL_INPUT,
+        OFF
+    }
+
     /** Tracks the input of one socket. It is the first handler of its connection. */
     final class InputTracker extends ChannelInboundHandlerAdapter {
         private long emptyNanos;
         private long lastInputNanos = System.nanoTime();
+        private Polling polling = Polling.ON;
 
         private InputTracker(long emptyNanos) {
             this.emptyNanos = emptyNanos;
         }
 
         long getEarliestArrivalNanos() {
-            return lastInputNanos - pollStartNanos < 0 ? pollStartNanos : emptyNanos;
+            return polling != Polling.OFF && lastInputNanos - pollStartNanos < 0 ? pollStartNanos : emptyNanos;
         }
 
         @Override
         public void channelReadComplete(ChannelHandlerContext context) {
             recordInput();
+            if (!context.channel().config().isAutoRead()) {
+                polling = polling == Polling.ON ? Polling.UNTIL_INPUT : Polling.OFF;
+                if (polling == Polling.UNTIL_INPUT) {
+                    context.read();
+                }
+            }
             context.fireChannelReadComplete();
+        }
+
+        /** Must follow each activation of auto-read, which a pipelined request may have turned off again. */
+        void recordResumption(boolean isAutoRead) {
+            if (polling == Polling.OFF || !isAutoRead) {
+                emptyNanos = getEarliestArrivalNanos();
+                lastInputNanos = System.nanoTime();
+            }
+            polling = isAutoRead ? Polling.ON : Polling.OFF;
         }
 
         private void recordInput() {
@@ -48,6 +74,8 @@ final class ArrivalClock {
 
     private final EventLoop loop;
     private final InputTracker acceptQueue = new InputTracker(System.nanoTime());
+
+    private @Nullable AcceptQueueHistory acceptHistory;
 
     /** The reads and accepts of the running probe. */
     private int inputCount;
@@ -65,10 +93,15 @@ final class ArrivalClock {
         return clock;
     }
 
-    /** Must be called in the iteration that accepts the connection. */
-    InputTracker trackConnection() {
+    /** Must be called before the next connection is accepted. */
+    InputTracker trackConnection(Channel connection) {
         acceptQueue.recordInput();
-        return new InputTracker(acceptQueue.getEarliestArrivalNanos());
+        if (acceptHistory == null && connection.parent() instanceof EpollServerSocketChannel listener) {
+            acceptHistory = new AcceptQueueHistory(listener);
+        }
+        long emptyNanos = acceptQueue.getEarliestArrivalNanos();
+        return new InputTracker(
+                acceptHistory == null ? emptyNanos : Math.max(emptyNanos, acceptHistory.recordAccept()));
     }
 
     private void startProbe() {

@@ -33,7 +33,7 @@ public final class HttpServer {
             EventLoopGroup group, HttpBinding binding, Router router, TokenStore tokens, @Nullable ArrivalClock clock)
             throws IOException {
         return binding.listen(group, pipeline -> {
-            ArrivalClock.InputTracker tracker = clock == null ? null : clock.trackConnection();
+            ArrivalClock.InputTracker tracker = clock == null ? null : clock.trackConnection(pipeline.channel());
             if (tracker != null) {
                 pipeline.addFirst(tracker);
             }
@@ -42,8 +42,7 @@ public final class HttpServer {
                     new HttpServerCodec(),
                     new FlowControlHandler(),
                     new HttpServerKeepAliveHandler(),
-                    new RequestDispatcher(
-                            router, tokens, tracker == null ? System::nanoTime : tracker::getEarliestArrivalNanos));
+                    new RequestDispatcher(router, tokens, tracker));
         });
     }
 }

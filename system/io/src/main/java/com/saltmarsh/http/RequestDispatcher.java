@@ -16,7 +16,6 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.timeout.IdleStateEvent;
 import java.io.ByteArrayOutputStream;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,7 +33,7 @@ final class RequestDispatcher extends SimpleChannelInboundHandler<HttpObject> {
 
     private final Router router;
     private final TokenStore tokens;
-    private final LongSupplier arrivalClock;
+    private final ArrivalClock.@Nullable InputTracker inputTracker;
     private @Nullable AcceptedRequest acceptedRequest;
 
     /** Sends the refusal of the current request once its body has ended. */
@@ -43,14 +42,12 @@ final class RequestDispatcher extends SimpleChannelInboundHandler<HttpObject> {
     private long lastArrivalNanos;
     /** Whether the request being read was received before the previous one was answered. */
     private boolean isReadingPipelinedRequest;
-    /** A time before the caller could have the last response. */
-    private volatile long lastResponseNanos = Long.MIN_VALUE;
 
-    RequestDispatcher(Router router, TokenStore tokens, LongSupplier arrivalClock) {
+    RequestDispatcher(Router router, TokenStore tokens, ArrivalClock.@Nullable InputTracker inputTracker) {
         super(HttpObject.class);
         this.router = router;
         this.tokens = tokens;
-        this.arrivalClock = arrivalClock;
+        this.inputTracker = inputTracker;
     }
 
     @Override
@@ -79,7 +76,7 @@ final class RequestDispatcher extends SimpleChannelInboundHandler<HttpObject> {
 
     private void readHeaders(ChannelHandlerContext context, HttpRequest request) {
         if (!isReadingPipelinedRequest) {
-            lastArrivalNanos = Math.max(arrivalClock.getAsLong(), lastResponseNanos);
+            lastArrivalNanos = inputTracker == null ? System.nanoTime() : inputTracker.getEarliestArrivalNanos();
         }
         var exchange = new HttpExchange(context.channel(), request, lastArrivalNanos);
         boolean isContinueExpected = HttpUtil.is100ContinueExpected(request);
@@ -158,7 +155,6 @@ final class RequestDispatcher extends SimpleChannelInboundHandler<HttpObject> {
             return ScopedValue.where(CallerAuthorization.CHECK, authorizationCheck)
                     .call(() -> {
                         request.handler().handle(exchange);
-                        lastResponseNanos = System.nanoTime();
                         return exchange.finishResponse();
                     });
         } catch (HttpProblem problem) {
@@ -176,6 +172,9 @@ final class RequestDispatcher extends SimpleChannelInboundHandler<HttpObject> {
             isReadingPipelinedRequest = true;
             context.channel().config().setAutoRead(true);
             isReadingPipelinedRequest = false;
+            if (inputTracker != null) {
+                inputTracker.recordResumption(context.channel().config().isAutoRead());
+            }
         }));
     }
 

@@ -13,12 +13,18 @@ import com.saltmarsh.transport.ServerSocket;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
+import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
@@ -28,26 +34,84 @@ import org.junit.jupiter.api.io.TempDir;
 class ArrivalClockTest {
     private static final int CONNECTION_COUNT = 120;
 
-    @Test
-    void advancesForNewConnectionsWhileAnotherHasInputInEveryIteration(@TempDir Path directory) throws Exception {
+    private final Semaphore responsePermits = new Semaphore(Integer.MAX_VALUE);
+    private String request;
+
+    private ServerSocket startServer(EventLoop loop, Path directory) throws IOException {
         SecretsDirectory.initialize(directory);
         var tokenFile = new TokenFile(directory);
-        String token = tokenFile.addToken("caller", Scope.ADMIN).secret();
-        Router router = new Router()
-                .addRoute(
-                        "GET",
-                        "/arrival",
-                        Scope.ADMIN,
-                        exchange -> exchange.sendResponse(
-                                200,
-                                "text/plain",
-                                Long.toString(exchange.getArrivalNanos()).getBytes(UTF_8)));
+        request = "GET /arrival HTTP/1.1\r\nAuthorization: Bearer %s\r\n\r\n"
+                .formatted(tokenFile.addToken("caller", Scope.ADMIN).secret());
+        Router router = new Router().addRoute("GET", "/arrival", Scope.ADMIN, exchange -> {
+            responsePermits.acquire();
+            exchange.sendResponse(
+                    200, "text/plain", Long.toString(exchange.getArrivalNanos()).getBytes(UTF_8));
+        });
+        return HttpServer.startWithArrivalClock(
+                loop,
+                new HttpBinding(new Address("127.0.0.1", 0), null),
+                router,
+                new TokenStore(tokenFile.readTokens()));
+    }
+
+    @Test
+    void countsPipelinedRequestsFromBeforeTheyWereSent(@TempDir Path directory) throws Exception {
         EventLoop loop = EventLoops.createLoop("arrival-test");
-        try (var server = HttpServer.startWithArrivalClock(
-                        loop,
-                        new HttpBinding(new Address("127.0.0.1", 0), null),
-                        router,
-                        new TokenStore(tokenFile.readTokens()));
+        responsePermits.drainPermits();
+        try (var server = startServer(loop, directory);
+                var client = new RawHttpClient(server.getPort())) {
+            List<Long> sentNanos = new ArrayList<>();
+            for (int count = 0; count < 4; count++) {
+                client.write(request);
+                awaitProbe(loop);
+                sentNanos.add(System.nanoTime());
+            }
+            for (long maxArrivalNanos : sentNanos) {
+                awaitProbe(loop);
+                responsePermits.release();
+                assertThat(Long.parseLong(client.readResponse().body())).isLessThan(maxArrivalNanos);
+            }
+        } finally {
+            loop.shutdownGracefully();
+        }
+    }
+
+    @Test
+    void advancesWhileTheConnectionAwaitsAResponse(@TempDir Path directory) throws Exception {
+        EventLoop loop = EventLoops.createLoop("arrival-test");
+        responsePermits.drainPermits();
+        try (var server = startServer(loop, directory);
+                var client = new RawHttpClient(server.getPort())) {
+            client.write(request);
+            while (!responsePermits.hasQueuedThreads()) {
+                awaitProbe(loop);
+            }
+            long minArrivalNanos = System.nanoTime();
+            awaitProbe(loop);
+            responsePermits.release(2);
+            client.readResponse();
+            // The second task follows the one that resumes reading.
+            loop.submit(() -> {}).sync();
+            loop.submit(() -> {}).sync();
+            client.write(request);
+
+            assertThat(Long.parseLong(client.readResponse().body())).isGreaterThan(minArrivalNanos);
+        } finally {
+            loop.shutdownGracefully();
+        }
+    }
+
+    /** Waits for more time and more iterations of {@code loop} than two probes take. */
+    private static void awaitProbe(EventLoop loop) throws InterruptedException {
+        for (int count = 0; count < 20; count++) {
+            loop.schedule(() -> {}, 5, TimeUnit.MILLISECONDS).sync();
+        }
+    }
+
+    @Test
+    void advancesForNewConnectionsWhileAnotherHasInputInEveryIteration(@TempDir Path directory) throws Exception {
+        EventLoop loop = EventLoops.createLoop("arrival-test");
+        try (var server = startServer(loop, directory);
                 var busySocket = new Socket(InetAddress.ofLiteral("127.0.0.1"), server.getPort())) {
             busySocket.setTcpNoDelay(true);
             busySocket
@@ -59,7 +123,7 @@ class ArrivalClockTest {
             long arrivalNanos;
             do {
                 try (var client = new RawHttpClient(server.getPort())) {
-                    client.write("GET /arrival HTTP/1.1\r\nAuthorization: Bearer " + token + "\r\n\r\n");
+                    client.write(request);
                     arrivalNanos = Long.parseLong(client.readResponse().body());
                 }
             } while (arrivalNanos < expectedNanos && System.nanoTime() < timeoutNanos);
@@ -85,6 +149,46 @@ class ArrivalClockTest {
     }
 
     @Test
+    void advancesWhileAcceptQueueIsNeverEmpty() throws Exception {
+        EventLoop loop = EventLoops.createLoop("arrival-test");
+        ArrivalClock clock = ArrivalClock.start(loop);
+        int queueLength = 20;
+        List<Long> connectNanos = new ArrayList<>();
+        List<Long> arrivalNanos = new ArrayList<>();
+        var isFinished = new CompletableFuture<Boolean>();
+        try (var server = ServerSocket.bind(loop, new Address("127.0.0.1", 0), channel -> {
+            arrivalNanos.add(clock.trackConnection(channel).getEarliestArrivalNanos());
+            while (connectNanos.size() < Math.min(arrivalNanos.size() + queueLength, CONNECTION_COUNT)) {
+                connectNanos.add(System.nanoTime());
+                connectOnce(((InetSocketAddress) channel.localAddress()).getPort());
+            }
+            if (arrivalNanos.size() == CONNECTION_COUNT) {
+                isFinished.complete(true);
+            }
+        })) {
+            loop.execute(() -> {
+                connectNanos.add(System.nanoTime());
+                connectOnce(server.getPort());
+            });
+            isFinished.get(60, TimeUnit.SECONDS);
+
+            for (int index = 2 * queueLength; index < CONNECTION_COUNT; index++) {
+                assertThat(arrivalNanos.get(index)).isBetween(connectNanos.get(index - 1), connectNanos.get(index));
+            }
+        } finally {
+            loop.shutdownGracefully();
+        }
+    }
+
+    private static void connectOnce(int port) {
+        try {
+            new Socket(InetAddress.ofLiteral("127.0.0.1"), port).close();
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    @Test
     void countsLastConnectionInAcceptQueueFromBeforeThePause() throws Exception {
         EventLoop loop = EventLoops.createLoop("arrival-test");
         ArrivalClock clock = ArrivalClock.start(loop);
@@ -93,7 +197,7 @@ class ArrivalClockTest {
         var pauseNanos = new CompletableFuture<Long>();
         var isResumed = new CompletableFuture<Boolean>();
         try (var server = ServerSocket.bind(loop, new Address("127.0.0.1", 0), channel -> {
-            ArrivalClock.InputTracker tracker = clock.trackConnection();
+            ArrivalClock.InputTracker tracker = clock.trackConnection(channel);
             channel.pipeline().addFirst(tracker);
             // Stands for the work of a connection, so that the queue outlasts several probe intervals.
             LockSupport.parkNanos(Duration.ofMillis(2).toNanos());
