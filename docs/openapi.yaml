@@ -315,7 +315,7 @@ paths:
     get:
       operationId: listReplicas
       tags: [replicas]
-      summary: Get each wallet replica's state. This needs no quorum.
+      summary: Get each wallet replica's state. This needs no quorum, if the replica has had one since its start.
       responses:
         "200": {$ref: "#/components/responses/Replicas"}
         default: {$ref: "#/components/responses/Problem"}
@@ -575,6 +575,7 @@ paths:
       responses:
         "200": {description: The text exposition format, content: {text/plain: {}}}
         "401": {description: No read-only or admin token}
+        "503": {description: "The node cannot check the token: it has not reached a wallet quorum since its start, or is a bidder that reaches no other node"}
 components:
   securitySchemes:
     adminToken: {type: http, scheme: bearer}

@@ -16,5 +16,8 @@ replica's state from the operator.
 `refusesVoteFilterOverrideWithTokenThatAnotherReplicaRevoked`.
 
 **Cost.** A replica without a quorum answers a change or a transfer with 503, and opens a connection to each replica every
-second. An override waits up to 5 s for a silent replica. A removed replica that reaches none of the replicas that it knew
-keeps its old tokens for the calls that need no quorum.
+second. An override waits up to 5 s for a silent replica.
+
+**Limit.** A removed replica that reaches none of the replicas that it knew keeps its old tokens for the calls that need no quorum
+(`refusesRevokedTokenOnRemovedReplicaThatIsCutOff`, expected to fail). It can change nothing. No fix is possible: it receives exactly what a member
+receives whose peers are down, and that member must serve `/metrics` and `allow_stale=local` without a time limit, since they need no quorum.

@@ -6,11 +6,12 @@
 
 **Cause.** The result was identical to a copy of the file from before the addition, which must revoke nothing.
 
-**Fix.** The file ends with a random `# revision-id`, which changes with each addition. A token that disappears under the
+**Fix.** The first line has a random `revision-id`, which changes with each addition. A token that disappears under the
 same id was deleted. Revoking on every disappearance was rejected: deploying the original directory again would revoke the
-exchange's token for good. If the id is deleted too, the two cases are the same bytes; the replica then logs a warning, and
-lists the token in the file again.
+exchange's token for good. Deleting a comment revokes nothing.
 
-**Test.** `TokenApiTest.revokesTokenThatIsDeletedWithItsMark`.
+**What failed.** The id was first a comment. A file without the token and without comments then equalled the original one.
 
-**Cost.** None. Earlier releases ignore the comment.
+**Tests.** `TokenApiTest.revokesTokenThatIsDeletedWithItsMark`, `revokesTokenThatIsDeletedWithEveryComment` and `keepsTokensWhoseCommentsAreDeleted`.
+
+**Cost.** A file with an added token has format version 2, which earlier releases refuse.

@@ -7,9 +7,9 @@ before the quorum returned, and the token got 200 everywhere.
 
 **Cause.** Only the ledger's revocations were written to the file.
 
-**Fix.** A replica also writes its uncommitted revocations, from a thread that never waits for a quorum.
+**Fix.** A replica also writes its uncommitted revocations, from a thread that never waits for a quorum. The token file may be
+read-only, so it also keeps them in its data directory (`RevocationFile`).
 
-**Test.** `TokenApiTest.keepsUncommittedDeletionAfterRestart`.
+**Tests.** `TokenApiTest.keepsUncommittedDeletionAfterRestart` and `keepsUncommittedDeletionAfterRestartWithoutWritingFile`.
 
-**Cost.** None. A replica that cannot write its file logs a warning, and still forgets such a deletion; `token revoke
---secrets-dir` writes the mark itself.
+**Cost.** One more file, which is written within 100 ms of a revocation.

@@ -3,6 +3,7 @@ package com.saltmarsh.admin;
 import com.saltmarsh.protocol.model.TokenTable;
 import com.saltmarsh.security.Scope;
 import com.saltmarsh.security.TokenStore;
+import java.util.List;
 import java.util.stream.Collectors;
 
 /** The token table that a node applies to its HTTP port. Thread-safe. */
@@ -19,12 +20,17 @@ public final class NodeTokens {
         setTokens(table.mergeTable(leaderTable), true);
     }
 
+    synchronized void addRevocations(List<String> digests) {
+        setTokens(table.mergeTable(TokenTable.of(List.of(), digests)), store.isLoaded());
+    }
+
     synchronized TokenTable getTable() {
         return table;
     }
 
+    /** Keeps every earlier revocation. */
     synchronized void setTokens(TokenTable newTable, boolean isLoaded) {
-        table = newTable;
+        table = newTable.mergeTable(TokenTable.of(List.of(), table.revokedDigests()));
         store.setTokens(
                 table.entries().stream()
                         .collect(Collectors.toMap(

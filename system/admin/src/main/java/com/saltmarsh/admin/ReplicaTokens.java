@@ -35,7 +35,6 @@ public final class ReplicaTokens {
     private volatile TokenTable fileEdits;
     private volatile TokenTable ledgerTokens = TokenTable.EMPTY;
     private volatile boolean isCaughtUp;
-    private TokenTable peerRevocations = TokenTable.EMPTY;
 
     /** The additions since the start. An earlier one may have been revoked while this replica was down. */
     private TokenTable newTokens;
@@ -65,11 +64,6 @@ public final class ReplicaTokens {
         }
     }
 
-    synchronized void addPeerRevocations(List<String> digests) {
-        peerRevocations = peerRevocations.mergeTable(TokenTable.of(List.of(), digests));
-        publishTokens();
-    }
-
     void readFile() throws IOException {
         synchronized (fileMonitor) {
             applyContent(file.readContent());
@@ -85,10 +79,11 @@ public final class ReplicaTokens {
             publishTokens();
         }
         TokenTable committedTokens = ledgerTokens;
-        TokenTable editedTokens = restrictScopes(committedTokens.mergeTable(fileEdits));
+        TokenTable editedTokens = restrictScopes(committedTokens.mergeTable(fileEdits))
+                .mergeTable(TokenTable.of(List.of(), nodeTokens.getTable().revokedDigests()));
         if (!editedTokens.equals(committedTokens)) {
             commitCommand(ledgerClient, new AdminCommand.MergeTokens(editedTokens));
-            LOG.warn("Committed the edits of the token file");
+            LOG.warn("Committed the edits of the token file, and the revocations that nodes have stored");
         }
     }
 
@@ -166,7 +161,7 @@ public final class ReplicaTokens {
     private synchronized void publishTokens() {
         boolean isLoaded = isCaughtUp;
         TokenTable tokens = isLoaded ? ledgerTokens.mergeTable(fileEdits) : newTokens;
-        nodeTokens.setTokens(restrictScopes(tokens).mergeTable(peerRevocations), isLoaded);
+        nodeTokens.setTokens(restrictScopes(tokens), isLoaded);
     }
 
     static void startRepeating(String name, Duration interval, Step step) {

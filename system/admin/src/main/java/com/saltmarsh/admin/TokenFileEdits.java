@@ -45,8 +45,7 @@ final class TokenFileEdits {
         // A marked token that disappears with the revision id was overwritten by a copy that never had it.
         Set<String> revokedDigests = new TreeSet<>(newContent.addedDigests());
         if (!newContent.revisionId().isEmpty() && newContent.revisionId().equals(oldContent.revisionId())) {
-            revokedDigests.addAll(oldContent.listIdentities().keySet());
-            revokedDigests.removeAll(newContent.knownTokens().keySet());
+            revokedDigests.addAll(listSecretDigests(oldContent));
         }
         listSecretDigests(oldContent).stream()
                 .filter(digest -> !oldContent.addedDigests().contains(digest))

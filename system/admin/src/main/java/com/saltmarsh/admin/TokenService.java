@@ -38,7 +38,7 @@ public final class TokenService implements ConnectionListener {
     /** Returns the revoked digests of the node at {@code peerAddress}, if it answers and has received the tokens. Blocks. */
     public static Optional<List<String>> fetchRevocations(Transport transport, String peerAddress) {
         return Optional.of(requestTokens(transport, peerAddress).join().tokens())
-                .filter(table -> !table.equals(TokenTable.EMPTY))
+                .filter(table -> !table.entries().isEmpty())
                 .map(TokenTable::revokedDigests);
     }
 

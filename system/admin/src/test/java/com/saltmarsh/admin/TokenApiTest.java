@@ -78,7 +78,7 @@ class TokenApiTest {
         new ReplicaApi(
                         new ReplicaAdministrator(raftTransport, List.of()),
                         wallet,
-                        new RevocationFetcher(wallet, transport, replicaTokens))
+                        new RevocationFetcher(wallet, transport, walletTokens))
                 .addRoutes(router);
         int port = HttpServer.start(
                         group, new HttpBinding(new Address("127.0.0.1", 0), null), router, stores.getFirst())
@@ -352,10 +352,10 @@ class TokenApiTest {
     }
 
     @Test
-    @ExpectedToFail("The token file is the only record of an uncommitted deletion")
     void keepsUncommittedDeletionAfterRestartWithoutWritingFile() throws IOException {
         editTokenFile("(?m)^read-only .*", "");
         replicaTokens.readFile();
+        RevocationFile.open(directory, walletTokens).writeRevocations();
 
         restartReplica();
 
@@ -363,7 +363,82 @@ class TokenApiTest {
     }
 
     @Test
-    @ExpectedToFail("The result equals a copy of the file from before the addition, which must revoke nothing")
+    void startsWithDamagedRevocationFile() throws IOException {
+        Files.writeString(directory.resolve(RevocationFile.FILE_NAME), "damaged");
+
+        restartReplica();
+
+        assertThat(listNames()).containsExactly("bid", "read-only", "admin");
+    }
+
+    @Test
+    void keepsTokensWhoseCommentsAreDeleted() throws IOException {
+        addToken("name=agency&scope=admin", 201);
+        Token token = TokenFile.generateToken("exchange", Scope.BID);
+        wallet.proposeCommand(new AdminCommand.AddToken(TokenFileEdits.createEntry(token)), Duration.ZERO)
+                .join();
+        syncReplica(replicaTokens);
+
+        editTokenFile("(?m)^# .*", "");
+        syncReplica(replicaTokens);
+
+        assertThat(listNames()).contains("agency", "exchange");
+    }
+
+    @Test
+    void keepsRevocationAfterRestoreWithOriginalSecrets() throws IOException {
+        LedgerSnapshot backup = wallet.readLedger(Ledger::captureSnapshot).join();
+        revokeToken("bid", 200);
+        RevocationFile.open(directory, gatewayTokens).writeRevocations();
+        var restoredTokens = new NodeTokens();
+        var replica = new ReplicaTokens(copySecrets("wallet-1"), restoredTokens);
+        wallet.ledgerListener = ledger -> replica.setLedgerTokens(ledger.getTokens());
+        wallet.restoreSnapshot(PendingRestore.prepareSnapshot(backup, wallet.epochMillis, 1));
+        var restartedGatewayTokens = new NodeTokens();
+        RevocationFile.open(directory, restartedGatewayTokens);
+        startNode("gateway-0", restartedGatewayTokens);
+
+        new RevocationFetcher(wallet, transport, restoredTokens).fetchGatewayRevocations();
+        syncReplica(replica);
+
+        assertThat(wallet.readLedger(Ledger::getTokens).join().entries())
+                .map(TokenTable.Entry::name)
+                .containsExactly("read-only", "admin");
+    }
+
+    @Test
+    @ExpectedToFail(
+            "A removed replica that reaches no other node cannot tell that from a lost quorum, in which it must serve this call")
+    void refusesRevokedTokenOnRemovedReplicaThatIsCutOff() throws IOException {
+        var removedWallet = new InMemoryWallet();
+        removedWallet.restoreSnapshot(wallet.readLedger(Ledger::captureSnapshot).join());
+        var removedTokens = new NodeTokens();
+        var replica = new ReplicaTokens(copySecrets("wallet-1"), removedTokens);
+        replica.setLedgerTokens(gatewayTokens.getTable());
+        replica.commitEdits(new LedgerClient(removedWallet));
+        var removedRouter = new Router();
+        new AdminApi(removedWallet, removedWallet, Timeouts.DEFAULT).addRoutes(removedRouter);
+        int port = HttpServer.start(
+                        group,
+                        new HttpBinding(new Address("127.0.0.1", 0), null),
+                        removedRouter,
+                        removedTokens.getStore())
+                .getPort();
+
+        new ApiCaller("http://127.0.0.1:" + port, admin.token())
+                .putCampaign("sale", "news.example", 1_000_000, 2_500)
+                .expectStatus(201);
+        removedWallet.hasQuorum = false;
+
+        revokeToken("read-only", 200);
+        removedWallet.advanceClock(Duration.ofDays(1).toMillis());
+
+        var caller = new ApiCaller("http://127.0.0.1:" + port, readInitialSecret(Scope.READ_ONLY));
+        assertThat(caller.sendGet("/v1/campaigns/sale/spend?allow_stale=local").getStatus())
+                .isIn(401, 503);
+    }
+
+    @Test
     void revokesTokenThatIsDeletedWithEveryComment() throws IOException {
         addToken("name=agency&scope=admin", 201);
         syncReplica(replicaTokens);
@@ -396,7 +471,9 @@ class TokenApiTest {
     }
 
     private void restartReplica() throws IOException {
-        replicaTokens = new ReplicaTokens(new TokenFile(directory.resolve("wallet-0")), walletTokens);
+        var restartedTokens = new NodeTokens();
+        RevocationFile.open(directory, restartedTokens);
+        replicaTokens = new ReplicaTokens(new TokenFile(directory.resolve("wallet-0")), restartedTokens);
         syncReplica(replicaTokens);
     }
 

@@ -1,5 +1,6 @@
 package com.saltmarsh.cli;
 
+import com.saltmarsh.admin.RevocationFile;
 import com.saltmarsh.admin.TokenService;
 import com.saltmarsh.node.NativeLibraries;
 import com.saltmarsh.node.NodeContext;
@@ -122,6 +123,8 @@ final class GatewayCommand implements NodeStartCommand {
         ReceiptNode receipts =
                 ReceiptNode.open(nodeOptions.getDataDirectory(), archive, process.getTls(), process.getRegistry());
         var cell = new CellNode(context, config, receipts::startLog);
+        RevocationFile.open(nodeOptions.getDataDirectory(), process.getNodeTokens())
+                .startWriting();
         var tokenService = new TokenService(process.getNodeTokens());
         context.transport()
                 .listen(

@@ -27,6 +27,9 @@ import java.util.regex.Pattern;
  */
 public final class TokenFile {
     private static final String VERSION_LINE = "saltmarsh-tokens 1";
+    /** Starts the first line of version 2. Unlike a comment, that line cannot be deleted by an edit. */
+    private static final String REVISION_PREFIX = "saltmarsh-tokens 2 revision-id=";
+
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._@-]{0,63}");
     private static final Pattern LINE = Pattern.compile("(" + NAME + ")\\s+(bid|read-only|admin)\\s+(\\p{Graph}{16,})");
     private static final int SECRET_BYTES = 20;
@@ -34,7 +37,6 @@ public final class TokenFile {
     private static final Pattern MARK = Pattern.compile("# (added|revoked) (\\p{XDigit}{64})");
     private static final Pattern KNOWN_TOKEN =
             Pattern.compile("# known (\\p{XDigit}{64}) name=(" + NAME + ") scope=(bid|read-only|admin)");
-    private static final String REVISION_PREFIX = "# revision-id ";
 
     /**
      * The tokens and marks of a file.
@@ -102,10 +104,13 @@ public final class TokenFile {
     public Content readContent() throws IOException {
         Path file = SecretsDirectory.requireFile(secretsDirectory, SecretsDirectory.TOKENS);
         List<String> lines = Files.readAllLines(file);
-        if (lines.isEmpty() || !lines.getFirst().strip().equals(VERSION_LINE)) {
-            throw new IOException("line 1 of %s must be '%s'".formatted(file, VERSION_LINE));
+        String firstLine = lines.isEmpty() ? "" : lines.getFirst().strip();
+        String revisionId = firstLine.startsWith(REVISION_PREFIX) ? firstLine.substring(REVISION_PREFIX.length()) : "";
+        if (revisionId.isEmpty() && !firstLine.equals(VERSION_LINE)) {
+            throw new IOException("line 1 of %s must be '%s' or '%sID'".formatted(file, VERSION_LINE, REVISION_PREFIX));
         }
-        var content = new Content(new ArrayList<>(), new TreeSet<>(), new TreeSet<>(), new LinkedHashMap<>(), "");
+        var content =
+                new Content(new ArrayList<>(), new TreeSet<>(), new TreeSet<>(), new LinkedHashMap<>(), revisionId);
         for (int index = 1; index < lines.size(); index++) {
             String line = lines.get(index).strip();
             Matcher fields = LINE.matcher(line);
@@ -116,8 +121,6 @@ public final class TokenFile {
             } else if (knownToken.matches()) {
                 content.knownTokens()
                         .put(knownToken.group(1), new Identity(knownToken.group(2), Scope.parse(knownToken.group(3))));
-            } else if (line.startsWith(REVISION_PREFIX)) {
-                content = content.copyContent(line.substring(REVISION_PREFIX.length()));
             } else if (fields.matches()) {
                 content.tokens().add(new Token(fields.group(1), Scope.parse(fields.group(2)), fields.group(3)));
             } else if (!line.isEmpty() && !line.startsWith("#")) {
@@ -176,7 +179,8 @@ public final class TokenFile {
     }
 
     private static String formatContent(Content content) {
-        var lines = new StringJoiner("\n", "", "\n").add(VERSION_LINE);
+        var lines = new StringJoiner("\n", "", "\n")
+                .add(content.revisionId().isEmpty() ? VERSION_LINE : REVISION_PREFIX + content.revisionId());
         content.tokens()
                 .forEach(token ->
                         lines.add(String.join(" ", token.name(), token.scope().getLabel(), token.secret())));
@@ -185,9 +189,6 @@ public final class TokenFile {
         content.knownTokens()
                 .forEach((digest, token) -> lines.add("# known %s name=%s scope=%s"
                         .formatted(digest, token.name(), token.scope().getLabel())));
-        if (!content.revisionId().isEmpty()) {
-            lines.add(REVISION_PREFIX + content.revisionId());
-        }
         return lines.toString();
     }
 

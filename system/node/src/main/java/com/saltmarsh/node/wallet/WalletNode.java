@@ -6,6 +6,7 @@ import com.saltmarsh.admin.ReplicaAdministrator;
 import com.saltmarsh.admin.ReplicaApi;
 import com.saltmarsh.admin.ReplicaTokens;
 import com.saltmarsh.admin.RevocationFetcher;
+import com.saltmarsh.admin.RevocationFile;
 import com.saltmarsh.admin.TokenApi;
 import com.saltmarsh.admin.TokenService;
 import com.saltmarsh.admin.WalletBackup;
@@ -82,6 +83,7 @@ public final class WalletNode {
             throws IOException, InterruptedException {
         NodeOptions options = process.getOptions();
         var clock = new SystemClock();
+        RevocationFile.open(options.getDataDirectory(), process.getNodeTokens()).startWriting();
         var tokens = new ReplicaTokens(new TokenFile(options.getSecretsDirectory()), process.getNodeTokens());
         var raftTransport = new RaftTransport(process.getTls());
         var wallet = new ReplicatedWallet(
@@ -118,7 +120,7 @@ public final class WalletNode {
         receiptApi.addRoutes(router);
         receiptApi.startLeaderTasks(wallet.getLog()::isLeading, process.getRegistry());
         new TokenApi(wallet, transport, tokens).addRoutes(router);
-        var revocationFetcher = new RevocationFetcher(wallet, transport, tokens);
+        var revocationFetcher = new RevocationFetcher(wallet, transport, process.getNodeTokens());
         revocationFetcher.startFetching();
         new ReplicaApi(new ReplicaAdministrator(raftTransport, raftConfig.replicas()), wallet, revocationFetcher)
                 .addRoutes(router);

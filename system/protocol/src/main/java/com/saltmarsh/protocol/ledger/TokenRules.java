@@ -24,7 +24,10 @@ final class TokenRules {
         if (tokens.entries().contains(token)) {
             return new CommandResult.Applied();
         } else if (!tokens.listDigests(token.name()).isEmpty()) {
-            return new Refused(Reason.WRONG_STATE, "a token with name=%s already exists".formatted(token.name()));
+            return new Refused(
+                    Reason.WRONG_STATE,
+                    "a token with name=%s already exists; if its secret was not received, revoke it and add it again"
+                            .formatted(token.name()));
         } else if (tokens.entries().size() >= MAX_TOKEN_COUNT) {
             return new Refused(
                     Reason.WRONG_STATE, "the cluster has the maximum of %d tokens".formatted(MAX_TOKEN_COUNT));
