@@ -1,13 +1,13 @@
 package com.saltmarsh.protocol.ledger;
 
 import com.saltmarsh.protocol.ledger.Accounts.Field;
+import com.saltmarsh.protocol.ledger.PrunedReceipts.StreamBound;
 import com.saltmarsh.protocol.model.OfferId;
 import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -60,10 +60,9 @@ public final class LateReceiptRules {
                 var _ = registration.test(recovered);
             }
         }
-        Map<Long, Long> prunedSequences = pruneRules.getPrunedReceipts().mapSequencesByStream();
+        List<StreamBound> prunedStreams = pruneRules.getPrunedReceipts().streams();
         return candidates.stream()
-                .filter(late -> late.receipt().sequence()
-                        >= prunedSequences.getOrDefault(late.receipt().streamId(), 0L))
+                .filter(late -> !StreamBound.coversReceipt(prunedStreams, late.receipt()))
                 .filter(registration)
                 .toList();
     }

@@ -8,7 +8,6 @@ import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 
 /** Replaces receipts by their totals. It moves no money. */
@@ -34,7 +33,6 @@ final class PruneRules {
                             .formatted(pruned.pruneCount(), command.expectedPruneCount()));
         }
         List<StreamBound> streams = StreamBound.mergeBounds(pruned.streams(), command.streams());
-        Map<Long, Long> sequences = StreamBound.mapSequences(streams);
         LongColumn confirmedMicros = pruned.confirmedMicros().copy();
         command.confirmedSpend().forEach(confirmedMicros::add);
         LongColumn presumedMicros = pruned.presumedMicros().copy();
@@ -49,7 +47,7 @@ final class PruneRules {
             if (isAdjustment && receipt.timeMillis() < command.beforeMillis()) {
                 presumedMicros.add(receipt.campaignIndex(), receipt.priceMicros());
                 removedReceipts.add(recovered);
-            } else if (isAdjustment || receipt.sequence() >= sequences.getOrDefault(receipt.streamId(), 0L)) {
+            } else if (isAdjustment || !StreamBound.coversReceipt(streams, receipt)) {
                 recoveredReceipts.add(recovered);
             } else {
                 removedReceipts.add(recovered);

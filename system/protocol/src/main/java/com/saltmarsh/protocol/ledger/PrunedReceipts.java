@@ -4,12 +4,13 @@ import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.protocol.model.LongColumn;
 import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.wire.Since;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /**
  * What remains of pruned receipts: which they were, and their totals by campaign. It never changes.
@@ -32,16 +33,23 @@ public record PrunedReceipts(
 
     /** The stream's bids below {@code sequence} are in the totals, so any remaining copy of them is ignored. */
     public record StreamBound(long streamId, long sequence) {
+        private static final Comparator<StreamBound> ID_ORDER = Comparator.comparingLong(StreamBound::streamId);
+
         public static NavigableMap<Long, Long> mapSequences(List<StreamBound> bounds) {
             NavigableMap<Long, Long> sequences = new TreeMap<>();
             bounds.forEach(bound -> sequences.merge(bound.streamId(), bound.sequence(), Math::max));
             return sequences;
         }
 
-        static List<StreamBound> mergeBounds(List<StreamBound> first, List<StreamBound> second) {
-            return mapSequences(Stream.concat(first.stream(), second.stream()).toList()).entrySet().stream()
-                    .map(entry -> new StreamBound(entry.getKey(), entry.getValue()))
-                    .toList();
+        static List<StreamBound> mergeBounds(List<StreamBound> sortedBounds, List<StreamBound> changes) {
+            return SortedBounds.mergeBounds(
+                    sortedBounds, changes, ID_ORDER, Comparator.comparingLong(StreamBound::sequence));
+        }
+
+        /** Returns whether {@code receipt} is below the bound of its stream. */
+        static boolean coversReceipt(List<StreamBound> sortedBounds, Receipt receipt) {
+            int index = Collections.binarySearch(sortedBounds, new StreamBound(receipt.streamId(), 0), ID_ORDER);
+            return index >= 0 && receipt.sequence() < sortedBounds.get(index).sequence();
         }
     }
 
@@ -53,10 +61,12 @@ public record PrunedReceipts(
             return positions;
         }
 
-        static List<LogBound> mergeBounds(List<LogBound> first, List<LogBound> second) {
-            return mapPositions(Stream.concat(first.stream(), second.stream()).toList()).entrySet().stream()
-                    .map(entry -> new LogBound(entry.getKey(), entry.getValue()))
-                    .toList();
+        static List<LogBound> mergeBounds(List<LogBound> sortedBounds, List<LogBound> changes) {
+            return SortedBounds.mergeBounds(
+                    sortedBounds,
+                    changes,
+                    Comparator.comparingLong(LogBound::leaseId),
+                    Comparator.comparingLong(LogBound::position));
         }
     }
 
