@@ -116,11 +116,18 @@ final class HistoryFiles<R> {
                 .toList();
     }
 
-    /** Like {@link #listFiles}, and throws an {@link HttpProblem} if one is damaged. */
-    List<Path> listVerifiedFiles(long lastNumber) {
+    /** Like {@link #listFiles}, and throws an {@link HttpProblem} if one is known to be damaged and is not yet repaired. */
+    List<Path> listUndamagedFiles(long lastNumber) {
         List<Path> files = listFiles(lastNumber);
-        files.forEach(this::readRows);
+        files.stream().filter(damagedFiles::contains).forEach(this::readRows);
         return files;
+    }
+
+    /** Throws an {@link HttpProblem} if {@code file} belongs here and is damaged. */
+    void verifyFile(Path file) {
+        if (file.startsWith(directory) && !ChecksummedFile.isIntact(file)) {
+            var _ = readRows(file);
+        }
     }
 
     /** Returns the highest file number that is at most {@code number}. */

@@ -14,6 +14,7 @@ import com.saltmarsh.wire.Codec;
 import com.saltmarsh.wire.Codecs;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.AbstractList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
@@ -102,16 +103,31 @@ public final class LedgerHistory {
                 .toList();
     }
 
-    /** Returns the files that {@code snapshot} needs. A backup's own checksum would hide damage, so they are verified. */
+    /**
+     * Returns the files that {@code snapshot} needs. A backup's own checksum would hide damage, so the list verifies each file
+     * on access. Verifying all of them first would delay the response past the caller's timeout.
+     */
     List<Path> listBackupFiles(LedgerSnapshot snapshot) {
-        return Stream.of(
-                        auditFiles.listVerifiedFiles(
+        List<Path> files = Stream.of(
+                        auditFiles.listUndamagedFiles(
                                 snapshot.campaigns().auditLog().getArchivedCount()),
-                        daySegments.listVerifiedFiles(snapshot.dailySpend().lastSegmentId()),
-                        streamSegments.listVerifiedFiles(
+                        daySegments.listUndamagedFiles(snapshot.dailySpend().lastSegmentId()),
+                        streamSegments.listUndamagedFiles(
                                 snapshot.leases().streamArchive().segmentCount()))
                 .flatMap(List::stream)
                 .toList();
+        return new AbstractList<>() {
+            @Override
+            public Path get(int index) {
+                streamKinds().forEach(kind -> kind.verifyFile(files.get(index)));
+                return files.get(index);
+            }
+
+            @Override
+            public int size() {
+                return files.size();
+            }
+        };
     }
 
     /** Reads every file, with {@code pause} after each, and returns the number of damaged ones. */

@@ -11,18 +11,24 @@ import com.saltmarsh.protocol.ledger.AdminCommand.PutCampaigns;
 import com.saltmarsh.protocol.ledger.AuditLog;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.LedgerSnapshot;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
+import java.util.zip.GZIPInputStream;
 import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class AuditArchiveTest {
@@ -128,6 +134,55 @@ class AuditArchiveTest {
     void reportsFileThatSnapshotLacks() {
         history.linkFiles(List.of(directory.resolve("audit-1")));
         assertThat(history.repairFiles(_ -> false)).isOne();
+    }
+
+    @Test
+    void startsBackupBeforeItVerifiesFilesAndNeverCompletesItWithDamagedOne() throws IOException {
+        editBudgets(40);
+        Path damagedFile = Files.write(history.listFiles().getLast(), new byte[] {1});
+        LedgerSnapshot snapshot = ledger.captureSnapshot();
+        var backup = new WalletBackup(1, snapshot, history.listBackupFiles(snapshot));
+        Path backupFile = directory.resolve("backup");
+
+        try (OutputStream output = Files.newOutputStream(backupFile)) {
+            assertThatThrownBy(() -> backup.write(output))
+                    .hasMessageContaining("file=%s is damaged", damagedFile.getFileName());
+        }
+
+        assertThatThrownBy(() -> WalletBackup.read(backupFile, directory)).hasMessageContaining("truncated");
+        assertThatThrownBy(() -> history.listBackupFiles(snapshot)).hasMessageContaining("is damaged");
+    }
+
+    @Test
+    void streamsBackupAboveFourGibibytes() throws IOException {
+        Path sparseFile = directory.resolve("audit-1");
+        int fileBytes = 1 << 18;
+        int fileCount = (1 << 14) + 1;
+        try (var file = new RandomAccessFile(sparseFile.toFile(), "rw")) {
+            file.setLength(fileBytes);
+        }
+        var output = new ByteArrayOutputStream();
+
+        new WalletBackup(1, LedgerSnapshot.createEmpty(), Collections.nCopies(fileCount, sparseFile)).write(output);
+
+        try (var input = new GZIPInputStream(new ByteArrayInputStream(output.toByteArray()), 1 << 16)) {
+            assertThat(input.transferTo(OutputStream.nullOutputStream())).isGreaterThan((long) fileBytes * fileCount);
+        }
+    }
+
+    /** A start therefore reads only the snapshot, whose size does not grow. Opening the FIFO would block. */
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void restartsWithoutReadingHistoryFiles() throws Exception {
+        Path file =
+                Files.createDirectories(directory.resolve("restarted/audit")).resolve("audit-1");
+        assertThat(new ProcessBuilder("mkfifo", file.toString()).start().waitFor())
+                .isZero();
+        LedgerHistory restarted = createHistory("restarted");
+
+        restarted.linkFiles(List.of(Files.createLink(directory.resolve("audit-1"), file)));
+
+        assertThat(restarted.listFiles()).containsExactly(file);
     }
 
     private LedgerHistory createHistory(String name) {
