@@ -71,6 +71,13 @@ final class BidderCommand implements NodeStartCommand {
         var _ = timeoutOptions.toTimeouts();
         var _ = memberOptions.getWarmUpLimit(Duration.ZERO);
         var _ = memberOptions.getDrainTimeout();
+        validateCount();
+    }
+
+    private void validateCount() {
+        if (count != null && (count < 1 || count > MAX_COUNT)) {
+            throw new UsageException("--count=%d must be from 1 to %d".formatted(count, MAX_COUNT));
+        }
     }
 
     @Override
@@ -102,6 +109,7 @@ final class BidderCommand implements NodeStartCommand {
             bidder.drain(drainTimeout);
             incarnationFile.deleteFile();
         });
+        BidderProcesses.exitWithParent();
         bidder.joinCluster();
 
         warmUp.warmBidder(context);
@@ -116,9 +124,7 @@ final class BidderCommand implements NodeStartCommand {
     }
 
     private int runProcesses(int processCount) throws IOException, InterruptedException {
-        if (processCount < 1 || processCount > MAX_COUNT) {
-            throw new UsageException("--count=%d must be from 1 to %d".formatted(processCount, MAX_COUNT));
-        }
+        validateCount();
         nodeOptions.validate();
         List<String> sharedArguments = spec.commandLine().getParseResult().matchedOptionsSet().stream()
                 .filter(option -> !UNSHARED_OPTIONS.contains(option.longestName()))

@@ -108,6 +108,7 @@ class ClusterIT {
                 "gateway:--https-certificate=cert.pem",
                 "gateway:--deadline-ms=0",
                 "wallet:--election-timeout-ms=1",
+                "bidder:--count=0",
                 "bidder:--https-key=key.pem")) {
             assertThat(runCommand("cluster up --node-option " + option).expectFailure())
                     .contains("not stored", "must");

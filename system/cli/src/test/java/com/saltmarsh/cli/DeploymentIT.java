@@ -191,6 +191,22 @@ class DeploymentIT {
         waitUntil(() -> getStatus(createRequest("bidder", "/readyz")) == 200);
     }
 
+    @Test
+    void bidderDrainsWhenItsParentIsKilled() throws IOException {
+        ProcessHandle child = processes.getLast().children().findFirst().orElseThrow();
+
+        processes.getLast().destroyForcibly();
+
+        try {
+            waitUntil(() -> getStatus(createRequest("bidder", "/healthz")) == 0);
+        } finally {
+            child.destroyForcibly();
+        }
+        assertThat(directory.resolve("bidder/bidder-0.log")).content().contains("Drained");
+        startNode("bidder", portsByRole.get("bidder"), "--warm-up-ms=0 --count=1");
+        waitUntil(() -> getStatus(createRequest("bidder", "/readyz")) == 200);
+    }
+
     private void createCertificate() throws Exception {
         X509Bundle certificate = new CertificateBuilder()
                 .subject("CN=test")

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
+import org.apache.commons.io.function.Uncheck;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +31,8 @@ public final class BidderProcesses {
 
     /** How long the remaining bidders wait for a wallet leader to receive the crash report. */
     private static final Duration CRASH_REPORT_TIMEOUT = Duration.ofSeconds(5);
+
+    private static final String CHILD_VARIABLE = "SALTMARSH_CHILD_BIDDER";
 
     private final NodeOptions options;
     private final List<String> sharedArguments;
@@ -67,6 +70,18 @@ public final class BidderProcesses {
             throw exception;
         }
         return bidders.waitForExitStatus();
+    }
+
+    /** Makes a child process drain when its parent is killed, which ends its standard input. Does nothing in another process. */
+    @SuppressWarnings("SystemExitOutsideMain") // The shutdown hook drains the bidder.
+    public static void exitWithParent() {
+        if (System.getenv(CHILD_VARIABLE) != null) {
+            Thread.ofPlatform().daemon().name("parent-monitor").start(() -> {
+                var _ = Uncheck.get(System.in::readAllBytes);
+                LOG.warn("The parent process has exited");
+                System.exit(1);
+            });
+        }
     }
 
     private List<Long> listCrashedIncarnations(int count) {
@@ -115,8 +130,9 @@ public final class BidderProcesses {
             command.add("--peer-port=" + (firstPeerPort + index));
         }
         command.addAll(sharedArguments);
-        Process process = new ProcessBuilder(command)
-                .redirectErrorStream(true)
+        var builder = new ProcessBuilder(command);
+        builder.environment().put(CHILD_VARIABLE, name);
+        Process process = builder.redirectErrorStream(true)
                 .redirectOutput(Redirect.appendTo(logFile.toFile()))
                 .start();
         processes.add(process);
