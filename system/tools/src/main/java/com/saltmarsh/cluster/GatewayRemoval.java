@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 /** Stops and unregisters one gateway, once neither a lease nor a receipt depends on its disk. */
 final class GatewayRemoval {
     private static final Duration SETTLEMENT_TIMEOUT = Duration.ofSeconds(60);
+    private static final Duration REPLICATION_PROGRESS_TIMEOUT = Duration.ofSeconds(60);
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
     private final ClusterLayout layout;
@@ -44,13 +45,13 @@ final class GatewayRemoval {
     void removeGateway() throws IOException, InterruptedException {
         try {
             awaitSettlement(/* includesOpen= */ false);
-            awaitReplication();
+            awaitReplication(client, REPLICATION_PROGRESS_TIMEOUT, progress);
             // The records that are missing while this gateway answers are not on its disk.
             long missingCount = countUnreachableRecords();
             long acceptedCount = NodeProcesses.isHealthy(gateway) ? missingCount : 0;
             NodeProcesses.stopProcesses(List.of(gateway), progress);
             awaitSettlement(/* includesOpen= */ true);
-            awaitReplication();
+            awaitReplication(client, REPLICATION_PROGRESS_TIMEOUT, progress);
             long lostCount = countUnreachableRecords() - acceptedCount;
             if (lostCount > 0) {
                 throw new IOException("no other reachable node has %,d receipt records".formatted(lostCount));
@@ -93,19 +94,30 @@ final class GatewayRemoval {
                         && (includesOpen || !lease.path("state").asText().equals("open")));
     }
 
-    private void awaitReplication() throws IOException, InterruptedException {
+    /** Copying a large log can take any time, so {@code progressTimeout} starts again at each new lowest record count. */
+    static void awaitReplication(AdminClient client, Duration progressTimeout, Consumer<String> progress)
+            throws IOException, InterruptedException {
+        long minRecordCount = Long.MAX_VALUE;
+        long deadlineNanos = 0;
         long recordCount;
-        while ((recordCount = countRecords("under_replicated_records")) > 0) {
+        while ((recordCount = countRecords(client, "under_replicated_records")) > 0) {
+            if (recordCount < minRecordCount) {
+                minRecordCount = recordCount;
+                deadlineNanos = System.nanoTime() + progressTimeout.toNanos();
+            } else if (System.nanoTime() - deadlineNanos >= 0) {
+                throw new IOException("%,d receipt records lack copies, and that number has not fallen for %d s"
+                        .formatted(recordCount, progressTimeout.toSeconds()));
+            }
             progress.accept("Waiting for further copies of %,d receipt records".formatted(recordCount));
             Thread.sleep(POLL_INTERVAL);
         }
     }
 
     private long countUnreachableRecords() throws IOException {
-        return countRecords("unreachable_records");
+        return countRecords(client, "unreachable_records");
     }
 
-    private long countRecords(String fieldName) throws IOException {
+    private static long countRecords(AdminClient client, String fieldName) throws IOException {
         return client.getJson("/v1/receipts:status").required(fieldName).asLong();
     }
 }

@@ -196,7 +196,7 @@ public final class LocalCluster {
         nodes.addAll(stoppedNodes);
         List<ClusterNode> surplusNodes = nodes.stream().skip(nodeCount).toList();
         if (role == NodeRole.GATEWAY) {
-            startNeededGateways(layout, surplusNodes);
+            startNeededGateways(layout, nodes);
             // Three gateways can hold all copies of a receipt, so they leave one at a time.
             for (ClusterNode gateway : surplusNodes) {
                 try (AdminClient client = layout.createAdminClient()) {
@@ -212,7 +212,7 @@ public final class LocalCluster {
         }
     }
 
-    /** A log settles its lease only beside one of its backups, which any other surplus gateway may hold. */
+    /** A log settles its lease only beside one of its backups, which any other gateway may hold. */
     private void startNeededGateways(ClusterLayout layout, List<ClusterNode> gateways)
             throws IOException, InterruptedException {
         try (AdminClient client = layout.createAdminClient()) {

@@ -1,0 +1,41 @@
+package com.saltmarsh.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.saltmarsh.admin.client.AdminClient;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class GatewayRemovalTest {
+    @Test
+    void waitsForReplicationOnlyWhileItProgresses() throws IOException {
+        Iterator<Integer> recordCounts = List.of(9, 8, 8, 0).iterator();
+        var server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+        server.createContext("/v1/receipts:status", exchange -> {
+            try (exchange) {
+                exchange.sendResponseHeaders(200, 0);
+                exchange.getResponseBody()
+                        .write("{\"under_replicated_records\": %d}"
+                                .formatted(recordCounts.next())
+                                .getBytes(UTF_8));
+            }
+        });
+        server.start();
+
+        try (var client = new AdminClient(
+                List.of("http://127.0.0.1:" + server.getAddress().getPort()), "token")) {
+            assertThatThrownBy(() -> GatewayRemoval.awaitReplication(client, Duration.ZERO, _ -> {}))
+                    .isInstanceOf(IOException.class)
+                    .hasMessageContaining("8 receipt records lack copies");
+        } finally {
+            server.stop(0);
+        }
+    }
+}
