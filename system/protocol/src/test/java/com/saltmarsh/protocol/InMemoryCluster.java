@@ -42,6 +42,7 @@ final class InMemoryCluster implements Caller, ReceiptLog {
     final List<Event> events = new ArrayList<>();
     WalletReplica wallet;
     Cell cell;
+    Bidder bidder;
     /** The content of the log of the gateway's earlier lease. */
     LogReport earlierLog;
 
@@ -64,7 +65,6 @@ final class InMemoryCluster implements Caller, ReceiptLog {
     };
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
     private final EventListener listener = (event, _) -> events.add(event);
-    private Bidder bidder;
     private long lastIndex;
     private long lastIncarnation;
     private long logLeaseId;
