@@ -988,6 +988,7 @@ components:
         detail: {type: string}
         missing_extents: {$ref: "#/components/schemas/Extents", description: On no reachable node}
         campaign_ids: {type: array, items: {type: string}, description: The changes that are pending or refused}
+        in_progress: {type: boolean, description: "A change of the replicas continues, and the same request waits for it"}
         superseded: {type: boolean, description: "The write is not in effect, because another one reached its target first"}
         errors:
           type: array

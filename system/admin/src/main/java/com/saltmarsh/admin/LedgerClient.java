@@ -7,6 +7,7 @@ import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.WriteOrder.TargetKind;
+import com.saltmarsh.raft.RaftRequestException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -148,6 +149,12 @@ public final class LedgerClient {
             return future.join();
         } catch (CompletionException exception) {
             Throwable cause = exception.getCause() == null ? exception : exception.getCause();
+            if (cause instanceof RaftRequestException refusal && refusal.isEntryTooLarge()) {
+                throw new HttpProblem(
+                        413,
+                        "the change is too large for one commit, and has no effect: %s; divide it, such as a prune by earlier cutoffs"
+                                .formatted(cause.getMessage()));
+            }
             throw new HttpProblem(503, cause.getMessage() + "; " + consequence);
         }
     }

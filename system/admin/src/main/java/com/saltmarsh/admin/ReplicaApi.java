@@ -16,6 +16,7 @@ import com.saltmarsh.transport.Address;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -90,7 +91,10 @@ public final class ReplicaApi {
             try {
                 change.handle(exchange);
             } catch (RaftRequestException exception) {
-                throw new HttpProblem(exception.isInvalidRequest() ? 409 : 503, String.valueOf(exception.getMessage()));
+                throw new HttpProblem(
+                        exception.isInvalidRequest() ? 409 : 503,
+                        String.valueOf(exception.getMessage()),
+                        exception.isInProgress() ? Map.of("in_progress", true) : Map.of());
             }
             LOG.warn(
                     "Applied path={} parameters={} token_name={}",

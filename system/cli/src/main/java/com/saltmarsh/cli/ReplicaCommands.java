@@ -4,10 +4,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.saltmarsh.admin.ReplicaAdministrator;
 import com.saltmarsh.admin.ReplicaAdministrator.MemberChange;
+import com.saltmarsh.admin.client.AdminApiException;
 import com.saltmarsh.admin.client.AdminClient;
 import com.saltmarsh.process.DataDirectory;
 import com.saltmarsh.process.UsageException;
 import com.saltmarsh.raft.ClusterIdentity;
+import com.saltmarsh.raft.RaftRequestException;
 import com.saltmarsh.raft.RaftTransport;
 import com.saltmarsh.security.ClusterTls;
 import com.saltmarsh.transport.Address;
@@ -189,12 +191,35 @@ final class ReplicaCommands {
             var parameters = new StringBuilder();
             added.forEach(address -> parameters.append(formatParameter("add", address.toString())));
             removed.forEach(address -> parameters.append(formatParameter("remove", address.toString())));
-            return postChange(client, "change", parameters.toString());
+            while (true) {
+                try {
+                    return postChange(client, "change", parameters.toString());
+                } catch (AdminApiException exception) {
+                    if (!exception.getProblem().path("in_progress").asBoolean()) {
+                        throw exception;
+                    }
+                    printProgress();
+                }
+            }
         }
 
         @Override
         void callRaftPorts(ReplicaAdministrator administrator) throws InterruptedException {
-            administrator.changeReplicas(new MemberChange(added, removed), () -> {});
+            while (true) {
+                try {
+                    administrator.changeReplicas(new MemberChange(added, removed), () -> {});
+                    return;
+                } catch (RaftRequestException exception) {
+                    if (!exception.isInProgress()) {
+                        throw exception;
+                    }
+                    printProgress();
+                }
+            }
+        }
+
+        private void printProgress() {
+            System.err.printf("Waiting for replicas %s to copy the ledger%n", added);
         }
 
         @Override

@@ -186,7 +186,8 @@ final class JRaftNode {
         if (aliveCount * 2 <= configuration.size()) {
             throw new RaftRequestException(
                     RaftError.EINVAL,
-                    "members=[%s] would have no majority: aliveCount=%d".formatted(configuration, aliveCount));
+                    "members=[%s] would have no majority: aliveCount=%d, which omits replicas that have not caught up"
+                            .formatted(configuration, aliveCount));
         }
         // With a fixed margin, an empty replica would count as caught up while the log is short, as after a restore.
         node.getOptions().setCatchupMargin(Math.clamp(node.getLastLogIndex() / 10, 0, MAX_CATCH_UP_MARGIN));

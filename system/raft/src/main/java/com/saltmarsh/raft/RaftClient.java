@@ -16,7 +16,9 @@ import java.util.concurrent.TimeUnit;
 
 /** Probes and administers a Raft group through its Raft ports. Every method blocks. */
 public final class RaftClient {
-    static final long CHANGE_TIMEOUT_MILLIS = 300_000;
+    /** Below the timeout of the admin client, which must receive the answer that a change is still in progress. */
+    static final long CHANGE_TIMEOUT_MILLIS = 240_000;
+
     private static final long POLL_INTERVAL_MILLIS = 50;
 
     private final RaftTransport transport;
@@ -48,6 +50,11 @@ public final class RaftClient {
      */
     public void changeMembers(ReplicaStatus leader, List<String> added, List<String> removed)
             throws InterruptedException {
+        changeMembers(leader, added, removed, CHANGE_TIMEOUT_MILLIS);
+    }
+
+    void changeMembers(ReplicaStatus leader, List<String> added, List<String> removed, long changeTimeoutMillis)
+            throws InterruptedException {
         List<ReplicaStatus> addedReplicas = new ArrayList<>();
         for (String address : RaftAddresses.normalizeAll(added)) {
             addedReplicas.add(awaitOpenFilter(address, leader));
@@ -57,8 +64,16 @@ public final class RaftClient {
                 leader.memberChangeCount(),
                 RaftAddresses.normalizeAll(added),
                 RaftAddresses.normalizeAll(removed));
-        sendCommand(
-                leader, RequestType.CHANGE_MEMBERS, MemberChangeRequest.CODEC.encode(request), CHANGE_TIMEOUT_MILLIS);
+        try {
+            sendCommand(
+                    leader, RequestType.CHANGE_MEMBERS, MemberChangeRequest.CODEC.encode(request), changeTimeoutMillis);
+        } catch (RaftRequestException exception) {
+            boolean isCopying = exception.error() == RaftError.ETIMEDOUT
+                    && !added.isEmpty()
+                    && requestStatuses(List.of(leader.address())).stream()
+                            .anyMatch(status -> status.isLeader() && status.term() == leader.term());
+            throw isCopying ? RaftRequestException.createInProgress(request.added()) : exception;
+        }
         for (ReplicaStatus replica : addedReplicas) {
             try {
                 sendCommand(replica, RequestType.AWAIT_CATCH_UP, new byte[0], CHANGE_TIMEOUT_MILLIS);
@@ -143,6 +158,22 @@ public final class RaftClient {
     List<ReplicaStatus> requestStatuses(Collection<String> addresses) {
         List<CompletableFuture<Optional<ReplicaStatus>>> replies = addresses.stream()
                 .map(address -> requestStatus(address).handle((status, _) -> Optional.ofNullable(status)))
+                .toList();
+        return replies.stream().flatMap(reply -> reply.join().stream()).toList();
+    }
+
+    /** Returns those {@code addresses} that apply every commit in time, which one that copies or repairs its storage cannot. */
+    List<String> selectCaughtUpReplicas(Collection<String> addresses, long clusterId) {
+        List<CompletableFuture<Optional<String>>> replies = addresses.stream()
+                .map(address -> transport
+                        .sendRequest(
+                                address,
+                                TrafficClass.CONTROL,
+                                RequestType.AWAIT_CATCH_UP,
+                                clusterId,
+                                new byte[0],
+                                timeoutMillis)
+                        .handle((_, failure) -> Optional.of(address).filter(_ -> failure == null)))
                 .toList();
         return replies.stream().flatMap(reply -> reply.join().stream()).toList();
     }

@@ -124,6 +124,9 @@ public final class RaftLog implements AutoCloseable {
      */
     public <T> CompletableFuture<T> proposeEntry(byte[] entry, CompletableFuture<T> applied, Duration timeout) {
         CompletableFuture<T> result = completeOnExecutor(applied, timeout);
+        if (entry.length > TermAppender.MAX_ENTRY_BYTES) {
+            applied.completeExceptionally(RaftRequestException.createEntryTooLarge(entry.length));
+        }
         var proposal = new Proposal(this, entry, applied, timeout);
         repeatUntilDone(applied, () -> Optional.ofNullable(leadership).ifPresent(proposal::advanceProposal));
         return result;

@@ -2,6 +2,7 @@ package com.saltmarsh.raft;
 
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.error.RaftError;
+import java.util.List;
 import java.util.concurrent.CompletionException;
 
 /** A request to the Raft group was refused, or ended without an answer and may still take effect. */
@@ -29,6 +30,29 @@ public final class RaftRequestException extends RuntimeException {
     /** The receiver is not the leader and did nothing, so the request can be repeated. */
     static RaftRequestException createNotLeader() {
         return new RaftRequestException(RaftError.EAGAIN, "the wallet has no reachable leader");
+    }
+
+    public static RaftRequestException createEntryTooLarge(int entryBytes) {
+        return new RaftRequestException(
+                RaftError.EREQUEST,
+                "entryBytes=%d must not exceed %d".formatted(entryBytes, TermAppender.MAX_ENTRY_BYTES));
+    }
+
+    /** Returns whether an entry was not sent, and never can be. */
+    public boolean isEntryTooLarge() {
+        return error == RaftError.EREQUEST;
+    }
+
+    static RaftRequestException createInProgress(List<String> addedReplicas) {
+        return new RaftRequestException(
+                RaftError.EEXISTS,
+                "replicas=%s are still copying the ledger, and the change continues; repeat the request to wait for it"
+                        .formatted(addedReplicas));
+    }
+
+    /** Returns whether a change of the members has outlasted the request, and the same request waits for it again. */
+    public boolean isInProgress() {
+        return error == RaftError.EEXISTS;
     }
 
     /** Returns whether the request conflicts with the state of the group, and had no effect. */

@@ -35,6 +35,8 @@ final class Replica {
 
     private record Member(ClusterIdentity identity, JRaftNode node, JRaftRequestHandler requestHandler) {}
 
+    private record MemberChange(MemberChangeRequest request, CompletableFuture<Void> result) {}
+
     private final RaftConfig config;
     private final RaftTransport transport;
     private final RaftClient client;
@@ -53,6 +55,9 @@ final class Replica {
     private final Map<String, ReplicaStatus> lastStatusByAddress = new ConcurrentHashMap<>();
     private volatile List<ReplicaStatus> reachableReplicas = List.of();
     private volatile @Nullable Member member;
+    /** Guarded by {@code memberChangeLock}. */
+    private @Nullable MemberChange lastChange;
+
     /** Guarded by {@code memberChangeLock}. */
     private List<String> serviceAddresses = List.of();
 
@@ -189,7 +194,8 @@ final class Replica {
                     .toList();
         }
         for (String candidate : candidates) {
-            if (client.requestStatuses(List.of(candidate)).stream().anyMatch(this::isParticipating)) {
+            if (client.selectCaughtUpReplicas(List.of(candidate), getClusterId())
+                    .contains(candidate)) {
                 node.transferLeadership(candidate);
                 return;
             }
@@ -197,7 +203,8 @@ final class Replica {
         throw target.isEmpty()
                 ? new RaftRequestException(RaftError.EINVAL, "no follower is alive")
                 : new RaftRequestException(
-                        RaftError.EHOSTDOWN, "replica=%s does not answer the leader, or cannot vote".formatted(target));
+                        RaftError.EHOSTDOWN,
+                        "replica=%s does not answer the leader, or has not caught up".formatted(target));
     }
 
     private boolean isParticipating(ReplicaStatus status) {
@@ -267,12 +274,26 @@ final class Replica {
                     "not all of added=%s answer leader=%s".formatted(request.added(), config.address()));
         }
         // JRaft's own list of live peers includes dead ones for one timeout after an election.
-        List<String> aliveReplicas = Stream.of(List.of(readStatus()), probePeers(), added)
+        List<String> remainingPeers = node.readState().members().stream()
+                .filter(address ->
+                        !address.equals(config.address()) && !request.removed().contains(address))
+                .toList();
+        // JRaft waits for a new member to catch up.
+        List<String> aliveReplicas = Stream.of(
+                        List.of(config.address()),
+                        client.selectCaughtUpReplicas(remainingPeers, getClusterId()),
+                        request.added().stream()
+                                .filter(address -> !remainingPeers.contains(address))
+                                .toList())
                 .flatMap(List::stream)
-                .filter(this::isParticipating)
-                .map(ReplicaStatus::address)
                 .toList();
         synchronized (memberChangeLock) {
+            // Copying a long history outlasts a request.
+            if (lastChange != null
+                    && request.repeatsAddition(lastChange.request())
+                    && !lastChange.result().isCompletedExceptionally()) {
+                return lastChange.result();
+            }
             if (request.term() != node.readState().term()
                     || !memberChangeCount.compareAndSet(request.readChangeCount(), request.readChangeCount() + 1)) {
                 throw new RaftRequestException(
@@ -281,6 +302,7 @@ final class Replica {
                                 .formatted(request.term(), request.readChangeCount()));
             }
             CompletableFuture<Void> change = node.changeMembers(request.added(), request.removed(), aliveReplicas);
+            lastChange = new MemberChange(request, change);
             added.forEach(status -> lastStatusByAddress.put(status.address(), status));
             joiningAddresses.addAll(request.added());
             // Clients must learn of the added replicas from this one, because the change may remove all that they know.

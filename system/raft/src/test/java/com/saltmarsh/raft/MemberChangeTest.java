@@ -187,6 +187,54 @@ class MemberChangeTest {
         }
     }
 
+    @Test
+    void reliesOnNoMemberThatHasNotCaughtUp() throws Exception {
+        try (var group = new TestGroup(directory, 3)) {
+            group.members.forEach(Member::readEntries);
+            Member leader = group.awaitLeader();
+            Member behind = leader.listPeers().getFirst();
+            List<Member> removed = List.of(leader.listPeers().getLast());
+            behind.applyGate = new CompletableFuture<>();
+            leader.commitEntry("first");
+
+            assertThatThrownBy(() -> changeMembers(group, List.of(), removed)).hasMessageContaining("aliveCount=1");
+            assertThatThrownBy(() -> group.client.transferLeadership(group.listAddresses(), behind.address))
+                    .hasMessageContaining("has not caught up");
+
+            behind.applyGate.complete(null);
+            assertThat(behind.readEntries()).containsExactly("first");
+            changeMembers(group, List.of(), removed);
+        }
+    }
+
+    @Test
+    void repeatedRequestWaitsForChangeThatOutlastsItsTimeout() throws Exception {
+        try (var group = new TestGroup(directory, 3)) {
+            group.members.forEach(Member::readEntries);
+            Member leader = group.awaitLeader();
+            List<String> removed = List.of(leader.listPeers().getFirst().address);
+            Member slow = startMembers(group, 1).getFirst();
+            slow.snapshotLoadGate = new CompletableFuture<>();
+            leader.truncateLog();
+
+            for (int attempt = 0; attempt < 2; attempt++) {
+                assertThatThrownBy(() -> group.client.changeMembers(
+                                readStatus(group, leader), List.of(slow.address), removed, 1_000))
+                        .isInstanceOfSatisfying(
+                                RaftRequestException.class,
+                                failure -> assertThat(failure.isInProgress())
+                                        .as(failure.getMessage())
+                                        .isTrue());
+            }
+
+            slow.snapshotLoadGate.complete(null);
+            group.client.changeMembers(readStatus(group, leader), List.of(slow.address), removed);
+            assertThat(readStatus(group, leader).members())
+                    .contains(slow.address)
+                    .doesNotContainAnyElementsOf(removed);
+        }
+    }
+
     /** The long election timeout keeps the leader in its term without a quorum. */
     private static Member startChangeOnDisconnectedLeader(TestGroup group) throws Exception {
         group.members.forEach(Member::readEntries);

@@ -133,6 +133,7 @@ final class TestGroup implements AutoCloseable {
         volatile long leaderTerm;
         volatile List<String> serviceAddresses = List.of();
         volatile CompletableFuture<Void> applyGate = CompletableFuture.completedFuture(null);
+        volatile CompletableFuture<Void> snapshotLoadGate = CompletableFuture.completedFuture(null);
         volatile long appliedIndex;
         volatile int snapshotCount;
         volatile boolean hasRestoredSnapshot;
@@ -173,6 +174,7 @@ final class TestGroup implements AutoCloseable {
         void stop() {
             if (log != null) {
                 applyGate.complete(null);
+                snapshotLoadGate.complete(null);
                 log.close();
                 transport.close();
                 executor.close();
@@ -260,6 +262,7 @@ final class TestGroup implements AutoCloseable {
 
         @Override
         public List<String> decodeSnapshot(WireReader snapshot) {
+            snapshotLoadGate.join();
             return snapshot.readList(WireReader::readString);
         }
 

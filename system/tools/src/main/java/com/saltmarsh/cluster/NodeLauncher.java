@@ -3,6 +3,7 @@ package com.saltmarsh.cluster;
 import com.saltmarsh.admin.client.AdminClient;
 import com.saltmarsh.process.LoopbackPorts;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 final class NodeLauncher {
     /** The longest wait without any node becoming ready. */
     private static final Duration READY_TIMEOUT = Duration.ofSeconds(90);
+
+    private static final Duration MAX_SNAPSHOT_FILE_INTERVAL = Duration.ofSeconds(5);
 
     /** More JVMs warming up than this would starve the heartbeats of the running nodes. */
     private static final int MAX_STARTING_BIDDERS =
@@ -73,6 +76,7 @@ final class NodeLauncher {
         List<ClusterNode> startingNodes = new ArrayList<>();
         long deadlineNanos = System.nanoTime() + READY_TIMEOUT.toNanos();
         while (!queuedNodes.isEmpty() || !startingNodes.isEmpty()) {
+            long pollStartNanos = System.nanoTime();
             while (!queuedNodes.isEmpty() && countBidders(startingNodes) < MAX_STARTING_BIDDERS) {
                 startingNodes.add(queuedNodes.remove());
             }
@@ -88,12 +92,21 @@ final class NodeLauncher {
                 deadlineNanos = System.nanoTime() + READY_TIMEOUT.toNanos();
                 int readyCount = nodes.size() - queuedNodes.size() - startingNodes.size();
                 listener.accept("%d of %d nodes are ready".formatted(readyCount, nodes.size()));
+            } else if (startingNodes.stream().anyMatch(NodeLauncher::isReceivingSnapshot)) {
+                deadlineNanos += System.nanoTime() - pollStartNanos;
             } else if (System.nanoTime() - deadlineNanos >= 0) {
                 ClusterNode node = startingNodes.getFirst();
                 throw new IOException("%s is not ready after %d s. %s"
                         .formatted(node.name(), READY_TIMEOUT.toSeconds(), NodeProcesses.readLogTail(node)));
             }
         }
+    }
+
+    /** Copying a year of history takes minutes, and a replica that is killed meanwhile starts the copy again. */
+    private static boolean isReceivingSnapshot(ClusterNode node) {
+        long modifiedMillis =
+                Path.of(node.dataDir(), "raft/snapshot/temp").toFile().lastModified();
+        return Math.abs(System.currentTimeMillis() - modifiedMillis) < MAX_SNAPSHOT_FILE_INTERVAL.toMillis();
     }
 
     /** A node that cannot become ready only needs to run. */
