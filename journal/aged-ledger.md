@@ -1,0 +1,12 @@
+# A year of history
+
+`experiments/aged-ledger/AgeBackup.java` added a year to a backup of 40,000 campaigns: 42,773 audit files (4.5 GB, for hourly repricing),
+and 364,544 pruned streams of 11,392 leases. Three replicas with 1.7 GB heaps, a gateway and two bidders ran on it, on four shared CPUs.
+Each figure is from one run.
+
+| operation | result |
+|---|---|
+| `wallet restore` | 271 s |
+| `cluster up`, when every replica has the history | 22 s |
+| A rollup | [Stalled the wallet](bug-rollup-stalls-aged-wallet.md) |
+| A backup, and a copy to an empty replica | [Neared or exceeded timeouts](bug-long-history-exceeds-timeouts.md) |
