@@ -307,9 +307,9 @@ class RoutingScenarioTest {
         cluster.addObserver(new ClusterObserver() {
             @Override
             public void onMessageReceived(SimulatedProcess receiver, Message message) {
-                if (message instanceof AuctionBatch batch && !batch.bodies().isEmpty()) {
-                    batches.add(
-                            new ReceivedBatch(receiver.getNode(), batch.bodies().size()));
+                if (message instanceof AuctionBatch batch && !batch.requests().isEmpty()) {
+                    batches.add(new ReceivedBatch(
+                            receiver.getNode(), batch.requests().size()));
                 }
             }
         });

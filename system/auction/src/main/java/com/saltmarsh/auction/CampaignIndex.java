@@ -7,8 +7,10 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,11 +31,13 @@ public final class CampaignIndex {
     private static final int BYTES_PER_FILTERED_TERM = 12;
 
     private final Terms terms;
+    private final Query query;
     private final MatchCursor cursor;
     private final PostingTable postingTable = new PostingTable();
     private final Signatures signatures = new Signatures();
     private final TermFilters termFilters = new TermFilters();
     private final CreativeFilters creativeFilters = new CreativeFilters();
+    private final SlotFilters slotFilters = new SlotFilters();
     private final Int2IntOpenHashMap videoCountsByDurationSeconds = new Int2IntOpenHashMap();
     private final Int2IntOpenHashMap termFilterIdsByPausedIndex = new Int2IntOpenHashMap();
     private final BitSet activeIndexes = new BitSet();
@@ -44,9 +48,9 @@ public final class CampaignIndex {
     public CampaignIndex(long tieSeed) {
         termFilterIdsByPausedIndex.defaultReturnValue(TermFilters.UNRESTRICTED);
         terms = new Terms(tieSeed);
-        var query = new Query(terms);
-        var scanner =
-                new PostingScanner(query, signatures, termFilters, creativeFilters, refusedPrices, this::getCampaign);
+        query = new Query(terms);
+        var scanner = new PostingScanner(
+                query, signatures, termFilters, creativeFilters, slotFilters, refusedPrices, this::getCampaign);
         cursor = new MatchCursor(this, query, scanner, tieSeed);
     }
 
@@ -77,6 +81,7 @@ public final class CampaignIndex {
         } else {
             termFilters.releaseFilter(previousFilterId);
             postingTable.addPostings(indexed, posting);
+            slotFilters.addCampaign(indexed);
             countVideos(indexed, 1);
         }
     }
@@ -132,7 +137,16 @@ public final class CampaignIndex {
      * method, {@link #match} and the cursor throw {@link WorkLimitException} once the request has used all its steps.
      */
     public void loadRequest(BidRequest request, long epochMillis) {
-        cursor.loadRequest(request, epochMillis, WorkCounter.computeStepLimit(campaignCount));
+        loadRequest(request, epochMillis, List.of());
+    }
+
+    public void loadRequest(BidRequest request, long epochMillis, List<FilledImpression> filledImpressions) {
+        cursor.loadRequest(request, epochMillis, WorkCounter.computeStepLimit(campaignCount), filledImpressions);
+    }
+
+    /** A long match calls {@code deadlineCheck} periodically, and throws {@link MatchTimeoutException} if it is true. */
+    public void setDeadlineCheck(BooleanSupplier deadlineCheck) {
+        query.work.deadlineCheck = deadlineCheck;
     }
 
     /** Returns the reused cursor, positioned before the best campaign. A change to the index invalidates it. */
@@ -147,6 +161,10 @@ public final class CampaignIndex {
 
     PostingTable getPostingTable() {
         return postingTable;
+    }
+
+    SlotFilters getSlotFilters() {
+        return slotFilters;
     }
 
     IntSet getVideoDurationsSeconds() {
@@ -170,6 +188,7 @@ public final class CampaignIndex {
         int termFilterId = Postings.getTermFilterId(postingTable.getPostingWord(campaign, Postings.LIMITS));
         creativeFilters.releaseFilters(postingTable.getPostingWord(campaign, Postings.CREATIVE_FILTERS));
         postingTable.removePostings(campaign);
+        slotFilters.removeCampaign(campaign.campaignIndex);
         countVideos(campaign, -1);
         return termFilterId;
     }

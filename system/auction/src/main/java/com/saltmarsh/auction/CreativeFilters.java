@@ -20,13 +20,17 @@ final class CreativeFilters {
     private static final int ID_BITS = Long.SIZE / KIND_COUNT;
     private static final int MAX_ID = (1 << ID_BITS) - 1;
 
+    /** A filter of fewer campaigns saves less than its evaluation costs. */
+    private static final int MIN_SHARED_REFERENCE_COUNT = 8;
+
+    private static final int MAX_ITERATED_FILTERS = 1024;
+
     /** Excludes nothing. It stands for every set that is added while all other ids are in use. */
     private static final Filter UNRESTRICTED = new Filter(0, List.of());
 
     private static final class Filter {
         final int id;
         final List<CreativeClass> classes;
-        int referenceCount;
 
         Filter(int id, List<CreativeClass> classes) {
             this.id = id;
@@ -37,6 +41,8 @@ final class CreativeFilters {
     private final Map<List<CreativeClass>, Filter> filtersByClasses = new HashMap<>();
     private final List<Filter> filtersById = new ArrayList<>(List.of(UNRESTRICTED));
     private final IntArrayList freeIds = new IntArrayList();
+
+    private int[] referenceCounts = new int[1];
 
     /** For each id, the serial number of the last {@link Pricing} that evaluated it, negated if it was excluded. */
     private long[] results = new long[1];
@@ -62,34 +68,61 @@ final class CreativeFilters {
 
     void releaseFilters(long filterIds) {
         for (int kind = 0; kind < KIND_COUNT; kind++) {
-            Filter filter = filtersById.get(getFilterId(filterIds, kind));
-            if (filter.id != UNRESTRICTED.id && --filter.referenceCount == 0) {
-                filtersByClasses.remove(filter.classes);
-                filtersById.set(filter.id, UNRESTRICTED);
-                freeIds.add(filter.id);
-            }
+            releaseFilter(getFilterId(filterIds, kind));
         }
     }
 
+    void releaseFilter(int id) {
+        if (id != UNRESTRICTED.id && --referenceCounts[id] == 0) {
+            filtersByClasses.remove(filtersById.set(id, UNRESTRICTED).classes);
+            freeIds.add(id);
+        }
+    }
+
+    boolean isShared(int id) {
+        return referenceCounts[id] >= MIN_SHARED_REFERENCE_COUNT;
+    }
+
     /** Returns the kind of a filter that excludes the campaign, or {@link #NO_KIND}. */
-    int findExcludingKind(long filterIds, Query query, Pricing pricing) {
-        long serialNumber = pricing.serialNumber;
+    int findExcludingKind(long filterIds, Query query, Pricing pricing, boolean readsOnlyShared) {
         for (int kind = 0; kind < KIND_COUNT; kind++) {
             int id = getFilterId(filterIds, kind);
-            if (Math.abs(results[id]) != serialNumber) {
+            if (!readsOnlyShared || isShared(id)) {
                 long cacheKey = kind == MARKUP ? query.getMarkupCacheKey() : query.getRequestCacheKey();
-                boolean isAllowed = satisfiesQuery(id, query, cacheKey)
-                        && (!pricing.restrictsClasses() || allowsAny(filtersById.get(id).classes, query, pricing));
-                results[id] = isAllowed ? serialNumber : -serialNumber;
-            }
-            if (results[id] < 0) {
-                return kind;
+                if (isExcluded(id, query, pricing, cacheKey)) {
+                    return kind;
+                }
             }
         }
         return NO_KIND;
     }
 
-    private int acquireFilter(List<CreativeClass> classes) {
+    /** The filter's result for {@code query} is reused for as long as {@code cacheKey} is the same. */
+    boolean isExcluded(int id, Query query, Pricing pricing, long cacheKey) {
+        long serialNumber = pricing.serialNumber;
+        if (Math.abs(results[id]) != serialNumber) {
+            boolean isAllowed = satisfiesQuery(id, query, cacheKey)
+                    && (!pricing.restrictsClasses() || allowsAny(filtersById.get(id).classes, query, pricing));
+            results[id] = isAllowed ? serialNumber : -serialNumber;
+        }
+        return results[id] < 0;
+    }
+
+    /** Returns false if a class is allowed, or if there are too many filters to check. */
+    boolean excludesAllClasses(Query query, Pricing pricing) {
+        if (filtersById.size() > MAX_ITERATED_FILTERS) {
+            return false;
+        }
+        for (int id = 0; id < filtersById.size(); id++) {
+            query.work.countSteps(1);
+            if (!filtersById.get(id).classes.isEmpty() && !isExcluded(id, query, pricing, pricing.serialNumber)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    int acquireFilter(List<CreativeClass> classes) {
         Filter filter = filtersByClasses.get(classes);
         if (filter == null) {
             if (freeIds.isEmpty() && !tryAddFreeId()) {
@@ -100,7 +133,7 @@ final class CreativeFilters {
             queryResults[filter.id] = 0;
             filtersByClasses.put(filter.classes, filter);
         }
-        filter.referenceCount++;
+        referenceCounts[filter.id]++;
         return filter.id;
     }
 
@@ -110,6 +143,7 @@ final class CreativeFilters {
             return false;
         }
         if (id == results.length) {
+            referenceCounts = Arrays.copyOf(referenceCounts, 2 * id);
             results = Arrays.copyOf(results, 2 * id);
             queryResults = Arrays.copyOf(queryResults, 2 * id);
         }

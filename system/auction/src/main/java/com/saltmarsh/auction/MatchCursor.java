@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.IntIterator;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 
@@ -59,8 +60,8 @@ public final class MatchCursor {
     /** Each has a cursor index in its high half and a position in its low half. */
     private final LongArrayList listedCandidates = new LongArrayList();
 
-    /** The slots of pods that have no winner. Reservations only grow, so a second search would find none either. */
-    private final BitSet unfilledSlotIndexes = new BitSet();
+    /** The filled impressions, and the slots of pods that have no winner, which stays so because reservations only grow. */
+    private final BitSet skippedImpressionIndexes = new BitSet();
 
     private long remainingRunnerUpSteps;
     private boolean isValid;
@@ -89,16 +90,16 @@ public final class MatchCursor {
      * Whether a request is refused therefore does not depend on how many runners-up its offers list.
      */
     public boolean nextRunnerUp() {
-        long remainingWinnerSteps = query.work.remainingSteps;
-        query.work.remainingSteps = remainingRunnerUpSteps;
+        long remainingWinnerSteps = query.work.getRemainingSteps();
+        query.work.setRemainingSteps(remainingRunnerUpSteps);
         try {
             return remainingRunnerUpSteps > 0 && next();
         } catch (WorkLimitException _) {
             closeLists();
             return false;
         } finally {
-            remainingRunnerUpSteps = query.work.remainingSteps;
-            query.work.remainingSteps = remainingWinnerSteps;
+            remainingRunnerUpSteps = query.work.getRemainingSteps();
+            query.work.setRemainingSteps(remainingWinnerSteps);
         }
     }
 
@@ -128,17 +129,23 @@ public final class MatchCursor {
         return hasMatch;
     }
 
-    void loadRequest(BidRequest request, long newEpochMillis, long stepLimit) {
+    void loadRequest(
+            BidRequest request, long newEpochMillis, long stepLimit, List<FilledImpression> filledImpressions) {
         epochMillis = newEpochMillis;
         firstDealCursorCount = 0;
         remainingRunnerUpSteps = stepLimit / 4;
-        unfilledSlotIndexes.clear();
+        skippedImpressionIndexes.clear();
         query.loadRequest(request, stepLimit);
+        for (FilledImpression filled : filledImpressions) {
+            query.selectImpression(filled.impressionIndex());
+            query.reserveCreative(index.getCampaign(filled.campaignIndex()).creatives[filled.creativeIndex()]);
+            skippedImpressionIndexes.set(filled.impressionIndex());
+        }
         // The winners of a pod are reserved before any runner-up.
         for (int impressionIndex = 0; impressionIndex < request.impressions().size(); impressionIndex++) {
             if (query.isInPod(impressionIndex)) {
                 open(impressionIndex);
-                unfilledSlotIndexes.set(impressionIndex, !next());
+                skippedImpressionIndexes.set(impressionIndex, !next());
             }
         }
     }
@@ -146,7 +153,7 @@ public final class MatchCursor {
     void open(int impressionIndex) {
         isValid = true;
         query.selectImpression(impressionIndex);
-        if (unfilledSlotIndexes.get(impressionIndex)) {
+        if (skippedImpressionIndexes.get(impressionIndex)) {
             closeLists();
         } else {
             openLists(/* isExhausted= */ false);
@@ -168,24 +175,29 @@ public final class MatchCursor {
 
     private void openLists(boolean isExhausted) {
         closeLists();
+        if (query.acceptsOnlyVideos() && query.computeAvailablePodSeconds() == 0) {
+            return;
+        }
         scanner.startSearch(epochMillis, isExhausted);
         for (int dealIndex = 0; dealIndex < query.getDealCount(); dealIndex++) {
-            openPricing(dealIndex, query.getFloorMicros(dealIndex));
             if (query.hasDurationFloors(dealIndex) && !query.isFixedPrice(dealIndex)) {
                 openDurationPricings(dealIndex);
+            } else {
+                openPricing(dealIndex, query.getFloorMicros(dealIndex));
             }
         }
     }
 
     private void openDurationPricings(int dealIndex) {
         dealFloorsMicros.clear();
-        dealFloorsMicros.add(query.getFloorMicros(dealIndex));
+        if (!query.acceptsOnlyVideos()) {
+            dealFloorsMicros.add(query.getFloorMicros(dealIndex));
+            openPricing(dealIndex, query.getFloorMicros(dealIndex));
+        }
         for (IntIterator durations = index.getVideoDurationsSeconds().iterator(); durations.hasNext(); ) {
             int durationSeconds = durations.nextInt();
             long floorMicros = query.getFloorMicros(dealIndex, durationSeconds);
-            if (query.getImpression().video.isInDurationRange(durationSeconds)
-                    && query.findPodCapacityViolation(durationSeconds) == null
-                    && dealFloorsMicros.add(floorMicros)) {
+            if (query.allowsDuration(durationSeconds) && dealFloorsMicros.add(floorMicros)) {
                 openPricing(dealIndex, floorMicros);
             }
         }
@@ -196,7 +208,11 @@ public final class MatchCursor {
         if (pricingCount == pricings.length) {
             pricings = growPool(pricings, () -> new Pricing(query));
         }
-        pricings[pricingCount++].reset(++pricingSerialNumber, dealIndex, floorMicros);
+        pricings[pricingCount].reset(++pricingSerialNumber, dealIndex, floorMicros);
+        if (index.getSlotFilters().excludesAllCampaigns(query, pricings[pricingCount])) {
+            return;
+        }
+        pricingCount++;
         if (pricingCount == 1 && firstDealCursorCount > 0 && firstDealTerm == query.getDealTerm(dealIndex)) {
             while (cursorCount < firstDealCursorCount) {
                 cursors[cursorCount].rewind();

@@ -10,6 +10,7 @@ import com.saltmarsh.openrtb.Spans;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -87,6 +88,12 @@ final class Pods {
         return keys.toLongArray();
     }
 
+    static LongList selectKeys(IndexedCreative creative, int setting) {
+        return LongList.of(Arrays.stream(creative.podKeys())
+                .filter(key -> (key & SETTING_MASK) == setting)
+                .toArray());
+    }
+
     private static long createKey(int setting, long term) {
         return (term & ~SETTING_MASK) | setting;
     }
@@ -140,14 +147,23 @@ final class Pods {
         if (!isInPod(impressionIndex)) {
             return false;
         }
-        int podIndex = podIndexes[impressionIndex];
         for (long key : creative.podKeys()) {
-            int keyIndex = reservedKeys.indexOf(qualifyKey(podIndex, key));
-            if (keyIndex != TermSet.ABSENT && keyOwners.getInt(keyIndex) != impressionIndex) {
+            if (isDuplicate(impressionIndex, key)) {
                 return true;
             }
         }
         return false;
+    }
+
+    /** The impression must be in a pod. */
+    boolean isDuplicate(int impressionIndex, long key) {
+        int keyIndex = reservedKeys.indexOf(qualifyKey(podIndexes[impressionIndex], key));
+        return keyIndex != TermSet.ABSENT && keyOwners.getInt(keyIndex) != impressionIndex;
+    }
+
+    /** Returns a bit for each {@code poddedupe} setting of the impression's pod. */
+    int getSettingMask(int impressionIndex) {
+        return isInPod(impressionIndex) ? pods[podIndexes[impressionIndex]].settingMask : 0;
     }
 
     /** Saves the later slots of the pod from evaluating a campaign whose videos all duplicate those of earlier slots. */

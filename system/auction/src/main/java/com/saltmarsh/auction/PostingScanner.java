@@ -17,6 +17,7 @@ final class PostingScanner {
     private final Signatures signatures;
     private final TermFilters termFilters;
     private final CreativeFilters creativeFilters;
+    private final SlotFilters slotFilters;
     private final RefusedPrices refusedPrices;
     private final IntFunction<IndexedCampaign> campaigns;
     private long serialNumber;
@@ -24,18 +25,21 @@ final class PostingScanner {
     private long formatBits;
     private long requiredBits;
     private long candidateCount;
+    private int slotSettingMask;
 
     PostingScanner(
             Query query,
             Signatures signatures,
             TermFilters termFilters,
             CreativeFilters creativeFilters,
+            SlotFilters slotFilters,
             RefusedPrices refusedPrices,
             IntFunction<IndexedCampaign> campaigns) {
         this.query = query;
         this.signatures = signatures;
         this.termFilters = termFilters;
         this.creativeFilters = creativeFilters;
+        this.slotFilters = slotFilters;
         this.refusedPrices = refusedPrices;
         this.campaigns = campaigns;
     }
@@ -44,6 +48,7 @@ final class PostingScanner {
     void startSearch(long newEpochMillis, boolean isExhausted) {
         serialNumber++;
         candidateCount = 0;
+        slotSettingMask = SlotFilters.computeSettingMask(query);
         epochMillis = newEpochMillis;
         formatBits = signatures.findFormatBits(query);
         requiredBits = signatures.findRequiredBits(query, isExhausted);
@@ -102,10 +107,19 @@ final class PostingScanner {
                     && canPay(signature, sortKey, pricing)
                     && !query.isMarkedAsDuplicate(Postings.getCampaignIndex(sortKey))
                     && matchesLimits(chunk[offset + Postings.LIMITS], pricing)) {
-                int kind = candidateCount++ < UNFILTERED_CANDIDATE_COUNT
-                        ? CreativeFilters.NO_KIND
-                        : creativeFilters.findExcludingKind(chunk[offset + Postings.CREATIVE_FILTERS], query, pricing);
-                if (kind == CreativeFilters.NO_KIND && isScheduled(signature, sortKey)) {
+                boolean isFiltered = candidateCount++ >= UNFILTERED_CANDIDATE_COUNT;
+                boolean isExcluded = isFiltered
+                        && slotFilters.excludesCampaign(
+                                Postings.getCampaignIndex(sortKey), slotSettingMask, query, pricing);
+                // A shared filter of an excluded posting can exclude others of the chunk too.
+                int kind = isFiltered
+                        ? creativeFilters.findExcludingKind(
+                                chunk[offset + Postings.CREATIVE_FILTERS],
+                                query,
+                                pricing,
+                                /* readsOnlyShared= */ isExcluded)
+                        : CreativeFilters.NO_KIND;
+                if (!isExcluded && kind == CreativeFilters.NO_KIND && isScheduled(signature, sortKey)) {
                     break;
                 }
                 if (kind != CreativeFilters.NO_KIND && bitmaps != null) {

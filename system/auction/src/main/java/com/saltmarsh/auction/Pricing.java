@@ -42,14 +42,18 @@ final class Pricing {
         if (creativeClass instanceof AdvertiserClass advertiser) {
             return query.findDealViolation(dealIndex, advertiser) == null;
         }
+        if (creativeClass instanceof SlotClass slotClass) {
+            return appliesToDuration(slotClass.durationSeconds());
+        }
         return !(creativeClass instanceof MarkupClass markup) || appliesTo(markup);
     }
 
     /** Returns whether {@link #floorMicros} is the deal's floor for creatives with {@code markup}. */
     boolean appliesTo(MarkupClass markup) {
-        return !hasDurationFloors
-                || floorMicros
-                        == query.getFloorMicros(
-                                dealIndex, markup instanceof VideoClass video ? video.durationSeconds() : 0);
+        return appliesToDuration(markup instanceof VideoClass video ? video.durationSeconds() : 0);
+    }
+
+    private boolean appliesToDuration(int durationSeconds) {
+        return !hasDurationFloors || floorMicros == query.getFloorMicros(dealIndex, durationSeconds);
     }
 }

@@ -68,6 +68,7 @@ final class Query {
     private @Nullable Impression selectedImpression;
     private int impressionIndex;
     private long requestCount;
+    private long requestCacheKey;
 
     /** The result of {@link #getMarkupCacheKey}, or 0 until it is needed. */
     private long markupCacheKey;
@@ -80,9 +81,9 @@ final class Query {
 
     /** Starts a request, which must stay unchanged while the query is in use. */
     void loadRequest(BidRequest request, long stepLimit) {
-        work.remainingSteps = stepLimit;
+        work.setRemainingSteps(stepLimit);
         loadedRequest = request;
-        requestCount++;
+        requestCacheKey = HashCommon.murmurHash3(++requestCount);
         loadAudience(request);
         loadStrings(allowedSeats, request.allowedSeats, Normalization.NONE);
         loadStrings(blockedSeats, request.blockedSeats, Normalization.NONE);
@@ -125,18 +126,28 @@ final class Query {
 
     /** Returns a nonzero value that differs for each request. */
     long getRequestCacheKey() {
-        return HashCommon.murmurHash3(requestCount);
+        return requestCacheKey;
     }
 
     /** Returns a value that two impressions of a request share only if they take just videos, and the same ones. */
     long getMarkupCacheKey() {
         if (markupCacheKey == 0) {
-            markupCacheKey =
-                    getImpression().video.isPresent && getTerms(Terms.FORMAT).size() == 1
-                            ? VideoClass.hashRestrictions(this, getRequestCacheKey())
-                            : HashCommon.murmurHash3(getRequestCacheKey() + impressionIndex);
+            markupCacheKey = acceptsOnlyVideos()
+                    ? VideoClass.hashRestrictions(this, getRequestCacheKey())
+                    : HashCommon.murmurHash3(getRequestCacheKey() + impressionIndex);
         }
         return markupCacheKey;
+    }
+
+    boolean acceptsOnlyVideos() {
+        return getImpression().video.isPresent && getTerms(Terms.FORMAT).size() == 1;
+    }
+
+    /** Returns false if the impression or its pod excludes every video that declares {@code durationSeconds}. */
+    boolean allowsDuration(int durationSeconds) {
+        return getImpression().video.isInDurationRange(durationSeconds)
+                && requiredDurations.allows(terms.hashNumber(durationSeconds))
+                && findPodCapacityViolation(durationSeconds) == null;
     }
 
     int getCategoryTaxonomy() {
@@ -237,14 +248,21 @@ final class Query {
         return pods.isDuplicate(impressionIndex, creative);
     }
 
+    boolean isDuplicateInPod(long podKey) {
+        return pods.isDuplicate(impressionIndex, podKey);
+    }
+
+    int getPodSettingMask() {
+        return pods.getSettingMask(impressionIndex);
+    }
+
     void markIfDuplicate(IndexedCampaign campaign) {
         pods.markIfDuplicate(impressionIndex, campaign);
     }
 
     /** A mark covers only videos, so it does not apply to an impression that also takes a banner. */
     boolean isMarkedAsDuplicate(int campaignIndex) {
-        return pods.isMarkedAsDuplicate(impressionIndex, campaignIndex)
-                && getTerms(Terms.FORMAT).size() == 1;
+        return pods.isMarkedAsDuplicate(impressionIndex, campaignIndex) && acceptsOnlyVideos();
     }
 
     private long resolveFloorMicros(Deal deal) {

@@ -17,11 +17,12 @@ class WorkLimitTest {
     private final CampaignIndex index = new CampaignIndex(1);
 
     @Test
-    void refusesLargestPodWithUnfillableSlotsAndFillsSmallerOne() {
+    void refusesLargestPodOnlyIfEachUnfillableSlotReadsTheCatalog() {
         putVideos(10_000, Targeting.ANY);
 
-        assertThatThrownBy(() -> countWinners(128, POD, 0)).isInstanceOf(WorkLimitException.class);
-        assertThat(countWinners(20, POD, 0)).isEqualTo(3);
+        String podWithBanners = POD + ", 'banner': {'w': 1, 'h': 1}";
+        assertThatThrownBy(() -> countWinners(128, podWithBanners, 0)).isInstanceOf(WorkLimitException.class);
+        assertThat(countWinners(128, POD, 0)).isEqualTo(3);
     }
 
     @Test

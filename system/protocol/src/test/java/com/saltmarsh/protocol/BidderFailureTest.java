@@ -11,6 +11,7 @@ import com.saltmarsh.protocol.bidder.Matcher;
 import com.saltmarsh.protocol.message.AuctionReply;
 import com.saltmarsh.protocol.message.AuctionReply.NoOffer;
 import com.saltmarsh.protocol.message.AuctionReply.Offers;
+import com.saltmarsh.protocol.message.AuctionRequest;
 import com.saltmarsh.protocol.message.BidderMessage.StreamAssignment;
 import com.saltmarsh.protocol.message.Message.CatalogDelta;
 import com.saltmarsh.protocol.message.Message.LeaderAnnouncement;
@@ -116,7 +117,9 @@ class BidderFailureTest {
         slices.add(0, sliceMicros);
         var update = new StreamUpdate(List.of(), slices, new Amounts(), new Amounts(), 0, 0);
         byte[] body = ("{\"id\": 1, \"imp\": [" + impressions + "]}").getBytes(UTF_8);
-        bidder.onMessage(gateway, new AuctionBatch(update, 3, 0, List.of(ByteRange.wrap(body))));
+        bidder.onMessage(
+                gateway,
+                new AuctionBatch(update, 3, 0, 0, List.of(new AuctionRequest(ByteRange.wrap(body), 1, List.of()))));
         return gateway.takeMessages(ReplyBatch.class).getFirst().replies().getFirst();
     }
 }

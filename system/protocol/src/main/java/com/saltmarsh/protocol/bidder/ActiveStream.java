@@ -8,6 +8,7 @@ import com.saltmarsh.protocol.Ticker;
 import com.saltmarsh.protocol.WalletLink;
 import com.saltmarsh.protocol.message.AuctionReply;
 import com.saltmarsh.protocol.message.AuctionReply.NoOffer;
+import com.saltmarsh.protocol.message.AuctionRequest;
 import com.saltmarsh.protocol.message.BidderMessage.StreamAssignment;
 import com.saltmarsh.protocol.message.Message;
 import com.saltmarsh.protocol.message.Message.CatalogDelta;
@@ -19,7 +20,6 @@ import com.saltmarsh.protocol.message.StreamMessage.StreamReady;
 import com.saltmarsh.protocol.message.StreamMessage.StreamSwitch;
 import com.saltmarsh.protocol.message.StreamMessage.StreamSwitched;
 import com.saltmarsh.protocol.message.WitnessMessage.ActiveWitnesses;
-import com.saltmarsh.protocol.model.ByteRange;
 import com.saltmarsh.protocol.model.NoBidReason;
 import com.saltmarsh.protocol.model.NodeInfo;
 import java.time.Duration;
@@ -40,6 +40,7 @@ final class ActiveStream {
     private final EarlyGrantRequester grants;
     private final CatalogFollower catalog;
     private final Ticker ticker;
+    private final AuctionDeadline deadline;
     private long lastContactNanos;
     private long fenceNanos;
     private boolean hasNewContact;
@@ -56,6 +57,7 @@ final class ActiveStream {
             Matcher matcher,
             CatalogFollower catalog,
             Ticker ticker,
+            Clock clock,
             EventListener listener) {
         this.assignment = assignment;
         this.connection = connection;
@@ -65,6 +67,8 @@ final class ActiveStream {
         this.wallet = new LocalWallet(matcher, retainedOffers, grants, listener);
         this.catalog = catalog;
         this.ticker = ticker;
+        this.deadline = new AuctionDeadline(clock);
+        matcher.setDeadlineCheck(deadline::isExpired);
         this.lastContactNanos = ticker.getRunningNanos();
         connection.send(new StreamHello(assignment.leaseId(), assignment.streamId(), bidder));
         catalog.requestChanges(connection);
@@ -87,15 +91,17 @@ final class ActiveStream {
     }
 
     private void runAuctions(AuctionBatch batch, long epochMillis) {
+        deadline.startBatch(batch.intervalNanos());
         wallet.applyUpdate(batch.update());
         grants.startBatch(batch.grantTimeoutNanos());
-        List<AuctionReply> replies = new ArrayList<>(batch.bodies().size());
-        for (ByteRange body : batch.bodies()) {
+        List<AuctionReply> replies = new ArrayList<>(batch.requests().size());
+        for (AuctionRequest request : batch.requests()) {
             replies.add(
                     fenced
                             ? new NoOffer(NoBidReason.UNAVAILABLE)
-                            : wallet.runAuction(body, batch.candidateLimit(), epochMillis));
+                            : wallet.runAuction(request, deadline, batch.candidateLimit(), epochMillis));
         }
+        deadline.finishBatch();
         grants.sendBatch();
         connection.send(new ReplyBatch(retainedOffers.getDecidedSequence(), replies));
         // The gateway stores these offers while the bidder works on the next batch.

@@ -185,6 +185,7 @@ public final class Bidder implements ProtocolNode {
                         matcher,
                         catalog,
                         ticker,
+                        clock,
                         listener);
             } else {
                 endedStreams.put(assignment.streamId(), new RetainedOffers(assignment.streamId()));

@@ -1,5 +1,6 @@
 package com.saltmarsh.protocol.bidder;
 
+import com.saltmarsh.auction.MatchTimeoutException;
 import com.saltmarsh.auction.WorkLimitException;
 import com.saltmarsh.openrtb.BidRequest;
 import com.saltmarsh.openrtb.InvalidRequestException;
@@ -8,13 +9,14 @@ import com.saltmarsh.protocol.message.AuctionReply;
 import com.saltmarsh.protocol.message.AuctionReply.NoOffer;
 import com.saltmarsh.protocol.message.AuctionReply.Offers;
 import com.saltmarsh.protocol.message.AuctionReply.Rejection;
+import com.saltmarsh.protocol.message.AuctionRequest;
 import com.saltmarsh.protocol.message.StreamMessage.StreamUpdate;
-import com.saltmarsh.protocol.model.ByteRange;
 import com.saltmarsh.protocol.model.Candidate;
 import com.saltmarsh.protocol.model.LongColumn;
 import com.saltmarsh.protocol.model.NoBidReason;
 import com.saltmarsh.protocol.model.Offer;
 import com.saltmarsh.protocol.model.RefusedPrice;
+import com.saltmarsh.protocol.model.StoredBid;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -66,7 +68,11 @@ final class LocalWallet {
         exhaustedCampaigns.stream().forEach(campaignIndex -> matcher.setRefusedPrice(campaignIndex, RefusedPrice.NONE));
     }
 
-    AuctionReply runAuction(ByteRange body, int candidateLimit, long epochMillis) {
+    AuctionReply runAuction(AuctionRequest auction, AuctionDeadline deadline, int candidateLimit, long epochMillis) {
+        deadline.startRequest(auction.timeoutNanos());
+        if (deadline.isExpired()) {
+            return new NoOffer(NoBidReason.TIMEOUT);
+        }
         if (epochMillis / RECALL_PERIOD_MILLIS != recallPeriod) {
             recallPeriod = epochMillis / RECALL_PERIOD_MILLIS;
             recalledCampaigns.clear();
@@ -75,11 +81,18 @@ final class LocalWallet {
         BidRequest request;
         boolean exhaustedMatch;
         try {
-            request = matcher.parseRequest(body);
+            request = matcher.parseRequest(auction.body());
             if (request.test()) {
                 return new NoOffer(NoBidReason.TEST);
             }
-            exhaustedMatch = matchImpressions(request, candidateLimit, epochMillis, matches);
+            if (!matcher.tryReserveBids(request, auction.storedBids())) {
+                return new NoOffer(NoBidReason.UNAVAILABLE);
+            }
+            deadline.applyTmax(request.tmaxMillis());
+            exhaustedMatch = matchImpressions(request, auction.storedBids(), candidateLimit, epochMillis, matches);
+        } catch (MatchTimeoutException _) {
+            matches.forEach(this::undoDebit);
+            return new NoOffer(NoBidReason.TIMEOUT);
         } catch (InvalidRequestException | WorkLimitException exception) {
             matches.forEach(this::undoDebit);
             return new Rejection(String.valueOf(exception.getMessage()));
@@ -108,11 +121,18 @@ final class LocalWallet {
     }
 
     /** Adds to {@code matches}, and returns whether an impression lacks a match only for lack of budget. */
-    private boolean matchImpressions(BidRequest request, int candidateLimit, long epochMillis, List<Match> matches) {
+    private boolean matchImpressions(
+            BidRequest request, List<StoredBid> storedBids, int candidateLimit, long epochMillis, List<Match> matches) {
         boolean exhaustedMatch = false;
         int unfundedCount = 0; // Each unfunded offer can take the last bid of one campaign on the later lists.
         for (int index = 0; index < request.impressions().size(); index++) {
             matcher.startMatch(request, index, epochMillis);
+            if (!storedBids.isEmpty()
+                    && StoredBid.findCandidate(
+                                    storedBids, request.impressions().get(index).id())
+                            != null) {
+                continue;
+            }
             Candidate winner = matcher.nextCandidate();
             if (winner == null) {
                 exhaustedMatch = exhaustedMatch || matcher.hasExhaustedMatch();

@@ -3,11 +3,11 @@ package com.saltmarsh.protocol.cell;
 import com.saltmarsh.protocol.CatalogFeed;
 import com.saltmarsh.protocol.Connection;
 import com.saltmarsh.protocol.Timeouts;
+import com.saltmarsh.protocol.message.AuctionRequest;
 import com.saltmarsh.protocol.message.Message;
 import com.saltmarsh.protocol.message.StreamMessage.AuctionBatch;
 import com.saltmarsh.protocol.message.StreamMessage.StreamUpdate;
 import com.saltmarsh.protocol.model.Amounts;
-import com.saltmarsh.protocol.model.ByteRange;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.Offer;
 import com.saltmarsh.protocol.model.Outcome;
@@ -85,7 +85,6 @@ final class BidderStream {
 
     // The open batch, which has not been sent.
     private List<PendingRequest> batchRequests = new ArrayList<>();
-    private List<ByteRange> batchBodies = new ArrayList<>();
     private long batchArrivalNanos;
     private int batchBytes;
     private int batchCandidateLimit;
@@ -128,7 +127,6 @@ final class BidderStream {
         request.streamId = firstStreamId;
         dispatchCount++;
         batchRequests.add(request);
-        batchBodies.add(ByteRange.wrap(request.body));
         batchBytes += request.body.length;
         batchCandidateLimit = candidateLimit;
         if (batchRequests.size() == MAX_BATCH_SIZE || batchBytes >= MAX_BATCH_BYTES) {
@@ -156,12 +154,14 @@ final class BidderStream {
         batchRequests.forEach(request -> request.sendNanos = nowNanos);
         sentBatches.add(new SentBatch(batchRequests, serviceNanos, nowNanos));
         if (connection != null) {
-            connection.send(
-                    new AuctionBatch(takeUpdate(nowNanos), batchCandidateLimit, grantTimeoutNanos, batchBodies));
+            long intervalNanos = Math.max(0, nowNanos - lastUpdateNanos);
+            List<AuctionRequest> auctions = new ArrayList<>(batchRequests.size());
+            batchRequests.forEach(request -> auctions.add(request.createAuctionRequest(nowNanos)));
+            connection.send(new AuctionBatch(
+                    takeUpdate(nowNanos), batchCandidateLimit, grantTimeoutNanos, intervalNanos, auctions));
             connection.flush();
         }
         batchRequests = new ArrayList<>(batchRequests.size());
-        batchBodies = new ArrayList<>(batchBodies.size());
         batchBytes = 0;
         grantTimeoutNanos = 0;
     }

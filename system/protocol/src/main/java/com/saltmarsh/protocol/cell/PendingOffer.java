@@ -5,7 +5,9 @@ import com.saltmarsh.protocol.model.CatalogEntry;
 import com.saltmarsh.protocol.model.FundingSource;
 import com.saltmarsh.protocol.model.Offer;
 import com.saltmarsh.protocol.model.Receipt;
+import com.saltmarsh.protocol.model.StoredBid;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** An offer from its arrival at the gateway until two nodes have its outcome. */
@@ -55,6 +57,13 @@ final class PendingOffer {
 
     List<Candidate> listCandidatesAboveFallback() {
         return fallbackIndex < 0 ? offer.candidates() : offer.candidates().subList(0, fallbackIndex);
+    }
+
+    /** The offer must be funded. */
+    StoredBid createStoredBid() {
+        return new StoredBid(
+                offer.impressionId(),
+                offer.candidates().get(Objects.requireNonNull(funding).candidateIndex()));
     }
 
     boolean needsFunding() {

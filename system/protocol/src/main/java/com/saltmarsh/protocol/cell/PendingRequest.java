@@ -1,10 +1,14 @@
 package com.saltmarsh.protocol.cell;
 
+import com.saltmarsh.protocol.message.AuctionRequest;
+import com.saltmarsh.protocol.model.ByteRange;
+import com.saltmarsh.protocol.model.StoredBid;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A bid request from its arrival until its answer. */
@@ -40,6 +44,9 @@ final class PendingRequest {
     String requestId = "";
     /** The offers that are being funded or recorded; empty while the request waits for a bidder. */
     List<PendingOffer> offers = List.of();
+
+    /** Funded, stored and witnessed offers, which wait while the other impressions are auctioned again. */
+    List<PendingOffer> storedOffers = List.of();
 
     /** The stores that have yet to confirm the receipts: the disk and, under quorum durability, the ledger. */
     int awaitedStoreCount;
@@ -83,6 +90,22 @@ final class PendingRequest {
 
     long getTimeoutNanos() {
         return timeoutNanos;
+    }
+
+    /** An answered request has no body, and its timeout of 0 keeps the bidder from parsing that. */
+    AuctionRequest createAuctionRequest(long nowNanos) {
+        List<StoredBid> storedBids = storedOffers.isEmpty()
+                ? List.of()
+                : storedOffers.stream().map(PendingOffer::createStoredBid).toList();
+        return new AuctionRequest(
+                ByteRange.wrap(body), isAnswered() ? 0 : Math.max(0, cutoffNanos - nowNanos), storedBids);
+    }
+
+    void mergeStoredOffers() {
+        if (!storedOffers.isEmpty()) {
+            offers = Stream.concat(storedOffers.stream(), offers.stream()).toList();
+            storedOffers = List.of();
+        }
     }
 
     RequestStage getStage() {

@@ -31,6 +31,11 @@ final class RequestPipeline {
     /** A cell whose oldest request is older than this, or than a third of the deadline, has no time for batching. */
     private static final long MAX_DELAYED_AGE_NANOS = 3_000_000;
 
+    /** Stored offers are sent this long before the cutoff, at most a tenth of the timeout, in case their timer is late. */
+    private static final long STORED_OFFER_MARGIN_NANOS = 10_000_000;
+
+    private record RetryTimeout(long dueNanos, PendingRequest request) {}
+
     private final Clock clock;
     private final long deadlineNanos;
     private final StreamRouter router;
@@ -44,6 +49,10 @@ final class RequestPipeline {
     private final PriorityQueue<PendingRequest> cutoffQueue = new PriorityQueue<>(PendingRequest.ARRIVAL_ORDER);
     /** Requests whose {@code tmax} is below the gateway's deadline, which are also in {@link #cutoffQueue}. */
     private final PriorityQueue<PendingRequest> earlyCutoffQueue = new PriorityQueue<>(PendingRequest.CUTOFF_ORDER);
+
+    /** When requests with stored offers stop waiting for their other impressions. */
+    private final PriorityQueue<RetryTimeout> retryTimeouts =
+            new PriorityQueue<>((first, second) -> Long.signum(first.dueNanos() - second.dueNanos()));
 
     /** Requests whose bids are stored and not sent yet. */
     private final ArrayDeque<PendingRequest> sendQueue = new ArrayDeque<>();
@@ -153,9 +162,13 @@ final class RequestPipeline {
         request.awaitedReplyCount--;
         switch (reply) {
             case Offers offers -> onOffers(stream, request, offers, nowNanos);
-            case NoOffer(NoBidReason reason) when request.isWaitingForBidder() -> sendNoBid(request, reason);
+            case NoOffer(NoBidReason reason) when request.isWaitingForBidder() -> onAuctionFailed(request, reason);
             case Rejection(String error)
-            when request.isWaitingForBidder() -> finishRequest(request).sendRejection(error);
+            when request.isWaitingForBidder() -> {
+                if (!trySendStoredOffers(request)) {
+                    finishRequest(request).sendRejection(error);
+                }
+            }
             default -> {}
         }
     }
@@ -268,6 +281,7 @@ final class RequestPipeline {
         if (request.isAnswered()) {
             return;
         }
+        request.mergeStoredOffers();
         long nowNanos = clock.getNanos();
         if (!request.hasTimeForBid(nowNanos)) {
             sendTimeout(request);
@@ -289,6 +303,9 @@ final class RequestPipeline {
             retryRequest(request, NoBidReason.BUDGET);
             return;
         }
+        if (bids.size() < request.offers.size() && tryRetryVoidOffers(request)) {
+            return;
+        }
         AuctionReply refusal = request.getCaller().prepareBids(request.requestId, bids);
         if (refusal instanceof NoOffer(NoBidReason reason)) {
             sendNoBid(request, reason);
@@ -299,6 +316,47 @@ final class RequestPipeline {
             sendBids(request, bids);
         } else {
             sendTimeout(request);
+        }
+    }
+
+    /** Keeps the request's bids, and auctions its other impressions again. */
+    private boolean tryRetryVoidOffers(PendingRequest request) {
+        long nowNanos = clock.getNanos();
+        // The outstanding reply of a hedge would have offers for the impressions that keep their bids.
+        if (request.awaitedReplyCount > 0 || !canRetry(request, nowNanos)) {
+            return false;
+        }
+        request.storedOffers =
+                request.offers.stream().filter(pending -> !pending.decided).toList();
+        request.offers = List.of();
+        if (tryDispatch(request, nowNanos)) {
+            long marginNanos = Math.min(STORED_OFFER_MARGIN_NANOS, request.getTimeoutNanos() / 10);
+            retryTimeouts.add(new RetryTimeout(request.cutoffNanos - marginNanos, request));
+            return true;
+        }
+        request.mergeStoredOffers();
+        return false;
+    }
+
+    /** Abandons the current auction if an earlier one has left bids, and answers with those. */
+    private boolean trySendStoredOffers(PendingRequest request) {
+        if (request.storedOffers.isEmpty()) {
+            return false;
+        }
+        voidOffers(request);
+        request.offers = List.of();
+        answerStoredRequest(request);
+        return true;
+    }
+
+    private void onAuctionFailed(PendingRequest request, NoBidReason reason) {
+        if (trySendStoredOffers(request)) {
+            return;
+        }
+        if (reason == NoBidReason.TIMEOUT) {
+            sendTimeout(request);
+        } else {
+            sendNoBid(request, reason);
         }
     }
 
@@ -335,6 +393,7 @@ final class RequestPipeline {
     /** Runs the timers, and returns the delay until the next one. */
     long runTimers(long nowNanos) {
         long delayNanos = grants.fundOverdueOffers(nowNanos, recorder.getAverageStoreNanos(), this::recordReceipts);
+        delayNanos = Math.min(delayNanos, expireRetries(nowNanos));
         delayNanos = Math.min(delayNanos, expireRequests(cutoffQueue, nowNanos));
         delayNanos = Math.min(delayNanos, expireRequests(earlyCutoffQueue, nowNanos));
         delayNanos = Math.min(delayNanos, hedger.hedgeLateRequests(nowNanos));
@@ -350,20 +409,38 @@ final class RequestPipeline {
                 if (request.cutoffNanos - nowNanos > 0) {
                     return request.cutoffNanos - nowNanos;
                 }
-                if (request.getStage() == RequestStage.RESPONSE) {
-                    answerStoredRequest(request);
-                } else {
-                    sendTimeout(request);
-                }
+                expireRequest(request);
             }
         }
         return Long.MAX_VALUE;
     }
 
+    private long expireRetries(long nowNanos) {
+        for (; !retryTimeouts.isEmpty(); retryTimeouts.remove()) {
+            RetryTimeout timeout = retryTimeouts.element();
+            if (!timeout.request().isAnswered()) {
+                if (timeout.dueNanos() - nowNanos > 0) {
+                    return timeout.dueNanos() - nowNanos;
+                }
+                expireRequest(timeout.request());
+            }
+        }
+        return Long.MAX_VALUE;
+    }
+
+    /** Answers a request that has too little time left for {@link #canRetry}. */
+    private void expireRequest(PendingRequest request) {
+        if (request.getStage() == RequestStage.RESPONSE) {
+            answerStoredRequest(request);
+        } else {
+            onAuctionFailed(request, NoBidReason.TIMEOUT);
+        }
+    }
+
     private void retryRequest(PendingRequest request, NoBidReason failureReason) {
         long nowNanos = clock.getNanos();
         if (!canRetry(request, nowNanos) || !tryDispatch(request, nowNanos)) {
-            sendNoBid(request, failureReason);
+            onAuctionFailed(request, failureReason);
         }
     }
 
@@ -384,6 +461,7 @@ final class RequestPipeline {
     }
 
     private void sendNoBid(PendingRequest request, NoBidReason reason) {
+        request.mergeStoredOffers();
         voidOffers(request);
         finishRequest(request).sendNoBid(reason);
     }

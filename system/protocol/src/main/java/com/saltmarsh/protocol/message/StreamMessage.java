@@ -1,7 +1,6 @@
 package com.saltmarsh.protocol.message;
 
 import com.saltmarsh.protocol.model.Amounts;
-import com.saltmarsh.protocol.model.ByteRange;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.Outcome;
 import com.saltmarsh.wire.WireReader;
@@ -20,21 +19,31 @@ public sealed interface StreamMessage extends Message {
      *
      * @param candidateLimit the most candidates of a request's first unfunded offer; each later one may list one more
      * @param grantTimeoutNanos permits one grant batch with this timeout; 0 if the bidder must not ask the wallet
-     * @param bodies valid only while the message is being handled, because they are ranges of the received frame
+     * @param intervalNanos the time since the gateway sent the previous batch
      */
-    record AuctionBatch(StreamUpdate update, int candidateLimit, long grantTimeoutNanos, List<ByteRange> bodies)
+    record AuctionBatch(
+            StreamUpdate update,
+            int candidateLimit,
+            long grantTimeoutNanos,
+            long intervalNanos,
+            List<AuctionRequest> requests)
             implements StreamMessage, Writable {
         @Override
         public void write(WireWriter output) {
             update.write(output);
             output.writeInt(candidateLimit);
             output.writeLong(grantTimeoutNanos);
-            output.writeList(bodies, ByteRange::write);
+            output.writeLong(intervalNanos);
+            output.writeList(requests, AuctionRequest::write);
         }
 
         public static AuctionBatch read(WireReader input) {
             return new AuctionBatch(
-                    StreamUpdate.read(input), input.readInt(), input.readLong(), input.readList(ByteRange::read));
+                    StreamUpdate.read(input),
+                    input.readInt(),
+                    input.readLong(),
+                    input.readLong(),
+                    input.readList(AuctionRequest::read));
         }
     }
 

@@ -1,0 +1,51 @@
+package com.saltmarsh.protocol.bidder;
+
+import com.saltmarsh.protocol.Clock;
+
+/**
+ * The deadline of the request that a bidder is matching. It compares only durations of the two nodes' clocks, and
+ * ignores the network's delay.
+ */
+final class AuctionDeadline {
+    private final Clock clock;
+    private long batchStartNanos;
+    /** How long the current batch waited for the auctions of earlier ones. */
+    private long queueNanos;
+    /** The previous batch's {@link #queueNanos} plus the time of its auctions. */
+    private long previousLatencyNanos;
+
+    private long timeoutNanos;
+
+    AuctionDeadline(Clock clock) {
+        this.clock = clock;
+    }
+
+    /** Starts a batch that the gateway sent {@code intervalNanos} after the previous one. */
+    void startBatch(long intervalNanos) {
+        batchStartNanos = clock.getNanos();
+        queueNanos = Math.max(0, previousLatencyNanos - intervalNanos);
+    }
+
+    void finishBatch() {
+        previousLatencyNanos = getElapsedNanos();
+    }
+
+    void startRequest(long newTimeoutNanos) {
+        timeoutNanos = newTimeoutNanos;
+    }
+
+    /** The gateway may not know {@code tmaxMillis}, because it does not parse the request. */
+    void applyTmax(int tmaxMillis) {
+        if (tmaxMillis > 0) {
+            timeoutNanos = Math.min(timeoutNanos, tmaxMillis * 1_000_000L);
+        }
+    }
+
+    boolean isExpired() {
+        return getElapsedNanos() >= timeoutNanos;
+    }
+
+    private long getElapsedNanos() {
+        return queueNanos + clock.getNanos() - batchStartNanos;
+    }
+}

@@ -1,0 +1,28 @@
+package com.saltmarsh.protocol.message;
+
+import com.saltmarsh.protocol.model.ByteRange;
+import com.saltmarsh.protocol.model.StoredBid;
+import com.saltmarsh.wire.WireReader;
+import com.saltmarsh.wire.WireWriter;
+import com.saltmarsh.wire.Writable;
+import java.util.List;
+
+/**
+ * An unparsed request, as an element of a {@link StreamMessage.AuctionBatch}.
+ *
+ * @param body valid only while the message is being handled, because it is a range of the received frame
+ * @param timeoutNanos the time from sending the batch until the gateway discards the request's offers
+ * @param storedBids the impressions that an earlier auction of the request has filled, which get no offer
+ */
+public record AuctionRequest(ByteRange body, long timeoutNanos, List<StoredBid> storedBids) implements Writable {
+    @Override
+    public void write(WireWriter output) {
+        body.write(output);
+        output.writeLong(timeoutNanos);
+        output.writeList(storedBids, StoredBid::write);
+    }
+
+    public static AuctionRequest read(WireReader input) {
+        return new AuctionRequest(ByteRange.read(input), input.readLong(), input.readList(StoredBid::read));
+    }
+}
