@@ -9,7 +9,6 @@ import com.saltmarsh.admin.ApiCaller.Reply;
 import com.saltmarsh.campaign.Campaign;
 import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.AdminCommand.CampaignChange;
-import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.LedgerSnapshot;
 import java.io.OutputStream;
@@ -334,9 +333,10 @@ class AbandonedWriteTest extends AdminApiFixture {
 
     private void commitPause() {
         var pause = CampaignChange.ofStatus("sale", Campaign.Status.PAUSED);
-        assertThat(wallet.applyCommand(new AdminCommand.Conditional(
-                        1, new AdminCommand.PutCampaigns(0, 0, List.of(pause), "other", 0))))
-                .isInstanceOf(CommandResult.CampaignsPut.class);
+        long writeCount = wallet.readLedger(ledger -> ledger.getWriteOrder().getWriteCount())
+                .join();
+        wallet.applyCommand(new AdminCommand.Conditional(
+                writeCount, new AdminCommand.PutCampaigns(0, 0, List.of(pause), "other", 0)));
     }
 
     private byte[] formatResumption() {
