@@ -10,8 +10,8 @@
 
 **Not chosen.** RocksDB's default, which drops acknowledged entries after a damaged record in silence.
 
-**Limit.** A single replica cannot tell a zeroed or truncated end of its synced log from such a write.
+**Regression.** This also accepted [a damaged end of the synced log](bug-zeroed-log-tail.md).
 
-**Test.** `StorageDamageTest.acceptsSectorOfZerosOnlyInLastWrite`.
+**Test.** `StorageDamageTest.acceptsSectorOfZerosOnlyInUnacknowledgedLastWrite`.
 
 **Cost.** The code depends on the record format of RocksDB's write-ahead log.

@@ -86,7 +86,7 @@ final class Replica {
     void openStorage() throws IOException {
         ClusterIdentity identity = ClusterIdentity.load(config.dataDirectory());
         if (identity != null) {
-            verifyStorage();
+            verifyStorage(identity);
             startNode(identity);
         } else if (config.listPeers().isEmpty()) {
             throw new IOException(("dataDirectory=%s has no cluster id, and there is no peer to copy it from. "
@@ -96,10 +96,14 @@ final class Replica {
         lastStatusByAddress.put(config.address(), readStatus());
     }
 
-    private void verifyStorage() throws IOException {
+    private void verifyStorage(ClusterIdentity identity) throws IOException {
         boolean hasPeers = !config.listPeers().isEmpty();
         try {
-            StorageVerifier.verifyStorage(config.dataDirectory().resolve(JRaftNode.DIRECTORY_NAME), hasPeers);
+            long lastIndex =
+                    StorageVerifier.verifyStorage(config.dataDirectory().resolve(JRaftNode.DIRECTORY_NAME), hasPeers);
+            if (!hasPeers) {
+                restartRecorder.verifyLastIndex(identity, lastIndex);
+            }
         } catch (DamagedFileException exception) {
             if (!hasPeers) {
                 throw exception;
@@ -369,6 +373,7 @@ final class Replica {
                 transport, voteFilter, identity.clusterId(), this::canLead, damagedSnapshotHandler);
         options.setFsm(stateMachine);
         options.setServiceFactory(storage);
+        restartRecorder.prepareIndexFile(identity);
         // The first replica of a group that has grown must not take itself for the only member when its disk is empty.
         boolean wasOnlyMember = identity.initialMembers().equals(List.of(config.address()));
         var node = new JRaftNode(config, wasOnlyMember ? config.replicas() : identity.initialMembers(), options);

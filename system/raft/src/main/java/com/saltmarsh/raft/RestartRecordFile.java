@@ -31,7 +31,18 @@ final class RestartRecordFile implements AutoCloseable {
     private final RandomAccessFile output;
 
     RestartRecordFile(Path file) throws IOException {
-        output = new RandomAccessFile(file.toFile(), "rw");
+        this(file, "rw");
+    }
+
+    private RestartRecordFile(Path file, String mode) throws IOException {
+        output = new RandomAccessFile(file.toFile(), mode);
+    }
+
+    /** Opens a {@code file} of the same format on a disk, where each write is synced. */
+    static RestartRecordFile openSynced(Path file) throws IOException {
+        var result = new RestartRecordFile(file, "rwd");
+        Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
+        return result;
     }
 
     /** Returns the path of a replica's only record, and creates its directory. Throws if the path cannot be trusted. */

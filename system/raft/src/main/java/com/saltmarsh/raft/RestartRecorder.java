@@ -37,6 +37,7 @@ final class RestartRecorder {
     private final Logger logger;
     private @Nullable Path recordPath;
     private @Nullable RestartRecordFile recordFile;
+    private @Nullable LastIndexFile indexFile;
     private @Nullable Minimum minimum;
     private List<String> diskIds = List.of();
     private volatile Vote vote = new Vote(0, "");
@@ -45,6 +46,30 @@ final class RestartRecorder {
     RestartRecorder(RaftConfig config, Logger logger) {
         this.config = config;
         this.logger = logger;
+    }
+
+    /** Throws if the restart record or the {@link LastIndexFile} proves that the log had entries after {@code storedIndex}. */
+    synchronized void verifyLastIndex(ClusterIdentity identity, long storedIndex) throws IOException {
+        RestartRecord previous = loadRecord(identity);
+        long acknowledgedIndex = Math.max(
+                previous == null ? 0 : previous.lastLogId().index(),
+                LastIndexFile.readIndex(config.dataDirectory(), identity.clusterId()));
+        if (storedIndex < acknowledgedIndex) {
+            throw new DamagedFileException(
+                    config.dataDirectory().resolve(JRaftNode.DIRECTORY_NAME),
+                    ("the log ends at index=%d, before acknowledgedIndex=%d. It is damaged or an old copy, "
+                                    + "and there is no peer to copy it from; restore a backup")
+                            .formatted(storedIndex, acknowledgedIndex));
+        }
+    }
+
+    /** Must return before the log opens. A replica with peers does not update the file, so it deletes it. */
+    synchronized void prepareIndexFile(ClusterIdentity identity) throws IOException {
+        if (config.listPeers().isEmpty()) {
+            indexFile = new LastIndexFile(config.dataDirectory(), identity.clusterId());
+        } else {
+            LastIndexFile.deleteFile(config.dataDirectory());
+        }
     }
 
     /** Returns the previous process's minimum if its record proves that {@code node} has forgotten nothing. */
@@ -100,10 +125,20 @@ final class RestartRecorder {
 
     synchronized void recordLastLogId(LogId newLogId) {
         lastLogId = newLogId;
+        if (indexFile != null) {
+            Uncheck.accept(indexFile::writeIndex, newLogId.index());
+        }
         Uncheck.run(this::writeRecord);
     }
 
     synchronized void close() {
+        closeRecordFile();
+        if (indexFile != null) {
+            Uncheck.run(indexFile::close);
+        }
+    }
+
+    private void closeRecordFile() {
         if (recordFile != null) {
             Uncheck.run(recordFile::close);
         }
@@ -138,7 +173,7 @@ final class RestartRecorder {
                 writeRecord();
             } catch (IOException exception) {
                 logFailure(exception);
-                close();
+                closeRecordFile();
                 recordFile = null;
                 Files.deleteIfExists(recordPath);
             }

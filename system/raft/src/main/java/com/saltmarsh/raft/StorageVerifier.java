@@ -44,16 +44,16 @@ final class StorageVerifier {
 
     private record StoredSnapshot(LogId id, boolean isTermVerified) {}
 
-    /** The terms of the entry at the snapshot's index and of the last entry, each 0 if the log lacks it. */
-    private record LogTerms(long snapshotTerm, long lastTerm) {}
+    /** The terms of the entry at the snapshot's index and of the last entry, and the last index, each 0 if the log lacks it. */
+    private record LogTerms(long snapshotTerm, long lastTerm, long lastIndex) {}
 
     private StorageVerifier() {}
 
     /**
      * Throws a {@link DamagedFileException} for a damaged snapshot or log. A lost vote, or a lost end of the log if {@code
-     * hasPeers}, makes this an old disk, which the vote filter handles.
+     * hasPeers}, makes this an old disk, which the vote filter handles. Returns the last stored index.
      */
-    static void verifyStorage(Path raftDirectory, boolean hasPeers) throws IOException {
+    static long verifyStorage(Path raftDirectory, boolean hasPeers) throws IOException {
         List<Path> snapshots = SnapshotFiles.listSnapshots(raftDirectory.resolve("snapshot"));
         StoredSnapshot snapshot =
                 snapshots.isEmpty() ? new StoredSnapshot(new LogId(0, 0), true) : verifySnapshot(snapshots.getLast());
@@ -69,6 +69,7 @@ final class StorageVerifier {
                     snapshots.getLast(), "term=%d contradicts the log or the vote".formatted(snapshotTerm));
         }
         recoverVote(voteDirectory, vote, Math.max(snapshotTerm, logTerms.lastTerm()));
+        return Math.max(snapshot.id().index(), logTerms.lastIndex());
     }
 
     private static StoredSnapshot verifySnapshot(Path directory) throws IOException {
@@ -92,7 +93,7 @@ final class StorageVerifier {
 
     private static LogTerms verifyLog(Path directory, LogId snapshotId, boolean hasPeers) throws IOException {
         if (Files.notExists(directory.resolve("CURRENT"))) {
-            return new LogTerms(0, 0);
+            return new LogTerms(0, 0, 0);
         }
         if (!hasPeers) {
             for (var file : FileUtils.listFiles(directory.toFile(), new String[] {"log"}, false)) {
@@ -120,7 +121,8 @@ final class StorageVerifier {
                             .array();
                     return new LogTerms(
                             decodeTerm(database.get(snapshotKey)),
-                            decodeTerm(entries.isValid() ? entries.value() : null));
+                            decodeTerm(entries.isValid() ? entries.value() : null),
+                            entries.isValid() ? ByteBuffer.wrap(entries.key()).getLong() : 0);
                 }
             }
         } catch (RocksDBException exception) {

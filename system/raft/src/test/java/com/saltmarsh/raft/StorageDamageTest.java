@@ -26,6 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A stopped replica's Raft directory is damaged. */
 class StorageDamageTest {
     private static final String META_FILE = "__raft_snapshot_meta";
+    private static final String INDEX_FILE = "last-log-index";
 
     @TempDir
     Path directory;
@@ -108,26 +109,61 @@ class StorageDamageTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 20_000})
-    void acceptsSectorOfZerosOnlyInLastWrite(int distanceFromEnd) throws Exception {
+    void acceptsSectorOfZerosOnlyInUnacknowledgedLastWrite(int distanceFromEnd) throws Exception {
         try (var group = new TestGroup(directory, 1)) {
-            Member member = group.awaitLeader();
-            member.stop();
-            member.snapshotIntervalSeconds = 3_600;
-            member.start();
+            Member member = restartWithoutSnapshots(group);
             String first = "a".repeat(50_000);
             member.commitEntry(first);
+            Path indexFile = member.dataDirectory.resolve(INDEX_FILE);
+            byte[] acknowledgedIndex = Files.readAllBytes(indexFile);
             member.commitEntry("b".repeat(50_000));
             member.stop();
-            Path file = Collections.max(FileUtils.listFiles(
-                            member.dataDirectory.resolve("raft/log").toFile(), new String[] {"log"}, false))
-                    .toPath();
+            // A power loss during the second write leaves no restart record, and the index of the first.
+            FileUtils.cleanDirectory(group.runtimeDirectory.toFile());
+            Path file = findWriteAheadLog(member);
             byte[] original = Files.readAllBytes(file);
 
+            Files.delete(indexFile);
             Files.write(file, clearSector(original, 20_000));
             assertRefusesToStart(member);
+            Files.write(indexFile, acknowledgedIndex);
             Files.write(file, clearSector(original, original.length - distanceFromEnd));
             member.start();
             assertThat(member.readEntries()).containsExactly(first);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesLogWithoutAcknowledgedLastWrite(boolean hasRebooted) throws Exception {
+        try (var group = new TestGroup(directory, 1)) {
+            Member member = restartWithoutSnapshots(group);
+            String entry = "a".repeat(2_000);
+            member.commitEntry(entry);
+            waitUntil(() -> group.client.probeReplicas(group.listAddresses()).stream()
+                    .anyMatch(status -> status.awaitedPeers().isEmpty()));
+            member.stop();
+            // Either the restart record or the index file suffices.
+            if (hasRebooted) {
+                FileUtils.cleanDirectory(group.runtimeDirectory.toFile());
+            } else {
+                Files.write(member.dataDirectory.resolve(INDEX_FILE), new byte[32]);
+            }
+            Path file = findWriteAheadLog(member);
+            byte[] original = Files.readAllBytes(file);
+
+            Files.write(file, clearSector(original, original.length - 600));
+            assertRefusesToStart(member);
+            Files.write(file, Arrays.copyOf(original, original.length - 1));
+            assertRefusesToStart(member);
+            Files.write(file, original);
+            Path raftDirectory = member.dataDirectory.resolve("raft");
+            Path movedDirectory = Files.move(raftDirectory, directory.resolve("moved"));
+            assertRefusesToStart(member);
+
+            Files.move(movedDirectory, raftDirectory);
+            member.start();
+            assertThat(member.readEntries()).containsExactly(entry);
         }
     }
 
@@ -190,6 +226,20 @@ class StorageDamageTest {
             group.client.overrideVoteFilter(group.members.getFirst().address);
             assertThat(behind.readEntries()).isEmpty();
         }
+    }
+
+    private static Member restartWithoutSnapshots(TestGroup group) throws Exception {
+        Member member = group.awaitLeader();
+        member.stop();
+        member.snapshotIntervalSeconds = 3_600;
+        member.start();
+        return member;
+    }
+
+    private static Path findWriteAheadLog(Member member) {
+        return Collections.max(FileUtils.listFiles(
+                        member.dataDirectory.resolve("raft/log").toFile(), new String[] {"log"}, false))
+                .toPath();
     }
 
     private static Member stopAfterSnapshot(TestGroup group) throws InterruptedException {
