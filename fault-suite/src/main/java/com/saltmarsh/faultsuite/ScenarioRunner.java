@@ -99,7 +99,8 @@ final class ScenarioRunner implements Callable<Integer> {
                 Duration.ofMillis(1),
                 defaults.maxMissShare(),
                 Duration.ofMillis(scenario.limits().reportMillis),
-                TestCluster.DEADLINE);
+                TestCluster.DEADLINE,
+                scenario.setup().witnessCount);
         VerificationReport report = Verifier.verifyRecords(List.of(recordFile), options);
         System.out.println(report.formatText());
         try (Writer writer = Files.newBufferedWriter(directory.resolve("timeline.csv"))) {

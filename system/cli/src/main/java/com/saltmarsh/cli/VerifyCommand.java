@@ -84,6 +84,12 @@ final class VerifyCommand implements Callable<Integer> {
             description = "The latency up to which a correct answer is goodput. Default: ${DEFAULT-VALUE}.")
     private long latencyLimitMillis = VerifyOptions.DEFAULTS.latencyLimit().toMillis();
 
+    @Option(
+            names = "--witnesses",
+            paramLabel = "W",
+            description = "The gateways' --witnesses, or 0 if a cell lacks witnesses. Default: ${DEFAULT-VALUE}.")
+    private int witnessCount = VerifyOptions.DEFAULTS.witnessCount();
+
     @Option(names = "--json", description = "Print the report as JSON.")
     private boolean isJson;
 
@@ -95,7 +101,8 @@ final class VerifyCommand implements Callable<Integer> {
                 Duration.ofMillis(clockSkewMillis),
                 maxMissPercent / 100,
                 Duration.ofMillis(maxReportRefusalMillis),
-                Duration.ofMillis(latencyLimitMillis));
+                Duration.ofMillis(latencyLimitMillis),
+                witnessCount);
         System.err.println("Judging " + recordFiles);
         VerificationReport report;
         try (Writer writer = failuresFile == null ? null : Files.newBufferedWriter(failuresFile)) {

@@ -88,14 +88,16 @@ final class SpendPoller {
     }
 
     private SpendPoll pollSpend(Scope scope, String path, Duration timeout) throws IOException, InterruptedException {
-        long sentMicros = clock.getMicros();
-        WalletClient.PollResult result = wallet.pollResource(path, timeout, clock);
+        WalletClient.PollResult result = wallet.pollResource(scope, path, timeout, clock);
         Reply reply = result.reply();
-        if (result.hasRefusal() && reply.isSuccess()) {
-            writer.writePoll(new SpendPoll(scope, sentMicros, result.receivedMicros(), List.of()));
+        for (SpendPoll refusal : result.refusals()) {
+            writer.writePoll(refusal);
         }
         SpendPoll poll = new SpendPoll(
-                scope, sentMicros, result.receivedMicros(), reply.isSuccess() ? parseReports(reply.body()) : List.of());
+                scope,
+                result.sentMicros(),
+                result.receivedMicros(),
+                reply.isSuccess() ? parseReports(reply.body()) : List.of());
         writer.writePoll(poll);
         return poll;
     }

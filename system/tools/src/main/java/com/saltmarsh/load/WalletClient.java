@@ -5,17 +5,20 @@ import com.alibaba.fastjson2.JSONObject;
 import com.saltmarsh.campaign.Campaign;
 import com.saltmarsh.campaign.CampaignJson;
 import com.saltmarsh.load.BlockingHttpClient.Reply;
+import com.saltmarsh.load.record.SpendPoll;
+import com.saltmarsh.load.record.SpendPoll.Scope;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 
 /**
@@ -28,10 +31,10 @@ final class WalletClient {
     /** Longer than the 5 s for which the wallet waits for an edit to bind. */
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(7);
 
-    /** {@code hasRefusal} tells whether a replica failed that was serving before the call, and ready after it. */
-    record PollResult(Reply reply, long receivedMicros, boolean hasRefusal) {}
+    /** {@code refusals} are the failed attempts, also of earlier polls, that this poll has shown to be refusals. */
+    record PollResult(Reply reply, long sentMicros, long receivedMicros, List<SpendPoll> refusals) {}
 
-    private final Set<String> servingUrls = ConcurrentHashMap.newKeySet();
+    private final Map<String, RefusalTracker> trackersByUrl = new ConcurrentHashMap<>();
     private final BlockingHttpClient httpClient;
     private final List<String> urls;
     private final String token;
@@ -85,23 +88,26 @@ final class WalletClient {
     }
 
     /** Like {@link #getResource}, and tells a refusal from the failure of a replica that is draining or starting. */
-    PollResult pollResource(String path, Duration timeoutPerReplica, RunClock clock) throws InterruptedException {
-        Set<String> initialServingUrls = Set.copyOf(servingUrls);
-        List<String> failedUrls = new ArrayList<>();
-        Reply reply = sendRequest(HttpRequest.newBuilder(), path, timeoutPerReplica, failedUrls::add);
+    PollResult pollResource(Scope scope, String path, Duration timeoutPerReplica, RunClock clock)
+            throws InterruptedException {
+        long sentMicros = clock.getMicros();
+        Map<String, Reply> repliesByUrl = new HashMap<>();
+        Reply reply = sendRequest(HttpRequest.newBuilder(), path, timeoutPerReplica, repliesByUrl::put);
         long receivedMicros = clock.getMicros();
-        boolean hasRefusal = false;
-        for (String url : failedUrls) {
-            HttpRequest probe =
-                    HttpRequest.newBuilder(URI.create(url + "/readyz")).build();
-            if (httpClient.sendRequest(probe, timeoutPerReplica).isSuccess()) {
-                servingUrls.add(url);
-                hasRefusal |= initialServingUrls.contains(url);
-            } else {
-                servingUrls.remove(url);
+        List<SpendPoll> refusals = new ArrayList<>();
+        for (Map.Entry<String, Reply> attempt : repliesByUrl.entrySet()) {
+            RefusalTracker tracker = trackersByUrl.computeIfAbsent(attempt.getKey(), _ -> new RefusalTracker());
+            if (attempt.getValue().isServerFailure()) {
+                tracker.addFailure(new SpendPoll(scope, sentMicros, receivedMicros, List.of()));
+            }
+            if (tracker.needsProbe()) {
+                long probeMicros = clock.getMicros();
+                HttpRequest probe = HttpRequest.newBuilder(URI.create(attempt.getKey() + "/readyz"))
+                        .build();
+                refusals.addAll(tracker.applyProbe(httpClient.sendRequest(probe, timeoutPerReplica), probeMicros));
             }
         }
-        return new PollResult(reply, receivedMicros, hasRefusal);
+        return new PollResult(reply, sentMicros, receivedMicros, refusals);
     }
 
     private JSONObject fetchCluster() throws IOException, InterruptedException {
@@ -111,11 +117,11 @@ final class WalletClient {
     }
 
     private Reply sendRequest(HttpRequest.Builder request, String path, Duration timeout) throws InterruptedException {
-        return sendRequest(request, path, timeout, _ -> {});
+        return sendRequest(request, path, timeout, (_, _) -> {});
     }
 
     private Reply sendRequest(
-            HttpRequest.Builder request, String path, Duration timeout, Consumer<String> failedUrlListener)
+            HttpRequest.Builder request, String path, Duration timeout, BiConsumer<String, Reply> replyListener)
             throws InterruptedException {
         request.header("Authorization", "Bearer " + token);
         int firstIndex = callCount.getAndIncrement();
@@ -123,11 +129,7 @@ final class WalletClient {
             String url = urls.get((firstIndex + attempt) % urls.size());
             Reply reply =
                     httpClient.sendRequest(request.uri(URI.create(url + path)).build(), timeout);
-            if (reply.isServerFailure()) {
-                failedUrlListener.accept(url);
-            } else {
-                servingUrls.add(url);
-            }
+            replyListener.accept(url, reply);
             if (!reply.isServerFailure() || attempt == urls.size()) {
                 return reply;
             }

@@ -84,7 +84,11 @@ public record FaultEvent(
     }
 
     boolean mayAffectRole(String role) {
-        return namesRole(role) || Stream.of("wallet", "gateway", "bidder").noneMatch(this::namesRole);
+        return namesRole(role) || !namesAnyRole();
+    }
+
+    boolean namesAnyRole() {
+        return Stream.of("wallet", "gateway", "bidder").anyMatch(this::namesRole);
     }
 
     private boolean namesRole(String role) {

@@ -16,10 +16,12 @@ final class FaultSchedule {
     final List<Incident> incidents = new ArrayList<>();
 
     private final Instant startTime;
+    private final int witnessCount;
     private final long[] windowEndsMicros;
     private final long firstClockJumpMicros;
 
-    FaultSchedule(List<FaultEvent> unorderedEvents, Instant startTime) {
+    FaultSchedule(List<FaultEvent> unorderedEvents, Instant startTime, int witnessCount) {
+        this.witnessCount = witnessCount;
         this.startTime = startTime;
         List<FaultEvent> events = unorderedEvents.stream()
                 .sorted(Comparator.comparing(FaultEvent::time))
@@ -64,10 +66,12 @@ final class FaultSchedule {
     }
 
     private void addFault(Fault fault) {
-        Incident incident = new Incident(List.of(fault));
+        Incident incident = new Incident(List.of(fault), witnessCount);
         if (!incidents.isEmpty() && fault.startMicros() <= incidents.getLast().computeWindowEndMicros()) {
-            incident = new Incident(Stream.concat(incidents.removeLast().faults().stream(), Stream.of(fault))
-                    .toList());
+            incident = new Incident(
+                    Stream.concat(incidents.removeLast().faults().stream(), Stream.of(fault))
+                            .toList(),
+                    witnessCount);
         }
         incidents.add(incident);
     }

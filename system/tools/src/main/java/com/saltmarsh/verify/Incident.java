@@ -6,7 +6,7 @@ import java.util.Objects;
 import java.util.stream.Collectors;
 
 /** Faults whose windows overlap, in order of their start. Times count from the start of the run. */
-record Incident(List<Fault> faults) {
+record Incident(List<Fault> faults, int witnessCount) {
     /** Later than any event, and small enough to add to. */
     static final long NEVER = Long.MAX_VALUE / 4;
     /** How long the cluster may take to be healthy again after a crash or a repair. */
@@ -36,12 +36,22 @@ record Incident(List<Fault> faults) {
 
     /**
      * Whether P3 and P4 are suspended until the repair: a cell is cut off, the wallet may lack a quorum, or both ends of
-     * a stream may be unreachable.
+     * a stream and its witnesses may be unreachable.
      */
     boolean exceedsFaultModel() {
         return faults.stream().anyMatch(fault -> fault.event().kind() == Kind.CUT_OFF)
                 || countNodes("wallet") > 1
-                || (countNodes("gateway") > 0 && countNodes("bidder") > 0);
+                || (mayLoseBothStreamEnds() && !isCoveredByWitnesses());
+    }
+
+    boolean mayLoseBothStreamEnds() {
+        return countNodes("gateway") > 0 && countNodes("bidder") > 0;
+    }
+
+    /** Witnesses cover a gateway and {@code witnessCount - 1} other machines. A node without a role may be any number. */
+    private boolean isCoveredByWitnesses() {
+        return faults.stream().allMatch(fault -> fault.event().namesAnyRole())
+                && faults.stream().map(fault -> fault.event().node()).distinct().count() <= witnessCount;
     }
 
     boolean mayLoseGateway() {

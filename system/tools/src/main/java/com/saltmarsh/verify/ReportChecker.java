@@ -40,7 +40,8 @@ final class ReportChecker {
                 .count();
         for (Incident incident : schedule.incidents) {
             long refusalMicros = computeLongestRefusalMicros(incident);
-            if (refusalMicros > maxRefusalMicros && !incident.exceedsFaultModel()) {
+            long limitMicros = maxRefusalMicros * (incident.mayLoseBothStreamEnds() ? 2 : 1);
+            if (refusalMicros > limitMicros && !incident.exceedsFaultModel()) {
                 violations.addViolation("after %s, no report was current for %s"
                         .formatted(incident.describeFaults(), formatSeconds(refusalMicros)));
             }

@@ -47,7 +47,7 @@ public final class Verifier {
         this.history = history;
         this.options = options;
         long clockSkewMicros = MICROSECONDS.convert(options.clockSkew());
-        schedule = new FaultSchedule(options.events(), history.getStartTime());
+        schedule = new FaultSchedule(options.events(), history.getStartTime(), options.witnessCount());
         campaigns = CampaignHistory.buildHistories(history, clockSkewMicros);
         answerChecker = new AnswerChecker(history.getWorkload(), campaigns, clockSkewMicros);
         timeline = new Timeline(history, MICROSECONDS.convert(options.latencyLimit()));

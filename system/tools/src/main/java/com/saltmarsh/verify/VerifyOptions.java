@@ -14,8 +14,10 @@ import org.jspecify.annotations.Nullable;
  * @param receiptsFile an NDJSON export of the receipts, made after the run
  * @param clockSkew the most by which the clocks of generators, wallets and {@code events} differ
  * @param maxMissShare P5's limit on all campaigns' misses together; the limit for each campaign is 1%
- * @param maxReportRefusal how long reports may be refused after a fault within the fault model
+ * @param maxReportRefusal how long reports may be refused after a fault within the fault model; twice that if
+ *     witnesses must close a stream
  * @param latencyLimit the latency up to which a correct answer is goodput
+ * @param witnessCount the gateways' {@code --witnesses}
  */
 public record VerifyOptions(
         List<FaultEvent> events,
@@ -23,7 +25,8 @@ public record VerifyOptions(
         Duration clockSkew,
         double maxMissShare,
         Duration maxReportRefusal,
-        Duration latencyLimit) {
+        Duration latencyLimit,
+        int witnessCount) {
 
     public static final VerifyOptions DEFAULTS = new VerifyOptions(
             List.of(),
@@ -31,13 +34,16 @@ public record VerifyOptions(
             Duration.ZERO,
             0.01,
             Duration.ofSeconds(2),
-            Duration.of(LatencyScale.GOODPUT_LIMIT_MICROS, ChronoUnit.MICROS));
+            Duration.of(LatencyScale.GOODPUT_LIMIT_MICROS, ChronoUnit.MICROS),
+            2);
 
     public VerifyOptions withEvents(List<FaultEvent> newEvents) {
-        return new VerifyOptions(newEvents, receiptsFile, clockSkew, maxMissShare, maxReportRefusal, latencyLimit);
+        return new VerifyOptions(
+                newEvents, receiptsFile, clockSkew, maxMissShare, maxReportRefusal, latencyLimit, witnessCount);
     }
 
     public VerifyOptions withReceiptsFile(Path newReceiptsFile) {
-        return new VerifyOptions(events, newReceiptsFile, clockSkew, maxMissShare, maxReportRefusal, latencyLimit);
+        return new VerifyOptions(
+                events, newReceiptsFile, clockSkew, maxMissShare, maxReportRefusal, latencyLimit, witnessCount);
     }
 }

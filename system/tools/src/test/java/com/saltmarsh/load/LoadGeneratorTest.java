@@ -133,8 +133,8 @@ class LoadGeneratorTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"200, true", "503, false"})
-    void recordsRefusedReportOnlyOfReadyReplica(int readinessStatus, boolean isRefusalExpected) throws Exception {
+    @CsvSource({"200, 2", "503, 7"})
+    void recordsRefusedReportOfRunningReplica(int readinessStatus, int durationSeconds) throws Exception {
         var target = LoadTarget.forUrls(
                 List.of(startGateway(Behavior.HEALTHY)),
                 "token",
@@ -142,12 +142,16 @@ class LoadGeneratorTest {
                 "token");
         Path file = directory.resolve("run.record");
 
-        new LoadGenerator(new Workload(WorkloadSpec.createZipf(1, 200, 60, 2)), target, LoadOptions.DEFAULTS, _ -> {})
+        new LoadGenerator(
+                        new Workload(WorkloadSpec.createZipf(1, 200, 60, durationSeconds)),
+                        target,
+                        LoadOptions.DEFAULTS,
+                        _ -> {})
                 .runLoad(file);
 
         List<SpendPoll> polls = History.readRecords(List.of(file)).getPolls();
         assertThat(polls).anyMatch(SpendPoll::isCurrent);
-        assertThat(polls.stream().anyMatch(poll -> poll.reports().isEmpty())).isEqualTo(isRefusalExpected);
+        assertThat(polls).anyMatch(poll -> poll.reports().isEmpty());
     }
 
     private String startReplica(int readinessStatus, int spendStatus) throws IOException {

@@ -193,7 +193,20 @@ class VerifierTest {
     }
 
     @Test
-    void allowsRefusalsAndMissesUntilADoubleFailureIsRepaired() throws Exception {
+    void limitsRefusalsToFourSecondsIfWitnessesCanCloseStream() throws Exception {
+        killGatewayAndBidder(14);
+        assertViolated(Name.P4, "no report was current for 5.000 s");
+    }
+
+    @Test
+    void allowsRefusalsWhileWitnessesCloseStream() throws Exception {
+        killGatewayAndBidder(13);
+        assertValid();
+    }
+
+    @Test
+    void allowsRefusalsAndMissesUntilATripleFailureIsRepaired() throws Exception {
+        run.addEvent(9, Kind.KILL, "bidder-1");
         run.addEvent(9, Kind.KILL, "gateway-0");
         run.addEvent(9, Kind.KILL, "bidder-0");
         run.addEvent(30, Kind.RESTART, "gateway-0");
@@ -409,6 +422,13 @@ class VerifierTest {
         assertThat(report.checks())
                 .filteredOn(check -> check.verdict() == VIOLATED)
                 .hasSize(1);
+    }
+
+    private void killGatewayAndBidder(int firstCurrentSecond) {
+        run.addEvent(9, Kind.KILL, "gateway-0");
+        run.addEvent(9, Kind.KILL, "bidder-0");
+        run.addEvent(30, Kind.RESTART, "gateway-0");
+        run.refusesReports = second -> second >= 9 && second < firstCurrentSecond;
     }
 
     private void cutOffGateway(int firstRefusingSecond) {

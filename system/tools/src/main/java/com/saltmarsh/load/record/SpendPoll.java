@@ -5,8 +5,8 @@ import java.util.List;
 /**
  * One attempt to read spend, from the first wallet that answered. Times count from the start of the run.
  *
- * @param reports empty if every wallet refused or was unreachable. The refusal of a ready wallet before another one
- *     answered is a separate poll with the same times.
+ * @param reports empty if every wallet refused or was unreachable. The refusal of a wallet that was neither draining nor
+ *     starting is a separate poll with the same times.
  */
 public record SpendPoll(Scope scope, long sentMicros, long receivedMicros, List<Report> reports) {
 
