@@ -31,7 +31,7 @@ final class FaultInjector {
     private final Map<Node, Double> witnessedOfferCounts = new HashMap<>();
     private final List<FaultEvent> events = new ArrayList<>();
 
-    FaultInjector(TestCluster cluster) throws IOException {
+    FaultInjector(TestCluster cluster) throws IOException, InterruptedException {
         this.cluster = cluster;
         clusterState = cluster.getJson("/v1/cluster");
         for (Node bidder : cluster.getNodes(NodeRole.BIDDER)) {

@@ -14,13 +14,11 @@ import com.saltmarsh.security.Scope;
 import com.saltmarsh.security.SecretsDirectory;
 import com.saltmarsh.security.TokenFile;
 import java.io.IOException;
-import java.io.InputStream;
 import java.lang.ProcessBuilder.Redirect;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -99,8 +97,9 @@ final class TestCluster implements AutoCloseable {
     void startNode(Node node) throws IOException {
         List<String> command = new ArrayList<>(hasNamespaces ? List.of("ip", "netns", "exec", node.name()) : List.of());
         command.addAll(JvmCommand.createCommand(node.role().getLabel()));
-        // The optimizing compiler would use more CPU than the whole scenario.
-        command.add(command.indexOf("-cp"), "-XX:TieredStopAtLevel=1");
+        // The optimizing compiler would use more CPU than the whole scenario. Without it the JVM reserves a fifth of
+        // production's code cache, and then runs a full collection after 7 MB of compiled code instead of 36 MB.
+        command.addAll(command.indexOf("-cp"), List.of("-XX:TieredStopAtLevel=1", "-XX:ReservedCodeCacheSize=240m"));
         command.addAll(List.of(
                 "--name=" + node.name(),
                 "--host-id=" + node.name(),
@@ -174,17 +173,21 @@ final class TestCluster implements AutoCloseable {
         }
     }
 
-    double readGauge(Node node, String name) throws IOException {
-        try (var client = new AdminClient(List.of(node.getHttpUrl()), readSecret(Scope.ADMIN));
-                InputStream metrics = client.openStream("/metrics")) {
-            String prefix = name + " ";
-            return new String(metrics.readAllBytes(), StandardCharsets.UTF_8)
-                    .lines()
-                    .filter(line -> line.startsWith(prefix))
-                    .mapToDouble(line -> Double.parseDouble(line.substring(prefix.length())))
-                    .findFirst()
-                    .orElseThrow();
-        }
+    /** Reuses the connection of the readiness probes, because a new client would take CPU time from the load. */
+    double readGauge(Node node, String name) throws IOException, InterruptedException {
+        HttpRequest request = HttpRequest.newBuilder(URI.create(node.getHttpUrl() + "/metrics"))
+                .header("Authorization", "Bearer " + readSecret(Scope.ADMIN))
+                .timeout(WAIT_TIMEOUT)
+                .build();
+        String prefix = name + " ";
+        return httpClient
+                .send(request, BodyHandlers.ofString())
+                .body()
+                .lines()
+                .filter(line -> line.startsWith(prefix))
+                .mapToDouble(line -> Double.parseDouble(line.substring(prefix.length())))
+                .findFirst()
+                .orElseThrow();
     }
 
     boolean isReady(Node node) {
