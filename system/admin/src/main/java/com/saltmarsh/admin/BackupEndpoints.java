@@ -41,6 +41,11 @@ final class BackupEndpoints {
     void getBackup(HttpExchange exchange) throws IOException {
         long timeMillis = clock.getEpochMillis();
         LedgerSnapshot snapshot = ledgerClient.readLedger(Ledger::captureSnapshot);
+        if (snapshot.pendingRestore().isPending()) {
+            throw new HttpProblem(
+                    409,
+                    "a restore is pending; keep its backup, and take a new one after `saltmarsh wallet finish-restore`");
+        }
         new WalletBackup(timeMillis, snapshot, ledgerClient.getHistory().listBackupFiles(snapshot))
                 .write(exchange.openResponseStream(200, "application/octet-stream"));
     }
@@ -76,12 +81,7 @@ final class BackupEndpoints {
                                 .formatted(gateways));
             }
             problems.addAll(planner.listProblems());
-            if (!problems.isEmpty() && !allowIncomplete) {
-                throw new HttpProblem(
-                        409,
-                        "receipts may be missing: %s. Start those nodes, or set allow_incomplete, after which the missing spend can be spent again"
-                                .formatted(String.join("; ", problems)));
-            }
+            requireNoProblem(problems, allowIncomplete);
             planner.findGatewaysToConfirm()
                     .filter(names -> !isConfirmed(exchange, names))
                     .ifPresent(names -> {
@@ -101,7 +101,14 @@ final class BackupEndpoints {
             } catch (DivergedBackupException exception) {
                 throw new HttpProblem(409, String.valueOf(exception.getMessage()));
             }
+            long missingMicros = planner.computeMissingMicros();
+            if (missingMicros > 0) {
+                problems.add("no reachable node has the receipts of missing_micros=%d that the lost wallet had charged"
+                        .formatted(missingMicros));
+            }
+            requireNoProblem(problems, allowIncomplete);
             if (!isDryRun) {
+                CompleteLedgerReader.commitReceipts(ledgerClient, planner.listLateReceipts());
                 // An object that the listing lacks stays in the index, because the archive may be only unavailable.
                 LedgerClient.awaitProposal(ledgerClient.startProposal(
                         new AdminCommand.UpdateArchive(restoredLedger, ledger.getArchivedExtents(), List.of())));
@@ -115,6 +122,15 @@ final class BackupEndpoints {
             problems.forEach(result.putArray("problems")::add);
             return result;
         });
+    }
+
+    private static void requireNoProblem(List<String> problems, boolean allowIncomplete) {
+        if (!problems.isEmpty() && !allowIncomplete) {
+            throw new HttpProblem(
+                    409,
+                    "receipts may be missing: %s. Start those nodes, or set allow_incomplete, after which the missing spend can be spent again"
+                            .formatted(String.join("; ", problems)));
+        }
     }
 
     /** Returns {@code command} without its campaigns, which may not fit in one entry of the Raft log. */

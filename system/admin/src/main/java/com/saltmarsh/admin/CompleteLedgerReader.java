@@ -36,6 +36,11 @@ final class CompleteLedgerReader {
         if (lateReceipts.isEmpty()) {
             return ledger;
         }
+        commitReceipts(ledgerClient, lateReceipts);
+        return ledgerClient.copyLedger();
+    }
+
+    static void commitReceipts(LedgerClient ledgerClient, List<RecoveredReceipt> lateReceipts) {
         int fromIndex = 0;
         int length = 0;
         for (int toIndex = 1; toIndex <= lateReceipts.size(); toIndex++) {
@@ -50,6 +55,5 @@ final class CompleteLedgerReader {
                 length = 0;
             }
         }
-        return ledgerClient.copyLedger();
     }
 }

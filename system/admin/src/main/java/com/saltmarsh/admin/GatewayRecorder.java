@@ -42,7 +42,6 @@ final class GatewayRecorder implements RestoreRecorder {
     private final TableCopier settlementCopier;
     private final PresumedSpendRecorder presumedSpend;
     private final CampaignRecovery recovery;
-    private List<LogBound> logEnds = List.of();
 
     GatewayRecorder(LedgerClient ledgerClient, Supplier<StoreClients> clientFactory, Clock clock) {
         this.ledgerClient = ledgerClient;
@@ -119,7 +118,7 @@ final class GatewayRecorder implements RestoreRecorder {
             return false;
         }
         Inventory inventory = clients.fetchInventory(ledger.getNodes(), MembershipPublisher.REQUEST_TIMEOUT);
-        logEnds = RecordedSettlements.findLogEnds(ledger, inventory).orElse(logEnds);
+        List<LogBound> logEnds = RecordedSettlements.findLogEnds(ledger, inventory);
         return settlementCopier.copyTable(RecordedSettlements.createTable(ledger, logEnds), ledger)
                 == TableCopier.Result.STORED;
     }

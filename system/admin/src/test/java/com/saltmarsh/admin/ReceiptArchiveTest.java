@@ -428,4 +428,15 @@ class ReceiptArchiveTest extends ReceiptApiFixture {
         sendPost(RESCAN, 409);
         assertThat(getStatus().required("archived_records")).isEqualTo(expectedCount);
     }
+
+    @Test
+    void rescanDoesNotIndexFailedUpload() throws Exception {
+        appendLargeBids();
+        recoverStream(List.of());
+        restartNode();
+        removeBackup();
+        corruptsUploads = true;
+        runRoundsUntil(() -> !listFiles("archive").isEmpty());
+        assertThat(sendPost(RESCAN, 200).required("added_extents")).isEmpty();
+    }
 }

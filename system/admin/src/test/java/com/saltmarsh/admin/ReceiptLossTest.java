@@ -10,6 +10,8 @@ import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.LeaderCommand;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.message.BidderMessage;
+import com.saltmarsh.protocol.message.CellMessage;
+import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.LeaseTerms;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
@@ -244,5 +246,38 @@ class ReceiptLossTest extends ReceiptApiFixture {
         assertThat(exportBids("")).contains("bid-2-10 confirmed").doesNotContain("bid-2-11 confirmed");
         sendPost("/v1/receipts:prune?before=" + getBidTime(11), 200);
         sendPost("/v1/receipts:prune?before=" + getBidTime(12), 409);
+    }
+
+    @Test
+    void invoicesLogThatWasUnreachableWhenAcceptedLossOfSameAmountReturned() throws Exception {
+        recoverStream(List.of());
+        gateway.close();
+        backup.close();
+        acceptLoss("2000-01-01");
+        long leaseId = wallet.openCell(10_000);
+        try (TestNode other = startNode("other")) {
+            other.log.openLog(leaseId);
+            long position = other.appendBids(leaseId + 1, 1, 11);
+            var range = new CellMessage.StreamRange(
+                    leaseId + 1, 1, 11, InMemoryWallet.createAmounts(10_000), new Amounts(), List.of(), false);
+            var progress = new CellMessage.CellProgress(2, wallet.epochMillis, 1, position, position, position);
+            wallet.applyCommand(new LeaderCommand.ApplyReport(
+                    new CellMessage.CellReport(
+                            leaseId,
+                            progress,
+                            CellMessage.CellPhase.SERVING,
+                            List.of(range),
+                            new Amounts(),
+                            new Amounts(),
+                            new Amounts(),
+                            0,
+                            List.of()),
+                    new Amounts()));
+        }
+        gateway = startNode("gateway");
+        acceptLoss("2000-01-01");
+        try (var _ = startNode("other")) {
+            assertReconciled(20_000, 0);
+        }
     }
 }

@@ -333,6 +333,12 @@ class RestoreChangesTest extends RestoreFixture {
         assertThat(sendPost(FINISH_RESTORE, 409).toString()).contains("campaign changes up to version=2");
     }
 
+    @Test
+    void refusesBackupDuringRestore() throws Exception {
+        restartFromBackup(backupBytes);
+        admin.sendGet("/v1/wallet:backup").expectStatus(409);
+    }
+
     private void editSale(String field, long micros) {
         admin.sendRequest(
                         "PUT",

@@ -1,9 +1,11 @@
 package com.saltmarsh.admin;
 
+import static com.saltmarsh.receipt.TestNode.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.saltmarsh.protocol.ledger.AdminCommand;
+import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.LedgerSnapshot;
 import com.saltmarsh.protocol.model.Extent;
@@ -301,5 +303,21 @@ class RestoreEvidenceTest extends RestoreFixture {
         backup = new TestNode(root, "backup", NodeInfo.Role.GATEWAY);
         restartFromBackup(bytes);
         assertThat(sendPost(FINISH_RESTORE, 409).toString()).contains("no reachable node can prove");
+    }
+
+    @Test
+    void keepsLogsAfterLastPrunedReceipt() throws Exception {
+        long leaseId = ((CommandResult.Opened) openLease()).id();
+        gateway.log.openLog(leaseId);
+        gateway.log.closeLog();
+        waitUntil(() -> gateway.backedUpPosition == 2);
+        sendBid(gateway, 0);
+        sendPost("/v1/receipts:prune?before=2000-01-01", 200);
+        assertThat(copyLedger().getPrunedReceipts().listExtents()).isEmpty();
+        wallet.advanceClock(1);
+        sendPost("/v1/receipts:prune?before=" + getBidTime(1001), 200);
+        assertThat(copyLedger().getPrunedReceipts().listExtents())
+                .extracting(Extent::leaseId)
+                .containsExactly(LEASE_ID);
     }
 }

@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** After the backup, bids 10 to 14 reach the other gateway, and bid 15 only the disk of the one that crashes. */
@@ -136,6 +138,51 @@ class RestoreSettlementsTest extends ReceiptApiFixture {
         receiptApi.getRestoreRecorder().recordLeases();
         finishRestoreWithBothGateways();
         assertSpend(17_000, 1000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesRestoreThatLacksChargedBid(boolean isLossAccepted) throws Exception {
+        gateway.close();
+        recoverStream(List.of());
+        admin.sendRequest("DELETE", "/v1/nodes/gateway", "").expectStatus(200);
+        if (isLossAccepted) {
+            sendPost("/v1/receipts:prune?allow_incomplete=true&before=2000-01-01", 200);
+            receiptApi.getRestoreRecorder().recordLeases();
+        }
+        restoreBackup(backupBytes);
+        assertThat(sendPost(FINISH_RESTORE, 409).toString()).contains("missing_micros=1000");
+        assertThat(sendPost(FINISH_RESTORE + "?allow_incomplete=true", 200).required("problems"))
+                .hasSize(1);
+    }
+
+    @Test
+    void keepsReceiptsOfBidderThatReturnsAfterWriteOffAndBackup() throws Exception {
+        gateway.close();
+        writeOffLease();
+        backupBytes = createBackup();
+        removeCrashedGateway();
+        List<String> expectedBids = exportBids("");
+
+        restoreBackup(backupBytes);
+        sendPost(FINISH_RESTORE, 200);
+        assertThat(exportBids(""))
+                .containsExactlyInAnyOrderElementsOf(expectedBids)
+                .contains("bid-2-15 confirmed", "bid-2-16 confirmed");
+        assertSpend(30_000, 13_000);
+    }
+
+    @Test
+    void restoresSettlementThatWasCopiedWhileTwoHostsWereUnreachable() throws Exception {
+        startNode("second").close();
+        startNode("third").close();
+        removeCrashedGateway();
+        restoreBackup(backupBytes);
+        try (var _ = startNode("second");
+                var _ = startNode("third")) {
+            sendPost(FINISH_RESTORE + "?confirm_gateways=backup,second,third", 200);
+            assertSpend(18_000, 1000);
+        }
     }
 
     private void removeCrashedGateway() {

@@ -296,7 +296,7 @@ public final class Ledger {
         if (keepsLastGateway && !getPendingRestore().isPending() && nodes.isLastOfSeveralGateways(name)) {
             return new Refused(
                     Reason.WRONG_STATE,
-                    "%s is the last gateway, and its disk would tell a restore that no later one has bid. Start it and its successor first, or erase its data directory and set confirm_erased"
+                    "%s is the last gateway, and its disk would tell a restore that no later one has bid. Start it and its successor first, or erase its data directory and set confirm_erased (--confirm-erased)"
                             .formatted(name));
         }
         // A pending restore compares its backup's history with the stored memberships.

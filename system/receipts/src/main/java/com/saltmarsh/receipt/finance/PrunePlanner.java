@@ -91,7 +91,8 @@ public final class PrunePlanner {
                 planner.prunedSequences.entrySet().stream()
                         .map(entry -> new StreamBound(entry.getKey(), entry.getValue()))
                         .toList(),
-                planner.computeLogBounds(ledger, receipts.findLastPositions()),
+                planner.computeLogBounds(
+                        ledger, receipts.findLastPositions(), planner.findLastPrunedLeaseId(ledger, receipts)),
                 ReceiptTotals.toAmounts(planner.prunedTotals.confirmedMicros),
                 ReceiptTotals.toAmounts(planner.prunedTotals.presumedMicros),
                 planner.listExpiredStreams(ledger.getPrunedReceipts()),
@@ -147,7 +148,20 @@ public final class PrunePlanner {
         }
     }
 
-    private List<LogBound> computeLogBounds(Ledger ledger, Map<Long, Long> lastPositions) {
+    /** Only a receipt has a time, so a later lease, even one without bids, may have been opened after the cutoff. */
+    private long findLastPrunedLeaseId(Ledger ledger, ChargedReceipts receipts) {
+        PrunedReceipts pruned = ledger.getPrunedReceipts();
+        return Stream.concat(
+                        receipts.findLastPositions().keySet().stream()
+                                .filter(leaseId ->
+                                        receipts.getStreamIds(leaseId).stream().anyMatch(prunedSequences::containsKey)),
+                        beforeMillis >= pruned.beforeMillis()
+                                ? pruned.logs().stream().map(LogBound::leaseId)
+                                : Stream.empty())
+                .reduce(0L, Math::max);
+    }
+
+    private List<LogBound> computeLogBounds(Ledger ledger, Map<Long, Long> lastPositions, long lastLeaseId) {
         List<LogBound> bounds = new ArrayList<>();
         lastPositions.forEach((leaseId, lastPosition) -> {
             long position = firstKeptPositions.getOrDefault(leaseId, lastPosition + 1) - 1;
@@ -158,8 +172,7 @@ public final class PrunePlanner {
                 // The backups continue from the gateway's disk.
                 position = Math.min(position, lease.getProgress().backupPosition());
             }
-            // The stores can hold the log of a lease that was opened after this state of the ledger.
-            if (position > 0 && leaseId <= ledger.getLeaseTable().getLastId()) {
+            if (position > 0 && leaseId <= lastLeaseId) {
                 bounds.add(new LogBound(leaseId, position));
             }
         });

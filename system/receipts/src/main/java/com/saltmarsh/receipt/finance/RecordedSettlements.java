@@ -20,11 +20,12 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * How the wallet settled the leases of crashed gateways after a backup, as the gateways have recorded it. No log has
@@ -43,7 +44,7 @@ public final class RecordedSettlements {
     /**
      * The stored form.
      *
-     * @param streams the closed streams that their gateway did not close
+     * @param streams the closed streams that their gateway did not close, or that have one of {@code receipts}
      * @param logEnds for closed leases, a position of the log after which only {@code receipts} has charged bids
      */
     public record State(
@@ -59,6 +60,10 @@ public final class RecordedSettlements {
     private final Map<Long, Long> logEnds;
     private final Set<OfferId> recoveredOffers = new HashSet<>();
     private final List<RecoveredReceipt> newReceipts = new ArrayList<>();
+    private final List<RecoveredReceipt> lateReceipts;
+
+    /** The streams that were closed in the backup, and whose bidder has reported since. */
+    private final List<ClosedStream> replicatedStreams;
 
     /** {@code ledger} has a pending restore, and has charged each stream up to its {@code chargedSequences}. */
     RecordedSettlements(Ledger ledger, Map<Long, Long> chargedSequences, RestoreTable.Copy copy) {
@@ -77,11 +82,19 @@ public final class RecordedSettlements {
                 .filter(stream -> isReplayed.test(stream.leaseId())
                         && ledger.getLeaseTable().findClosedStream(stream.streamId()) == null)
                 .forEach(stream -> streamsById.put(stream.streamId(), stream));
+        replicatedStreams = state.streams().stream()
+                .filter(stream -> stream.replicated()
+                        && ledger.getLeaseTable().findClosedStream(stream.streamId()) instanceof ClosedStream closed
+                        && !closed.replicated())
+                .toList();
+        lateReceipts = ledger.getLateReceiptRules().selectNewReceipts(state.receipts());
         Set<RecoveredReceipt> backupReceipts = new HashSet<>(ledger.getRecoveredReceipts());
         for (RecoveredReceipt recovered : state.receipts()) {
             Receipt receipt = recovered.receipt();
             boolean isSettled = streamsById.containsKey(receipt.streamId());
-            boolean isFirst = isSettled && recoveredOffers.add(new OfferId(receipt));
+            boolean isCharged = ledger.getLeaseTable().findClosedStream(receipt.streamId()) != null
+                    && ledger.getLeaseTable().isReportedBid(recovered);
+            boolean isFirst = (isSettled || isCharged) && recoveredOffers.add(new OfferId(receipt));
             boolean isNew = switch (recovered.kind()) {
                 // The ledger can get a confirmed receipt twice.
                 case CONFIRMED -> isFirst;
@@ -97,11 +110,15 @@ public final class RecordedSettlements {
 
     /** Returns the table of {@code ledger}, a private copy. Its entries are parts of one {@link State}. */
     public static RestoreTable createTable(Ledger ledger, List<LogBound> logEnds) {
+        Set<Long> recoveredStreamIds = ledger.getRecoveredReceipts().stream()
+                .map(recovered -> recovered.receipt().streamId())
+                .collect(Collectors.toSet());
         byte[] wholeBytes = CODEC.encode(new State(
                 ledger.getPrunedReceipts().pruneCount(),
                 ledger.getPrunedReceipts().beforeMillis(),
                 ledger.getLeaseTable().getClosedStreams().stream()
-                        .filter(stream -> stream.closer() != ClosedStream.Closer.GATEWAY)
+                        .filter(stream -> stream.closer() != ClosedStream.Closer.GATEWAY
+                                || recoveredStreamIds.contains(stream.streamId()))
                         .toList(),
                 ledger.getRecoveredReceipts(),
                 logEnds));
@@ -124,11 +141,9 @@ public final class RecordedSettlements {
                 afterVersion -> (afterVersion < firstVersion ? parts : List.<ChangeFile.Entry>of()).iterator());
     }
 
-    /** Returns the {@link State#logEnds}, unless too few stores have answered. {@code ledger} precedes {@code inventory}. */
-    public static Optional<List<LogBound>> findLogEnds(Ledger ledger, Inventory inventory) {
-        if (!inventory.reachesBackupOfEveryRecord(ledger)) {
-            return Optional.empty();
-        }
+    /** Returns the {@link State#logEnds}. One can be too low if its stores are lost, which the membership's confirmed spend reveals. {@code ledger} precedes {@code inventory}. */
+    public static List<LogBound> findLogEnds(Ledger ledger, Inventory inventory) {
+
         Map<Long, LogBound> logEnds = new TreeMap<>();
         for (Inventory.Part part : inventory.listParts(ledger)) {
             long leaseId = part.extent().leaseId();
@@ -137,7 +152,7 @@ public final class RecordedSettlements {
                 logEnds.put(leaseId, new LogBound(leaseId, part.extent().lastPosition()));
             }
         }
-        return Optional.of(List.copyOf(logEnds.values()));
+        return List.copyOf(logEnds.values());
     }
 
     private static State decodeState(RestoreTable.Copy copy) {
@@ -154,7 +169,8 @@ public final class RecordedSettlements {
     }
 
     Collection<ClosedStream> getStreams() {
-        return streamsById.values();
+        return Stream.concat(streamsById.values().stream(), replicatedStreams.stream())
+                .toList();
     }
 
     /** Returns whether the wallet's settlement, and not the log, decides about {@code receipt}. */
@@ -169,6 +185,11 @@ public final class RecordedSettlements {
     /** Returns the recovered receipts that the backup lacks. */
     List<RecoveredReceipt> listNewReceipts() {
         return newReceipts;
+    }
+
+    /** Returns the receipts that were found for the backup's write-offs. */
+    List<RecoveredReceipt> listLateReceipts() {
+        return lateReceipts;
     }
 
     /** An adjustment has the id of its lease as its stream id. */

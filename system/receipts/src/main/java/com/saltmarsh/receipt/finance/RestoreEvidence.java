@@ -132,6 +132,12 @@ final class RestoreEvidence {
                 && informedNames.containsAll(latest.listGatewayNames());
     }
 
+    /** Returns whether the latest membership's confirmed spend includes all bids of the lease. */
+    boolean isLeaseClosed(long leaseId) {
+        Membership.Log log = logsByLeaseId.get(leaseId);
+        return hasMembershipSinceBackup() && (log == null ? leaseId <= latest.lastId() : log.isClosed());
+    }
+
     /** Returns whether a lease of which no store has a record provably sent no bid. */
     boolean isLeaseUnused(long leaseId) {
         Membership.Log log = logsByLeaseId.get(leaseId);

@@ -8,6 +8,7 @@ import com.saltmarsh.protocol.ledger.ClosedStream;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.LedgerSnapshot;
 import com.saltmarsh.protocol.ledger.PendingRestore;
+import com.saltmarsh.protocol.ledger.PrunedReceipts.StreamBound;
 import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.protocol.model.NodeInfo;
@@ -68,6 +69,12 @@ public final class RestorePlanner {
     private final ReceiptTotals totals = new ReceiptTotals();
     private final List<Receipt> undecidedReceipts = new ArrayList<>();
     private final Map<Long, Integer> campaignCountsByLease = new TreeMap<>();
+    private final List<RecoveredReceipt> lateReceipts = new ArrayList<>();
+    private final Map<Long, Long> recordedSequences;
+
+    /** The bids that were found, that the backup lacks, and that the ledger of the latest membership can have charged. */
+    private long foundMicros;
+
     private List<CampaignChange> placeholders = List.of();
 
     /** Asks the stores what they hold. {@code ledger} must be a private copy with a pending restore, and {@code clusterId} is 0 if its backup has none. */
@@ -112,6 +119,8 @@ public final class RestorePlanner {
         storedPositions = inventory.findLastPositions();
         campaigns = new RecordedCampaigns(ledger, evidence, readTable(RecordedCampaigns.TABLE_NAME));
         settlements = new RecordedSettlements(ledger, chargedSequences, readTable(RecordedSettlements.TABLE_NAME));
+        recordedSequences =
+                StreamBound.mapSequences(evidence.getLatestMembership().openStreams());
         recordedPresumedSpend = RecordedPresumedSpend.decodeAmounts(readTable(RecordedPresumedSpend.TABLE_NAME));
         parts = inventory.listParts(ledger).stream()
                 .filter(part -> part.extent().lastPosition()
@@ -172,7 +181,8 @@ public final class RestorePlanner {
                 .forEach(log -> endPositions.merge(log.leaseId(), log.lastPosition(), Math::max));
         replayPositions.keySet().stream()
                 .filter(leaseId -> endPositions.getOrDefault(leaseId, -1L) < knownPositions.getOrDefault(leaseId, 0L))
-                .filter(leaseId -> !settlements.isLogSufficient(leaseId, storedPositions.getOrDefault(leaseId, 0L)))
+                .filter(leaseId -> !evidence.isLeaseClosed(leaseId)
+                        || !settlements.isLogSufficient(leaseId, storedPositions.getOrDefault(leaseId, 0L)))
                 .forEach(leaseId -> problems.add(
                         "no reachable node has the undamaged original log of lease_id=%d, or a copy with its closing record"
                                 .formatted(leaseId)));
@@ -200,6 +210,9 @@ public final class RestorePlanner {
                             lease.id(),
                             lease.progress().logPosition()));
         }
+        lateReceipts.addAll(settlements.listLateReceipts());
+        lateReceipts.addAll(new LateReceiptFinder().findReceipts(ledger, context));
+        var _ = ledger.applyCommand(ledger.getAppliedIndex(), 0, new AdminCommand.RecordLateReceipts(lateReceipts));
         readLogs();
         addSettlements();
         int campaignCount = 0;
@@ -259,6 +272,25 @@ public final class RestorePlanner {
         return adjustments;
     }
 
+    /** Returns the receipts that {@link #createCommand} found for the backup's write-offs. They must be committed before that command. */
+    public List<RecoveredReceipt> listLateReceipts() {
+        return lateReceipts;
+    }
+
+    /** Returns the confirmed spend that the lost wallet is known to have charged, and for which {@link #createCommand} found no receipts. */
+    public long computeMissingMicros() {
+        return Math.max(
+                0,
+                evidence.getLatestMembership().confirmedMicros() - Membership.sumConfirmedMicros(ledger) - foundMicros);
+    }
+
+    private void countFoundBid(Receipt receipt) {
+        if (receipt.streamId() <= evidence.getLatestMembership().lastId()
+                && receipt.sequence() < recordedSequences.getOrDefault(receipt.streamId(), Long.MAX_VALUE)) {
+            foundMicros += receipt.priceMicros();
+        }
+    }
+
     /** Returns how many recorded campaigns were created or edited after the backup. */
     public int getRestoredCampaignCount() {
         return campaigns.getChangedCount();
@@ -275,6 +307,7 @@ public final class RestorePlanner {
             Receipt receipt = recovered.receipt();
             campaignCountsByLease.merge(settlements.findLeaseId(receipt), receipt.campaignIndex() + 1, Math::max);
             if (recovered.kind() == Kind.CONFIRMED && !isChargedInBackup(receipt)) {
+                countFoundBid(receipt);
                 totals.addReceipt(Kind.CONFIRMED, receipt);
             }
         }
@@ -306,6 +339,9 @@ public final class RestorePlanner {
                     leaseId,
                     lastPart.extent().lastPosition());
             campaignCountsByLease.merge(leaseId, receipt.campaignIndex() + 1, Math::max);
+            if (logged.delivery() != LoggedReceipt.Delivery.VOID) {
+                countFoundBid(receipt);
+            }
             switch (logged.delivery()) {
                 case SENT -> totals.addReceipt(Kind.CONFIRMED, receipt);
                 case UNKNOWN -> undecidedReceipts.add(receipt);

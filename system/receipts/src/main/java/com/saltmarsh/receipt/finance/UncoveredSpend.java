@@ -93,6 +93,7 @@ public final class UncoveredSpend {
     private boolean equalsConfirmedLoss(long missingMicros) {
         ReceiptLoss accepted = ledger.getDailySpend().acceptedLoss();
         return missingMicros == accepted.micros()
+                && accepted.extents().stream().map(Extent::leaseId).toList().containsAll(accepted.leaseIds())
                 && Extent.subtractExtents(accepted.extents(), receipts.listReadableExtents())
                         .equals(accepted.extents())
                 && Extent.subtractExtents(receipts.listUnreadableExtents(), accepted.extents()).stream()

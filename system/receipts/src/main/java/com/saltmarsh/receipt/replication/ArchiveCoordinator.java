@@ -195,10 +195,17 @@ public final class ArchiveCoordinator {
         List<Extent> found = listFirstNonEmptyArchive(
                 allowEmpty ? stores : selectMountedStores(ledger, stores, clients), clients, leaseIds);
         List<Extent> indexed = ledger.getArchivedExtents();
+        // A listed object can be a failed upload, so a node that has its records compares them first. A restore needs
+        // the whole index.
+        List<Extent> stored = ledger.getPendingRestore().isPending()
+                ? List.of()
+                : inventory.extentsByStore().values().stream()
+                        .flatMap(extents -> extents.stored().stream())
+                        .toList();
         return Optional.of(new AdminCommand.UpdateArchive(
                 ledger,
                 Extent.subtractExtents(
-                        found,
+                        Extent.subtractExtents(found, stored),
                         Extent.mergeExtents(indexed, ledger.getPrunedReceipts().listExtents())),
                 Extent.subtractExtents(indexed, found)));
     }

@@ -1,15 +1,18 @@
 package com.saltmarsh.receipt.storage;
 
+import com.saltmarsh.protocol.ledger.Accounts;
 import com.saltmarsh.protocol.ledger.CellLease;
 import com.saltmarsh.protocol.ledger.ClusterHistory;
 import com.saltmarsh.protocol.ledger.LeaseTable;
 import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.PrunedReceipts.StreamBound;
 import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.protocol.model.NodeInfo;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * The ledger's gateways and logs at one time. Each store keeps the latest, from which a restore learns what it must find.
@@ -17,6 +20,8 @@ import java.util.TreeMap;
  * @param lastId the ledger's last lease or stream id. Each start of a gateway raises it.
  * @param logs those of the leases that are not closed, and of the closed leases that had a stream
  * @param campaignVersion the last version in the audit log, up to which a restore must find the campaign changes
+ * @param confirmedMicros the confirmed spend of all campaigns, which a restore must find too; it may wrap around
+ * @param openStreams the sequences from which the bids of open streams are not part of {@code confirmedMicros}
  */
 public record Membership(
         long restoreId,
@@ -26,7 +31,9 @@ public record Membership(
         List<NodeInfo> gateways,
         List<Log> logs,
         List<Extent> archivedExtents,
-        long campaignVersion) {
+        long campaignVersion,
+        long confirmedMicros,
+        List<StreamBound> openStreams) {
     /** Earlier ones first. A restore raises the last id, and starts a new Raft log. */
     public static final Comparator<Membership> TIME_ORDER =
             Comparator.comparingLong(Membership::lastId).thenComparingLong(Membership::appliedIndex);
@@ -71,7 +78,20 @@ public record Membership(
                         .toList(),
                 List.copyOf(logs.values()),
                 ledger.getArchivedExtents(),
-                ledger.getCampaigns().getAuditLog().getLastVersion());
+                ledger.getCampaigns().getAuditLog().getLastVersion(),
+                sumConfirmedMicros(ledger),
+                leases.getLeases().stream()
+                        .flatMap(lease -> lease.getStreams().stream())
+                        .map(stream -> new StreamBound(stream.getId(), stream.getReportedSequence()))
+                        .toList());
+    }
+
+    public static long sumConfirmedMicros(Ledger ledger) {
+        Accounts accounts = ledger.getCampaigns().getAccounts();
+        return IntStream.range(0, ledger.getCampaigns().size())
+                .mapToLong(index ->
+                        accounts.get(index, Accounts.Field.SPENT) - accounts.get(index, Accounts.Field.PRESUMED))
+                .sum();
     }
 
     public List<String> listGatewayNames() {

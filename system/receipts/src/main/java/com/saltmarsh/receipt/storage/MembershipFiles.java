@@ -109,7 +109,9 @@ public final class MembershipFiles {
                         gateways,
                         List.of(),
                         List.of(),
-                        0));
+                        0,
+                        0,
+                        List.of()));
             }
             input.readFormatVersion(LedgerSnapshot.FORMAT_VERSION);
             return Optional.of(CODEC.read(input));
