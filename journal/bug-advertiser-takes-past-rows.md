@@ -8,9 +8,10 @@
 Reading that from the audit log was rejected, because each invoice would read every edit since its first day. The rows of a restore's placeholder still move.
 
 A second independent test, by a model, found that a replica whose clock was 30 days ahead delayed the change by as long. The change is now dated
-within a minute of the open leases' last report. While no lease is open, the receiving replica's clock still decides.
+within a minute of the open leases' last report. While no lease was open, a replica whose clock was behind still changed a final day.
+The leader now commits its day within 100 ms of midnight, and such a change is dated on that day or the next.
 
-**Test.** `DailySpendTest.keepsRowsOfFinalDaysWithFormerAdvertiser`.
+**Test.** `DailySpendTest.keepsRowsOfFinalDaysWithFormerAdvertiser` and `ReceiptApiTest.datesAdvertiserChangeByLeaderWithoutLease`.
 
 **Cost.** One entry in the ledger for each change. Correcting a wrong advertiser no longer moves earlier days. Changes made by earlier
 releases stay applied to all rows.

@@ -46,6 +46,7 @@ public final class ReceiptApi {
                 .callback(callback -> callback.call((double) rollup.getFailureSeconds()))
                 .register(registry);
         recorder.startLeaderTasks(isLeader);
+        Thread.ofPlatform().daemon().name("leader-day").start(() -> rollup.publishDaysPeriodically(isLeader));
         Thread.ofPlatform().daemon().name("spend-rollup").start(() -> rollup.runPeriodically(isLeader, clientFactory));
         Thread.ofPlatform()
                 .daemon()
@@ -57,6 +58,10 @@ public final class ReceiptApi {
         try (StoreClients clients = clientFactory.get()) {
             recorder.runMembershipRound(clients);
         }
+    }
+
+    void publishDay() {
+        rollup.publishDay();
     }
 
     void runArchiveRound() {

@@ -33,6 +33,7 @@ final class SpendRollup {
     /** A rollup that keeps failing reads ever more, so it waits this many times its duration. */
     private static final int FAILURE_DELAY_FACTOR = 20;
 
+    private static final Duration DAY_POLL_INTERVAL = Duration.ofMillis(100);
     private static final Duration MAX_FAILURE_DELAY = Duration.ofMinutes(10);
     /** A day's rows stay in the ledger a little longer, so that the last reports rarely need a second segment. */
     private static final Duration DAY_CLOSE_DELAY = Duration.ofMinutes(5);
@@ -104,6 +105,28 @@ final class SpendRollup {
             }
         }
         return uncovered.createCommand(recentRows, segments, lostExtents);
+    }
+
+    /** Commits this replica's day, unless the ledger has it. Only the leader may call it. */
+    void publishDay() {
+        long epochDay = DailyRow.toEpochDay(clock.getEpochMillis());
+        if (epochDay != ledgerClient.readLocalLedger(Ledger::getLeaderEpochDay)) {
+            LedgerClient.awaitProposal(ledgerClient.startProposal(new AdminCommand.SetLeaderDay(epochDay)));
+        }
+    }
+
+    /** Calls {@link #publishDay} while {@code isLeader} holds, until the process exits. */
+    void publishDaysPeriodically(BooleanSupplier isLeader) {
+        while (true) {
+            LockSupport.parkNanos(DAY_POLL_INTERVAL.toNanos());
+            try {
+                if (isLeader.getAsBoolean()) {
+                    publishDay();
+                }
+            } catch (RuntimeException exception) {
+                LOG.info("Publishing the leader's day failed, and will be repeated: {}", exception.toString());
+            }
+        }
     }
 
     /** Returns for how long the periodic rollups of this replica have failed. */

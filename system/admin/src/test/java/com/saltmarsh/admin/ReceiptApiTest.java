@@ -10,6 +10,7 @@ import com.saltmarsh.http.Router;
 import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.LeaderCommand;
 import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.model.DailyRow;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
@@ -19,6 +20,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -26,6 +28,8 @@ import java.util.Optional;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ReceiptApiTest extends ReceiptApiFixture {
     @Test
@@ -392,5 +396,29 @@ class ReceiptApiTest extends ReceiptApiFixture {
 
         recoverStream(List.of(new RecoveredReceipt(Kind.CONFIRMED, createReceipt(STREAM_ID, 800))));
         assertThat(exportBids(query)).hasSize(11);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-1, 0", "0, 0", "30, 1"})
+    void datesAdvertiserChangeByLeaderWithoutLease(int clockOffsetDays, int expectedOffsetDays) {
+        recoverStream(List.of());
+        wallet.advanceClock(Duration.ofDays(1).toMillis());
+        receiptApi.publishDay();
+        long leaderEpochDay = DailyRow.toEpochDay(wallet.epochMillis);
+        wallet.advanceClock(Duration.ofDays(clockOffsetDays).toMillis());
+        String path = "/v1/campaigns/sale";
+        admin.sendRequest("PUT", path, admin.getJson(path).toString().replace("\"acme\"", "\"globex\""))
+                .expectStatus(200);
+
+        assertThat(admin.sendGet("/v1/spend/daily?from=2020-01-01&to=2100-01-01")
+                        .getBody())
+                .contains("acme")
+                .doesNotContain("globex");
+        assertThat(wallet.readLedger(Ledger::getDailySpend)
+                        .join()
+                        .formerAdvertisers()
+                        .getFirst()
+                        .endEpochDay())
+                .isEqualTo(leaderEpochDay + expectedOffsetDays);
     }
 }

@@ -177,6 +177,9 @@ public sealed interface AdminCommand extends Command {
             @Since(3) List<PrunedReceipts.WriteOffTotal> writeOffs)
             implements AdminCommand {}
 
+    /** Publishes the UTC day on the leader's clock, before which daily rows are final while no lease is open. */
+    record SetLeaderDay(long epochDay) implements AdminCommand {}
+
     /** Has every replica store {@code rows} in a file, and returns the file's id. They count once a rollup names it. */
     record StoreDaySegment(List<DailyRow> rows) implements AdminCommand {}
 

@@ -40,6 +40,7 @@ public final class CommandCodec {
             AdminCommand.AdmitGateways.class,
             AdminCommand.StartExport.class,
             AdminCommand.FinishExport.class,
+            AdminCommand.SetLeaderDay.class,
             AdminCommand.RecordWrite.class,
             AdminCommand.OpenWrites.class,
             AdminCommand.DropWrite.class,

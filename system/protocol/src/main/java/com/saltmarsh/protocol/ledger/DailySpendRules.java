@@ -18,8 +18,21 @@ final class DailySpendRules {
 
     private DailySpend state;
 
-    DailySpendRules(DailySpend state) {
+    /** 0 until a leader has published its day. */
+    private long leaderEpochDay;
+
+    DailySpendRules(DailySpend state, long leaderEpochDay) {
         this.state = state;
+        this.leaderEpochDay = leaderEpochDay;
+    }
+
+    long getLeaderEpochDay() {
+        return leaderEpochDay;
+    }
+
+    CommandResult setLeaderEpochDay(long epochDay) {
+        leaderEpochDay = epochDay;
+        return new CommandResult.Applied();
     }
 
     DailySpend captureSnapshot() {
@@ -113,7 +126,7 @@ final class DailySpendRules {
                 .filter(DailySpendRules::replacesAdvertiser)
                 .map(entry -> new DailySpend.FormerAdvertiser(
                         entry.campaignIndex(),
-                        DailyRow.toEpochDay(clampWriteTime(entry.timeMillis(), reportedMillis)),
+                        computeChangeDay(entry.timeMillis(), reportedMillis),
                         decodeAdvertiserId(entry.definitions().getFirst())))
                 .toList();
         if (!changes.isEmpty()) {
@@ -146,9 +159,13 @@ final class DailySpendRules {
     }
 
     /** A write has the time of the replica that received it. Days become final on the leader's clock, which reports have. */
-    private static long clampWriteTime(long writeMillis, OptionalLong reportedMillis) {
+    private long computeChangeDay(long writeMillis, OptionalLong reportedMillis) {
+        if (reportedMillis.isEmpty() && leaderEpochDay > 0) {
+            // The leader may not have published a new day yet.
+            return Math.clamp(DailyRow.toEpochDay(writeMillis), leaderEpochDay, leaderEpochDay + 1);
+        }
         long leaderMillis = reportedMillis.orElse(writeMillis);
-        return Math.clamp(writeMillis, leaderMillis, leaderMillis + MAX_REPORT_AGE_MILLIS);
+        return DailyRow.toEpochDay(Math.clamp(writeMillis, leaderMillis, leaderMillis + MAX_REPORT_AGE_MILLIS));
     }
 
     private static boolean replacesAdvertiser(AuditEntry entry) {

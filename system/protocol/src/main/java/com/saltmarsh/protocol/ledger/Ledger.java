@@ -64,7 +64,7 @@ public final class Ledger {
         tokenRules = new TokenRules(snapshot.tokens());
         pruneRules = new PruneRules(snapshot.prunedReceipts(), recoveredReceipts);
         lateReceiptRules = new LateReceiptRules(campaigns, leases, pruneRules, recoveredReceipts);
-        dailySpendRules = new DailySpendRules(snapshot.dailySpend());
+        dailySpendRules = new DailySpendRules(snapshot.dailySpend(), snapshot.leaderEpochDay());
         archiveIndex = snapshot.archiveIndex();
         missedReceipts = snapshot.missedReceipts();
         nodes = new NodeTable(snapshot.nodes(), snapshot.clusterHistory());
@@ -151,6 +151,7 @@ public final class Ledger {
                         : campaigns.putCampaigns(put, !getPendingRestore().isPending(), formatVersion);
             case AdminCommand.PruneReceipts prune ->
                 formatVersion >= 2 ? pruneReceipts(prune) : pruneRules.pruneReceipts(prune, _ -> {});
+            case AdminCommand.SetLeaderDay(long epochDay) -> dailySpendRules.setLeaderEpochDay(epochDay);
             case AdminCommand.StoreDaySegment _ -> dailySpendRules.allocateSegmentId();
             case AdminCommand.CommitRollup rollup -> dailySpendRules.commitRollup(rollup, getPrunedReceipts());
             case AdminCommand.RecordLateReceipts(var receipts) -> recordLateReceipts(receipts);
@@ -355,6 +356,10 @@ public final class Ledger {
         return archiveIndex.extents();
     }
 
+    public long getLeaderEpochDay() {
+        return dailySpendRules.getLeaderEpochDay();
+    }
+
     public ArchiveIndex getArchiveIndex() {
         return archiveIndex;
     }
@@ -453,6 +458,7 @@ public final class Ledger {
                 getPendingRestore(),
                 getTokens(),
                 getClusterHistory(),
-                missedReceipts);
+                missedReceipts,
+                dailySpendRules.getLeaderEpochDay());
     }
 }

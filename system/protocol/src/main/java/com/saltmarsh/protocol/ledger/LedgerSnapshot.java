@@ -30,7 +30,8 @@ public record LedgerSnapshot(
         PendingRestore pendingRestore,
         @Since(2) TokenTable tokens,
         @Since(3) ClusterHistory clusterHistory,
-        @Since(3) MissedReceipts missedReceipts) {
+        @Since(3) MissedReceipts missedReceipts,
+        @Since(3) long leaderEpochDay) {
     /** The version of the stored forms of the ledger: its snapshots, commands and backups. */
     public static final int FORMAT_VERSION = 3;
 
@@ -113,6 +114,7 @@ public record LedgerSnapshot(
                 PendingRestore.NONE,
                 TokenTable.EMPTY,
                 ClusterHistory.EMPTY,
-                MissedReceipts.NONE);
+                MissedReceipts.NONE,
+                0);
     }
 }

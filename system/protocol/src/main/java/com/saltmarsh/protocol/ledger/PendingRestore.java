@@ -81,7 +81,8 @@ public record PendingRestore(
                                 0),
                 backup.tokens(),
                 backup.clusterHistory(),
-                backup.missedReceipts());
+                backup.missedReceipts(),
+                0);
     }
 
     PendingRestore withEditedFieldMasks(LongColumn masks) {
