@@ -12,4 +12,6 @@ Asking for confirmation of every old backup was rejected, because it proves noth
 
 **Test.** `RestoreEvidenceTest.distinguishesBackupsOfTwoUpgradedClusters` and `asksForConfirmationIfBackupHasNoClusterIdentity`.
 
+On real processes, with two clusters of 0.2.0, the foreign backup was refused, and the cluster's own passed without an option.
+
 **Cost.** If the first audit file is unreadable at the upgrade, the id is random, and the cluster's own earlier backups are refused.

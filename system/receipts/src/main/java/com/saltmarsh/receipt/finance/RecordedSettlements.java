@@ -83,9 +83,10 @@ public final class RecordedSettlements {
                         && ledger.getLeaseTable().findClosedStream(stream.streamId()) == null)
                 .forEach(stream -> streamsById.put(stream.streamId(), stream));
         replicatedStreams = state.streams().stream()
-                .filter(stream -> stream.replicated()
-                        && ledger.getLeaseTable().findClosedStream(stream.streamId()) instanceof ClosedStream closed
-                        && !closed.replicated())
+                .filter(stream -> {
+                    ClosedStream closed = ledger.getLeaseTable().findClosedStream(stream.streamId());
+                    return stream.replicated() && closed != null && !closed.replicated();
+                })
                 .toList();
         lateReceipts = ledger.getLateReceiptRules().selectNewReceipts(state.receipts());
         Set<RecoveredReceipt> backupReceipts = new HashSet<>(ledger.getRecoveredReceipts());
