@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.saltmarsh.admin.ApiCaller.Reply;
 import com.saltmarsh.protocol.ledger.AdminCommand.CampaignChange;
+import com.saltmarsh.protocol.ledger.AdminCommand.Conditional;
 import com.saltmarsh.protocol.ledger.AdminCommand.PutCampaigns;
 import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.LeaderCommand;
@@ -93,7 +94,11 @@ class RefusedDecreaseTest extends AdminApiFixture {
     @Test
     void acknowledgesPauseIfBudgetBindsAtSpendJustBeforeIt() {
         putBudget(20_000).expectStatus(503);
-        wallet.beforeProposal = _ -> recallSlice();
+        wallet.beforeProposal = command -> {
+            if (command instanceof Conditional) {
+                recallSlice();
+            }
+        };
         wallet.afterProposal = _ -> wallet.applyReport(0, 0, 0);
 
         assertThat(sendAction("pause").expectStatus(200).path("status").asText())
@@ -136,9 +141,11 @@ class RefusedDecreaseTest extends AdminApiFixture {
 
     private <T> CompletableFuture<T> runAfterNextCommit(Supplier<T> action) {
         var result = new CompletableFuture<T>();
-        wallet.afterProposal = _ -> {
-            wallet.afterProposal = _ -> {};
-            result.complete(action.get());
+        wallet.afterProposal = command -> {
+            if (command instanceof Conditional) {
+                wallet.afterProposal = _ -> {};
+                result.complete(action.get());
+            }
         };
         return result;
     }
