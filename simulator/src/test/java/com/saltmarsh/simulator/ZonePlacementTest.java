@@ -78,7 +78,14 @@ class ZonePlacementTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"a0 a0 a0 a1 a2 a3", "a0 a0 a0 a1 a1 a2", "a0 a0 a1 a2"})
+    @CsvSource({
+        "a0 a0 a0 a1 a2 a3",
+        "a0 a0 a0 a1 a1 a2",
+        "a0 a0 a1 a2",
+        "a0 a0 a9 a9",
+        "a0 a0 a0 a9 a9 a9",
+        "a0 a0 a1 a1"
+    })
     void witnessOutranksAvoidingTheGatewaysHost(String bidderHosts) {
         var fixture = new ScenarioFixture();
         List.of("a0", "a9").forEach(hostId -> fixture.cluster.addNode(Role.GATEWAY, hostId));
