@@ -22,6 +22,7 @@ import com.saltmarsh.simulator.check.DurabilityChecker;
 import com.saltmarsh.simulator.check.LeaseChecker;
 import com.saltmarsh.simulator.check.MoneyChecker;
 import com.saltmarsh.simulator.cluster.BidderProcess;
+import com.saltmarsh.simulator.cluster.CheckFailure;
 import com.saltmarsh.simulator.cluster.ClusterConfig;
 import com.saltmarsh.simulator.cluster.ClusterObserver;
 import com.saltmarsh.simulator.cluster.GatewayProcess;
@@ -42,6 +43,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The counterexamples of the witness model, and the races of a successor stream. The cell has one bidder on each host,
@@ -74,6 +76,40 @@ class WitnessScenarioTest {
         awaitClose();
         assertThat(getSpend().spentMicros()).isEqualTo(PRICE);
         assertThat(cluster.getLedger().getRecoveredReceipts()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 1, 2", "2, 1, 3", "3, 2, 4"})
+    void delayedWitnessesAreNotRemovedWithoutAReplacement(int witnessCount, int ackCount, int bidderCount) {
+        startCluster(new WitnessPolicy(witnessCount, ackCount), bidderCount);
+        destroyGatewayAndBidderAfterSilence(Duration.ofMillis(600));
+    }
+
+    @Test
+    @ExpectedToFail(value = "A cell with one bidder left bids without witnesses", withExceptions = CheckFailure.class)
+    void leaseClosesAfterTheGatewayHasLostAllOtherBidders() {
+        startCluster(WitnessPolicy.DEFAULT, 3);
+        destroyGatewayAndBidderAfterSilence(timeouts.streamTimeout().multipliedBy(2));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A bidder bids without witnesses 300 ms after all have stalled",
+            withExceptions = CheckFailure.class)
+    void leaseClosesAfterAStallOfEveryWitness() {
+        startCluster(WitnessPolicy.DEFAULT, 3);
+        listWitnesses().forEach(witness -> witness.getProcess().pauseFor(Duration.ofMillis(600)));
+        destroyGatewayAndBidderAfterSilence(Duration.ofMillis(600));
+    }
+
+    private void destroyGatewayAndBidderAfterSilence(Duration witnessSilence) {
+        separateNodes(List.of(gateway), listWitnesses());
+        scheduler.scheduleEvery(Duration.ofMillis(10), this::sendRequest);
+        scheduler.runFor(witnessSilence);
+        destroyGatewayAndBidder();
+
+        awaitClose();
+        assertThat(getSpend().spentMicros()).isGreaterThanOrEqualTo(countBids() * PRICE);
     }
 
     @Test

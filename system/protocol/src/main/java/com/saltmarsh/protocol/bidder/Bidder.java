@@ -24,6 +24,7 @@ import com.saltmarsh.protocol.message.WitnessMessage.CopyRequest;
 import com.saltmarsh.protocol.message.WitnessMessage.OfferCopy;
 import com.saltmarsh.protocol.message.WitnessMessage.StartCopy;
 import com.saltmarsh.protocol.message.WitnessMessage.StopCopy;
+import com.saltmarsh.protocol.message.WitnessMessage.WitnessProbe;
 import com.saltmarsh.protocol.message.WitnessMessage.WitnessRequest;
 import com.saltmarsh.protocol.model.CatalogEntry;
 import com.saltmarsh.protocol.model.NodeInfo;
@@ -115,6 +116,10 @@ public final class Bidder implements ProtocolNode {
             onGatewayMessage(stream, message);
         } else if (message instanceof OfferCopy copy) {
             witness.onOfferCopy(connection, copy, clock.getEpochMillis());
+        } else if (message instanceof WitnessProbe probe) {
+            if (!witness.tryEchoProbe(connection, probe) && stream != null) {
+                stream.publisher.onProbeEcho(connection);
+            }
         } else if (message instanceof CopyRequest request) {
             if (stream == null || request.bidderIncarnation() != node.incarnation()) {
                 connection.close();
@@ -143,6 +148,7 @@ public final class Bidder implements ProtocolNode {
         switch (message) {
             case StartCopy start -> witness.startCopy(start, active.connection);
             case StopCopy stop -> witness.stopCopy(stop.streamId());
+            case WitnessProbe probe -> active.connection.send(active.publisher.probeWitnesses(probe, clock.getNanos()));
             case StreamSwitch(long streamId)
             when streamId <= highestStreamId -> endStream(active, "its successor may be reported already");
             default -> active.onMessage(message, clock);

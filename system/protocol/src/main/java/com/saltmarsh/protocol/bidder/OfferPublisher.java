@@ -3,6 +3,8 @@ package com.saltmarsh.protocol.bidder;
 import com.saltmarsh.protocol.Connection;
 import com.saltmarsh.protocol.message.WitnessMessage.ActiveWitnesses;
 import com.saltmarsh.protocol.message.WitnessMessage.CopyRequest;
+import com.saltmarsh.protocol.message.WitnessMessage.ReachableWitnesses;
+import com.saltmarsh.protocol.message.WitnessMessage.WitnessProbe;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -12,11 +14,17 @@ import java.util.Optional;
 /** Sends the offers and outcomes of a bidder's streams to their witnesses, which may ask before a successor has started.
  * Packets are the cost of a witness, so only those get them whose acknowledgements the gateway waits for. */
 final class OfferPublisher {
+    /** Ends before the gateway's own timeout for a silent witness. */
+    private static final long ECHO_TIMEOUT_NANOS = 50_000_000;
+
     private final RetainedOffers offers;
     private final Map<Connection, RetainedOffers.Cursor> cursors = new LinkedHashMap<>();
 
     /** By stream id. */
     private final Map<Long, Integer> activeMasks = new HashMap<>();
+
+    /** When each witness was sent the probe that it has not echoed. */
+    private final Map<Connection, Long> probeNanos = new HashMap<>();
 
     private boolean hasSentOffersInTick;
 
@@ -37,6 +45,28 @@ final class OfferPublisher {
 
     void onClosed(Connection connection) {
         cursors.remove(connection);
+        probeNanos.remove(connection);
+    }
+
+    ReachableWitnesses probeWitnesses(WitnessProbe probe, long nowNanos) {
+        int indexMask = 0;
+        for (Map.Entry<Connection, RetainedOffers.Cursor> entry : cursors.entrySet()) {
+            if (entry.getValue().streamId != probe.streamId()) {
+                continue;
+            }
+            Long sentNanos = probeNanos.putIfAbsent(entry.getKey(), nowNanos);
+            if (sentNanos == null) {
+                entry.getKey().send(probe);
+            }
+            if (sentNanos == null || nowNanos - sentNanos < ECHO_TIMEOUT_NANOS) {
+                indexMask |= 1 << entry.getValue().witnessIndex;
+            }
+        }
+        return new ReachableWitnesses(probe.streamId(), indexMask);
+    }
+
+    void onProbeEcho(Connection connection) {
+        probeNanos.remove(connection);
     }
 
     void setActiveWitnesses(ActiveWitnesses active) {

@@ -6,6 +6,7 @@ import com.saltmarsh.protocol.message.WitnessMessage.CopyAck;
 import com.saltmarsh.protocol.message.WitnessMessage.CopyRequest;
 import com.saltmarsh.protocol.message.WitnessMessage.OfferCopy;
 import com.saltmarsh.protocol.message.WitnessMessage.StartCopy;
+import com.saltmarsh.protocol.message.WitnessMessage.WitnessProbe;
 import com.saltmarsh.protocol.message.WitnessMessage.WitnessReport;
 import com.saltmarsh.protocol.message.WitnessMessage.WitnessRequest;
 import java.time.Duration;
@@ -84,6 +85,15 @@ final class Witness {
                 copy.gateway.send(ack);
             }
         }
+    }
+
+    /** Returns false if {@code connection} does not lead to the bidder of an active copy. */
+    boolean tryEchoProbe(Connection connection, WitnessProbe probe) {
+        if (!byConnection.containsKey(connection)) {
+            return false;
+        }
+        connection.send(probe);
+        return true;
     }
 
     void onClosed(Connection connection) {

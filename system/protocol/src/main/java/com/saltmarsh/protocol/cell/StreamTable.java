@@ -15,6 +15,7 @@ import com.saltmarsh.protocol.message.StreamMessage.StreamLeave;
 import com.saltmarsh.protocol.message.StreamMessage.StreamReady;
 import com.saltmarsh.protocol.message.StreamMessage.StreamSwitched;
 import com.saltmarsh.protocol.message.WitnessMessage.CopyAck;
+import com.saltmarsh.protocol.message.WitnessMessage.ReachableWitnesses;
 import com.saltmarsh.protocol.model.Catalog;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.time.Duration;
@@ -107,6 +108,11 @@ final class StreamTable {
         switch (message) {
             case ReplyBatch batch -> pipeline.onReplies(stream, batch);
             case CopyAck ack -> witnessTable.onAck(stream, ack);
+            case ReachableWitnesses(long streamId, int indexMask) -> {
+                if (streamId == stream.chain.current.id) {
+                    stream.chain.current.witnesses.setReachableMask(indexMask);
+                }
+            }
             case StreamSwitched switched when stream.chain.trySwitch(switched) -> {}
             case StreamLeave _ -> stream.state = BidderStream.State.LEAVING;
             case CatalogRequest request when stream.catalogFeed != null -> stream.catalogFeed.onRequest(request);

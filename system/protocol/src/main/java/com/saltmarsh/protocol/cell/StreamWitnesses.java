@@ -1,5 +1,6 @@
 package com.saltmarsh.protocol.cell;
 
+import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.message.WitnessMessage.CopyAck;
 import java.util.Comparator;
 import java.util.List;
@@ -16,6 +17,8 @@ final class StreamWitnesses {
 
     /** A switch resends the retained offers, and wakes a cold process. */
     static final long MIN_SWITCH_GAIN_NANOS = 2_000_000;
+
+    private static final long PROBE_DELAY_NANOS = 2 * Timeouts.TICK_NANOS;
 
     /** What one witness has acknowledged. Both sequences are -1 until it has reached the bidder. */
     private static final class Copy {
@@ -64,6 +67,9 @@ final class StreamWitnesses {
     private long witnessedSequence;
 
     private int activeMask;
+
+    /** The witnesses that are silent toward the bidder too. */
+    private int unreachableMask;
 
     StreamWitnesses(List<BidderStream> members, int ackCount, long runningNanos) {
         this.members = members;
@@ -126,6 +132,23 @@ final class StreamWitnesses {
         for (Copy copy : copies) {
             copy.delay.onTick();
         }
+        if (unreachableMask != 0 && !needsProbe()) {
+            unreachableMask = 0;
+        }
+    }
+
+    boolean needsProbe() {
+        return members.stream().anyMatch(member -> member.isActive() && member.getSilenceNanos() >= PROBE_DELAY_NANOS);
+    }
+
+    void setReachableMask(int indexMask) {
+        unreachableMask = ~indexMask;
+    }
+
+    /** Returns whether {@code witness} is a member that the bidder has not reported as silent. */
+    boolean isReachableFromBidder(BidderStream witness) {
+        int index = members.indexOf(witness);
+        return index >= 0 && (unreachableMask & (1 << index)) == 0;
     }
 
     /** The gateway has received the offers below {@code endSequence}. */

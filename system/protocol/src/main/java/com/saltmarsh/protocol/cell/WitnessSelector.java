@@ -39,12 +39,27 @@ final class WitnessSelector {
                 .thenComparingInt(candidate -> candidate.chain.witnessedStreamCount / STREAMS_PER_WITNESS);
     }
 
-    /** Keeps the present witnesses that are still eligible and not slow, and adds others while there are too few. */
+    /**
+     * One retransmission on the gateway's link makes a witness silent. A bid therefore waits for fewer copies only if the
+     * bidder finds that witness silent too.
+     */
     List<BidderStream> selectWitnesses(BidderStream stream) {
+        List<BidderStream> selected = selectWitnesses(stream, candidate -> isEligible(candidate, stream));
+        return selected.size() >= ackCount
+                ? selected
+                : selectWitnesses(
+                        stream,
+                        candidate -> isEligible(candidate, stream)
+                                || (canWitness(candidate, stream)
+                                        && stream.chain.current.witnesses.isReachableFromBidder(candidate)));
+    }
+
+    /** Keeps the present witnesses that pass {@code filter} and are not slow, and adds others while there are too few. */
+    private List<BidderStream> selectWitnesses(BidderStream stream, Predicate<BidderStream> filter) {
         int localLimit = computeLocalWitnessLimit(stream);
         List<BidderStream> members = stream.chain.current.witnesses.getMembers();
         List<BidderStream> selected = new ArrayList<>();
-        Predicate<BidderStream> canAdd = candidate -> isEligible(candidate, stream)
+        Predicate<BidderStream> canAdd = candidate -> filter.test(candidate)
                 && selected.stream().noneMatch(other -> isOnHost(candidate, other.getBidder()))
                 && (!isLocal(candidate)
                         || selected.stream().filter(this::isLocal).count() < localLimit);
@@ -105,8 +120,11 @@ final class WitnessSelector {
     }
 
     boolean isEligible(BidderStream candidate, BidderStream stream) {
+        return !isSilent(candidate, stream) && canWitness(candidate, stream);
+    }
+
+    private boolean canWitness(BidderStream candidate, BidderStream stream) {
         return candidate.isActive()
-                && !isSilent(candidate, stream)
                 && !isOnHost(candidate, gateway)
                 && !isOnHost(candidate, stream.getBidder())
                 && !stream.chain.unreachableHosts.containsKey(

@@ -8,6 +8,7 @@ import com.saltmarsh.protocol.message.WitnessMessage.ActiveWitnesses;
 import com.saltmarsh.protocol.message.WitnessMessage.CopyAck;
 import com.saltmarsh.protocol.message.WitnessMessage.StartCopy;
 import com.saltmarsh.protocol.message.WitnessMessage.StopCopy;
+import com.saltmarsh.protocol.message.WitnessMessage.WitnessProbe;
 import com.saltmarsh.protocol.model.LeaseTerms;
 import com.saltmarsh.protocol.model.WitnessPolicy;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -111,10 +112,14 @@ final class WitnessTable {
             }
             checkLag(stream, chain.current);
             detectSlowWitnesses(stream);
+            if (chain.current.witnesses.needsProbe()) {
+                stream.send(new WitnessProbe(chain.current.id));
+            }
             OfferStream successor = chain.successor;
             if (successor != null && !chain.switching) {
                 checkLag(stream, successor);
-                if (!hasEligibleWitnesses(stream, successor)) {
+                if (!hasEligibleWitnesses(stream, successor)
+                        && !selector.selectWitnesses(stream).containsAll(successor.witnesses.getMembers())) {
                     chain.abandonSuccessor();
                 }
             }

@@ -58,7 +58,9 @@ public final class MessageCodec {
             CellMessage.DrainRequest.class,
             CellMessage.DrainConfirmation.class,
             Message.RevocationRequest.class,
-            Message.RevocationReply.class));
+            Message.RevocationReply.class,
+            WitnessMessage.WitnessProbe.class,
+            WitnessMessage.ReachableWitnesses.class));
 
     private MessageCodec() {}
 }

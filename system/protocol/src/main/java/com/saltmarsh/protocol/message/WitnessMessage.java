@@ -19,6 +19,12 @@ public sealed interface WitnessMessage extends Message {
     /** Gateway to bidder: only the witnesses whose index has a bit in {@code indexMask} get the stream's offers. */
     record ActiveWitnesses(long streamId, int indexMask) implements WitnessMessage {}
 
+    /** Gateway to bidder, while a witness is silent. The bidder forwards it to the stream's witnesses, which echo it. */
+    record WitnessProbe(long streamId) implements WitnessMessage {}
+
+    /** Bidder to gateway, for each probe: the connected witnesses whose echo of an earlier probe is not overdue. */
+    record ReachableWitnesses(long streamId, int indexMask) implements WitnessMessage {}
+
     /** Gateway or wallet to witness: the stream's close, or the witness's report, is committed, so it may drop its copy. */
     record StopCopy(long streamId) implements WitnessMessage {}
 
