@@ -3,7 +3,9 @@ package com.saltmarsh.simulator.slice;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.saltmarsh.protocol.model.FundingSource;
+import com.saltmarsh.protocol.model.LeaseTerms.Durability;
 import com.saltmarsh.protocol.model.LeaseTerms.GrantMode;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -23,6 +25,28 @@ class SliceSimulationTest {
         assertThat(result.strictMissesWithLostRequests().worstMissShare())
                 .as(result::formatReport)
                 .isLessThan(0.01);
+    }
+
+    @Test
+    void cascadeWithALongDeadlineDoesNotOverloadACongestedLeader() {
+        var config = new SliceConfig(
+                43_001,
+                GrantMode.MEMORY,
+                20_000,
+                3,
+                8,
+                32,
+                3200,
+                2000,
+                5000,
+                NetworkProfile.CONGESTED,
+                Durability.LOCAL,
+                Duration.ofMillis(100));
+        SliceResult result = new SliceSimulation(SliceWorkload.CASCADE, config).runWorkload();
+
+        assertThat(result.linearizedMisses().missCount())
+                .as(result::formatReport)
+                .isZero();
     }
 
     @ParameterizedTest

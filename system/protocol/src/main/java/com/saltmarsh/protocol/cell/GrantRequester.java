@@ -24,8 +24,8 @@ final class GrantRequester {
     /** A deadline of this length has ample time for a grant, so a longer one keeps more time for the fallback. */
     private static final long LONG_DEADLINE_NANOS = 50_000_000;
 
-    /** A batch that is unanswered for longer may be waiting for a recall, which must not delay other campaigns. */
-    private static final long MAX_HOLD_NANOS = 5_000_000;
+    /** A batch that waits for a recall is no sign of a queue, so it holds the next one for less time. */
+    private static final long DEFERRED_HOLD_NANOS = 5_000_000;
 
     /** A grant that arrives within this time after the deadline can still fund another offer. */
     private static final long MAX_REUSABLE_DELAY_NANOS = 100_000_000;
@@ -54,6 +54,8 @@ final class GrantRequester {
     /** The present batch of replies has had an offer with a request of its bidder. */
     private boolean hasBidderTakenToken;
 
+    private boolean isNewestBatchDeferred;
+
     GrantRequester(
             long leaseId,
             OfferFunder funder,
@@ -71,7 +73,8 @@ final class GrantRequester {
         this.deadlineNanos = config.deadline().toNanos();
         this.matcher = new GrantMatcher(link, deadlineNanos + MAX_REUSABLE_DELAY_NANOS);
         // A committed grant is slow even without a queue, so its answer leaves no time for the next batch.
-        this.maxHoldNanos = config.terms().grantMode() == GrantMode.MEMORY ? MAX_HOLD_NANOS : 0;
+        this.maxHoldNanos =
+                config.terms().grantMode() == GrantMode.MEMORY ? Math.min(deadlineNanos, LONG_DEADLINE_NANOS) / 2 : 0;
     }
 
     boolean hasGrantBurst() {
@@ -160,7 +163,7 @@ final class GrantRequester {
         if (unsent.isEmpty() || !limiter.hasToken()) {
             return Long.MAX_VALUE;
         }
-        long holdNanos = maxHoldNanos;
+        long holdNanos = isNewestBatchDeferred ? Math.min(maxHoldNanos, DEFERRED_HOLD_NANOS) : maxHoldNanos;
         for (AwaitedGrant awaited : unsent) {
             holdNanos = Math.min(holdNanos, awaited.request.getTimeoutNanos() / 2);
         }
@@ -169,6 +172,7 @@ final class GrantRequester {
             return delayNanos;
         }
         pacer.recordSend(nowNanos);
+        isNewestBatchDeferred = false;
         takeToken(unsent.getFirst());
         List<GrantRequest> requests = new ArrayList<>(unsent.size());
         for (AwaitedGrant awaited : unsent) {
@@ -200,6 +204,7 @@ final class GrantRequester {
 
     /** Applies the wallet's answers, and passes each request that waits for no other grant to {@code continuation}. */
     void onGrantReply(GrantReply reply, Consumer<PendingRequest> continuation) {
+        isNewestBatchDeferred |= reply.grants().isEmpty() && reply.refusals().isEmpty();
         reply.grants().forEach(grant -> onAnswer(grant.getOfferId(), grant, continuation));
         reply.refusals().forEach(offerId -> onAnswer(offerId, null, continuation));
         unsent.removeIf(AwaitedGrant::isObsolete);

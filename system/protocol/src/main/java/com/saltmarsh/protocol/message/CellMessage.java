@@ -252,7 +252,10 @@ public sealed interface CellMessage extends Message {
         }
     }
 
-    /** Answers to grant requests, at most one for each. They go to the gateway, whichever node asked. */
+    /**
+     * Answers to grant requests, at most one for each. They go to the gateway, whichever node asked. An empty reply states
+     * that requests of the latest batch wait for a recall.
+     */
     record GrantReply(long leaseId, List<Grant> grants, List<OfferId> refusals) implements CellMessage {}
 
     /** Under quorum durability, receipts whose bids wait for the ledger, for at most {@code timeoutNanos}. */

@@ -126,6 +126,9 @@ final class OnDemandGranter {
         if (!answered.isEmpty() || !refusals.isEmpty()) {
             session.send(new GrantReply(batch.leaseId(), answered, refusals));
         }
+        if (!isRetry && !deferred.isEmpty()) {
+            session.send(new GrantReply(batch.leaseId(), List.of(), List.of()));
+        }
     }
 
     /** A bidder's request can arrive after the report of its offer. */
