@@ -10,3 +10,13 @@ Each figure is from one run.
 | `cluster up`, when every replica has the history | 22 s |
 | A rollup | [Stalled the wallet](bug-rollup-stalls-aged-wallet.md) |
 | A backup, and a copy to an empty replica | [Neared or exceeded timeouts](bug-long-history-exceeds-timeouts.md) |
+
+After those fixes:
+
+| operation | result |
+|---|---|
+| A backup | The first byte after 45 ms, and 4.4 GB in 214 s |
+| `cluster up` with one empty replica | 392 s |
+| `change-replicas --add`, at the same time | 467 s |
+| Merging one rollup's bounds, outside a replica (median of 7) | 0.4 ms, against 53.6 ms before |
+| The slowest read of the ledger in 48 s, with four replicas | 60 ms, against 99 ms before. The machine was busy, and the remaining delays were not traced |
