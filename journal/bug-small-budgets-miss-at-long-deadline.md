@@ -17,5 +17,26 @@ batch overloaded the `congested` leader: two cascades missed 625 and 3,249 impre
 
 **Tests.** `SmallBudgetTest`, `PredictedReceiptTest.awaitsTheBiddersGrantAfterTheExhaustionThatItCauses`.
 
+**Results.**
+
+| run | campaigns that broke P5 |
+|---|---|
+| `SmallBudgetScenario`, 3,000 fresh seeds | 0 |
+| `uniform`, 8 cells, 20,000 requests/s: 20 seeds of each workload at 10 ms, and 245 runs at 100 ms, both before deferrals were acknowledged; then 18 cascades at 100 ms | 0 |
+| A full-size `uniform` cascade at 100 ms, seed 44001 | 13 before, 1 after (3.8%). Not traced; similar runs missed when deferrals timed out. |
+| Four full-size `uniform` cascades at 10 ms | 1 (3.0%, seed 44004). Its trace shows 7 refusals while other cells held the money. |
+| Real processes at 100 ms: 4 gateways on 4 CPUs of a busy machine, up to 1,500 requests/s, counting any miss | Local durability: 1 of 428. Quorum: 0 of 445. |
+
+That real miss is not traced. It was the last price of a budget of five, with floors, and no stall was measured. Earlier real runs had misses in
+6 of 1,030 campaigns, all beside answers that took over 80 ms.
+
+**Earlier observations.**
+
+- An ended campaign that held one price fits [this bug](bug-ended-campaign-keeps-slice.md).
+- Stalls on a budget's last cents fit late grants: the wallet keeps the last price unless every cell's grants are late.
+  A test in `SmallBudgetTest` that is expected to fail shows this, and another a stalled gateway.
+- The throttle that was suspected of [misses after a leader's disk stall](stalls.md) was deleted in `69ece91`. From 1 s after each of four pauses of a
+  real leader, for 0.2 or 3 s, none of 369 campaigns missed at 100 ms. A blocked disk was not tried.
+
 **Cost.** 8 bytes per grant request. Near a campaign's end more requests wait, for up to two thirds of their timeout at 100 ms,
-and cells report more often.
+and cells report more often. A full-size cascade at 100 ms funded 65% of its bids on demand.
