@@ -117,7 +117,7 @@ final class GatewayRecorder implements RestoreRecorder {
         if (!isRecordable(ledger) || !presumedSpend.copyTable(ledger)) {
             return false;
         }
-        Inventory inventory = clients.fetchInventory(ledger.getNodes(), MembershipPublisher.REQUEST_TIMEOUT);
+        Inventory inventory = clients.fetchInventory(ledger, MembershipPublisher.REQUEST_TIMEOUT);
         List<LogBound> logEnds = RecordedSettlements.findLogEnds(ledger, inventory);
         return settlementCopier.copyTable(RecordedSettlements.createTable(ledger, logEnds), ledger)
                 == TableCopier.Result.STORED;

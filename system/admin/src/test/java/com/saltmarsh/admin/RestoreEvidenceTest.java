@@ -261,6 +261,51 @@ class RestoreEvidenceTest extends RestoreFixture {
         assertStoreRefusesLedger(replaced, "has replaced this one");
     }
 
+    @Test
+    void ignoresReceiptsOnStoreOfAnotherCluster() throws Exception {
+        try (TestNode foreign = startForeignNode(NodeInfo.Role.GATEWAY);
+                StoreClients clients = backup.node.createClients()) {
+            assertThat(exportBids("")).isEqualTo(listConfirmedBids(0, 10));
+            assertReconciled(10_000, 0);
+            assertThatThrownBy(() -> clients.getClient(foreign.info.peerAddress())
+                            .sendRequest(
+                                    new StoreMessage.Blocks(9, new byte[0]),
+                                    StoreMessage.Done.class,
+                                    Duration.ofSeconds(30)))
+                    .hasMessageContaining("another cluster");
+        }
+    }
+
+    @Test
+    void restoresWithReceiptsDirectoryOfFormattedReplica() throws Exception {
+        byte[] bytes = createBackup();
+        sendBid(gateway, 0);
+        restartFromBackup(bytes);
+        try (var _ = startForeignNode(NodeInfo.Role.WALLET)) {
+            sendPost(FINISH_RESTORE, 200);
+            assertReconciled(11_000, 0);
+        }
+    }
+
+    /** Registers a node with another cluster's log of the first lease. Its name makes it the first holder. */
+    private TestNode startForeignNode(NodeInfo.Role role) throws Exception {
+        var ledger = new Ledger(LedgerSnapshot.createEmpty());
+        ledger.applyCommand(1, 1, new AdminCommand.AdmitGateways(1, 0, List.of()));
+        try (var previous = new TestNode(root, "another", role);
+                StoreClients clients = backup.node.createClients()) {
+            previous.log.openLog(LEASE_ID);
+            previous.appendBids(STREAM_ID, 100, 120);
+            clients.getClient(previous.info.peerAddress())
+                    .sendRequest(
+                            new StoreMessage.StoreMembership(Membership.of(ledger)),
+                            StoreMessage.MembershipStored.class,
+                            Duration.ofSeconds(30));
+        }
+        var node = new TestNode(root, "another", role);
+        wallet.applyCommand(new AdminCommand.RegisterNode(node.info));
+        return node;
+    }
+
     private void assertStoreRefusesLedger(Ledger ledger, String expectedMessage) {
         try (StoreClients clients = backup.node.createClients()) {
             for (StoreMessage request : List.of(

@@ -108,7 +108,7 @@ public final class ChargedReceipts {
     }
 
     static Inventory fetchInventory(Ledger ledger, ScanContext context) {
-        return context.clients().fetchInventory(ledger.getNodes(), INVENTORY_TIMEOUT);
+        return context.clients().fetchInventory(ledger, INVENTORY_TIMEOUT);
     }
 
     Inventory getInventory() {

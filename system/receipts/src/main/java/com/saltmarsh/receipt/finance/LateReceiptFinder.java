@@ -38,7 +38,7 @@ public final class LateReceiptFinder {
             return List.of();
         }
         List<Part> parts = context.clients()
-                .fetchInventory(ledger.getNodes(), ChargedReceipts.INVENTORY_TIMEOUT)
+                .fetchInventory(ledger, ChargedReceipts.INVENTORY_TIMEOUT)
                 .listParts(ledger);
         Map<Long, List<Part>> logs = LogReader.groupByLease(parts);
         logs.entrySet()

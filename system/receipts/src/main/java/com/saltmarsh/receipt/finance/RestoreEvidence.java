@@ -86,6 +86,15 @@ final class RestoreEvidence {
         return !latest.equals(backup);
     }
 
+    /** Returns whether a replica's store was started by another cluster, while other nodes show that the backup is the right one. */
+    boolean isFormattedReplica(String name) {
+        NodeInfo node = ledger.findNode(name);
+        return foreignNames.contains(name)
+                && node != null
+                && node.role() == NodeInfo.Role.WALLET
+                && !informedNames.isEmpty();
+    }
+
     List<String> listProblems() {
         List<String> problems = new ArrayList<>();
         Set<String> requiredNames = new TreeSet<>(latest.listGatewayNames());
@@ -94,8 +103,10 @@ final class RestoreEvidence {
                 .forEach(node -> requiredNames.add(node.name()));
         requiredNames.removeAll(reachableNames);
         requiredNames.forEach(name -> problems.add("node=%s is unreachable".formatted(name)));
-        foreignNames.forEach(
-                name -> problems.add("node=%s has the receipts of another cluster than the backup's".formatted(name)));
+        foreignNames.stream()
+                .filter(name -> !isFormattedReplica(name))
+                .forEach(name ->
+                        problems.add("node=%s has the receipts of another cluster than the backup's".formatted(name)));
         Extent.subtractExtents(
                         latest.archivedExtents(),
                         Extent.mergeExtents(

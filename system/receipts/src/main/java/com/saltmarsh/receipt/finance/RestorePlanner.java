@@ -87,6 +87,9 @@ public final class RestorePlanner {
         logsByStore = fetchLogs(ledger, context.clients(), firstLeaseId, LISTING_TIMEOUT);
         Inventory inventory = context.clients().fetchInventory(logsByStore.keySet(), ChargedReceipts.INVENTORY_TIMEOUT);
         logsByStore.keySet().retainAll(inventory.extentsByStore().keySet());
+        evidence = collectEvidence(ledger, clusterId, logsByStore);
+        logsByStore.keySet().removeIf(node -> evidence.isFormattedReplica(node.name()));
+        inventory.extentsByStore().keySet().retainAll(logsByStore.keySet());
         logsByStore.values().stream()
                 .flatMap(logs -> logs.leaseIds().stream())
                 .filter(leaseId -> leaseId > restore.lastId())
@@ -97,7 +100,7 @@ public final class RestorePlanner {
             replayPositions.put(lease.id(), lease.progress().replayPosition());
             lease.streams().forEach(stream -> chargedSequences.put(stream.id(), stream.reportedSequence()));
         }
-        evidence = collectEvidence(ledger, clusterId, logsByStore);
+
         for (Membership.Log log : evidence.getLatestMembership().logs()) {
             if (log.leaseId() > restore.lastId()) {
                 replayPositions.put(log.leaseId(), 0L);

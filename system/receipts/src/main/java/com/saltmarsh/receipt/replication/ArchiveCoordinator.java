@@ -39,7 +39,7 @@ public final class ArchiveCoordinator {
 
     /** Returns the change to commit, if any. {@code ledger} must be a private copy. */
     public Optional<AdminCommand.UpdateArchive> runRound(Ledger ledger, StoreClients clients) {
-        Inventory inventory = clients.fetchInventory(ledger.getNodes(), REQUEST_TIMEOUT);
+        Inventory inventory = clients.fetchInventory(ledger, REQUEST_TIMEOUT);
         List<NodeInfo> stores = sortByHealth(inventory);
         if (stores.isEmpty() || ledger.getPendingRestore().isPending()) {
             return Optional.empty();
@@ -179,7 +179,7 @@ public final class ArchiveCoordinator {
      */
     public static Optional<AdminCommand.UpdateArchive> rescanArchive(
             Ledger ledger, StoreClients clients, boolean allowEmpty) throws IOException {
-        Inventory inventory = clients.fetchInventory(ledger.getNodes(), REQUEST_TIMEOUT);
+        Inventory inventory = clients.fetchInventory(ledger, REQUEST_TIMEOUT);
         List<NodeInfo> stores = sortByHealth(inventory);
         if (stores.isEmpty()) {
             return Optional.empty();

@@ -97,7 +97,7 @@ public final class ReplicationRepair implements AutoCloseable {
     }
 
     void runRound(Ledger ledger) {
-        Inventory inventory = clients.fetchInventory(ledger.getNodes(), REQUEST_TIMEOUT);
+        Inventory inventory = clients.fetchInventory(ledger, REQUEST_TIMEOUT);
         Set<NodeInfo> stores = inventory.extentsByStore().keySet();
         if (!ledger.getPendingRestore().isPending()) {
             deletePrunedRecords(ledger, stores);

@@ -26,7 +26,7 @@ public record ReplicationStatus(
     public static ReplicationStatus fetchStatus(
             Ledger ledger, StoreClients clients, IOFunction<Inventory, List<Extent>> missingExtentFinder)
             throws IOException {
-        Inventory inventory = clients.fetchInventory(ledger.getNodes(), REQUEST_TIMEOUT);
+        Inventory inventory = clients.fetchInventory(ledger, REQUEST_TIMEOUT);
         Map<Long, Long> lastPositions = inventory.findLastPositions();
         long deadlineNanos = System.nanoTime() + BACKUP_TIMEOUT.toNanos();
         List<Extent> underReplicated = listUnderReplicatedExtents(ledger, inventory, lastPositions);

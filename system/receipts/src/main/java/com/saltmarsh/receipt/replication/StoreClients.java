@@ -1,6 +1,8 @@
 package com.saltmarsh.receipt.replication;
 
+import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.model.NodeInfo;
+import com.saltmarsh.receipt.storage.LedgerIdentity;
 import com.saltmarsh.transport.Transport;
 import java.time.Duration;
 import java.util.Collection;
@@ -25,6 +27,12 @@ public final class StoreClients implements AutoCloseable {
 
     public StoreClient getClient(String address) {
         return clientsByAddress.computeIfAbsent(address, _ -> new StoreClient(transport, address));
+    }
+
+    /** Asks the stores of {@code ledger} what they hold. One that belongs to another ledger counts as unreachable. */
+    public Inventory fetchInventory(Ledger ledger, Duration timeout) {
+        var request = new StoreMessage.ListLedgerExtents(LedgerIdentity.of(ledger));
+        return new Inventory(sendRequests(ledger.getNodes(), _ -> request, StoreMessage.Extents.class, timeout));
     }
 
     /** Asks all {@code stores} what they hold. */

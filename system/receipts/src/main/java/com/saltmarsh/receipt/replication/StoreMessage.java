@@ -41,7 +41,8 @@ public sealed interface StoreMessage {
             StoreChanges.class,
             ChangesStored.class,
             ReadChanges.class,
-            Changes.class));
+            Changes.class,
+            ListLedgerExtents.class));
 
     /** The request succeeded, and its effect is durable. */
     record Done() implements StoreMessage {}
@@ -51,6 +52,9 @@ public sealed interface StoreMessage {
 
     /** Asks for {@link Extents}. */
     record ListExtents() implements StoreMessage {}
+
+    /** Asks for {@link Extents}, and fails unless the store belongs to {@code ledger}. */
+    record ListLedgerExtents(LedgerIdentity ledger) implements StoreMessage {}
 
     /**
      * Everything that a store holds.

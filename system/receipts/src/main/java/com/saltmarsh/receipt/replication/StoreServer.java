@@ -97,6 +97,10 @@ public final class StoreServer implements ConnectionListener {
                         store.listDamagedLogs(),
                         archiver != null,
                         archiver == null ? "" : archiver.getLastFailure());
+            case StoreMessage.ListLedgerExtents(var ledger) -> {
+                store.getDirectory().getMembershipFiles().requireCurrentLedger(ledger);
+                yield handleRequest(new StoreMessage.ListExtents());
+            }
             case StoreMessage.RunArchiveTask(var ledger, var task) -> {
                 store.getDirectory().getMembershipFiles().requireCurrentLedger(ledger);
                 lowerWorkerPriority();
@@ -123,6 +127,7 @@ public final class StoreServer implements ConnectionListener {
             case StoreMessage.ReadBlocks(long leaseId, long position) ->
                 new StoreMessage.Blocks(leaseId, Block.concatenateBlocks(store.readBlocks(leaseId, position)));
             case StoreMessage.Blocks(long leaseId, byte[] bytes) -> {
+                store.getDirectory().getMembershipFiles().requireAcceptedLedger();
                 store.storeBlocks(leaseId, Block.decodeAll(leaseId, bytes));
                 yield new StoreMessage.Done();
             }

@@ -11,7 +11,10 @@ public record LedgerIdentity(long clusterId, boolean isHistoryComplete, long res
                 history.clusterId(),
                 history.isComplete(),
                 ledger.getLeaseTable().getRestoreId(),
-                ledger.getLeaseTable().getLastId());
+                // A pending restore will continue above every id.
+                ledger.getPendingRestore().isPending()
+                        ? Long.MAX_VALUE
+                        : ledger.getLeaseTable().getLastId());
     }
 
     public static LedgerIdentity of(Membership membership) {

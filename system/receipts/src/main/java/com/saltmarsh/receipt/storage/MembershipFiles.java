@@ -30,14 +30,15 @@ public final class MembershipFiles {
     private static final Codec<Membership> CODEC = Codecs.deriveCodec(Membership.class);
 
     private final Path directory;
+    private volatile String lastConflict = "";
     private volatile List<NodeInfo> admittedGateways = List.of();
 
     MembershipFiles(Path directory) {
         this.directory = directory;
     }
 
-    /** Omits damaged files. */
-    public synchronized List<Membership> readMemberships() throws IOException {
+    /** Omits damaged files. It does not wait for a sync in progress, because files are replaced atomically. */
+    public List<Membership> readMemberships() throws IOException {
         return FileAccess.listFiles(directory).stream()
                 .filter(file -> file.getFileName().toString().startsWith(FILE_PREFIX))
                 .flatMap(file -> readFile(file).stream())
@@ -46,20 +47,34 @@ public final class MembershipFiles {
 
     /** Throws if this store belongs to another cluster than {@code ledger}, or to a later restore. */
     public void requireCurrentLedger(LedgerIdentity ledger) throws IOException {
+        String conflict = findConflict(ledger);
+        lastConflict = conflict;
+        requireNoConflict(conflict);
+    }
+
+    /** Throws if the last {@link #requireCurrentLedger} did. A gateway's requests name no ledger, and follow its wallet's. */
+    public void requireAcceptedLedger() throws IOException {
+        requireNoConflict(lastConflict);
+    }
+
+    private void requireNoConflict(String conflict) throws IOException {
+        if (!conflict.isEmpty()) {
+            throw new IOException("directory=%s has the receipts of %s".formatted(directory, conflict));
+        }
+    }
+
+    private String findConflict(LedgerIdentity ledger) throws IOException {
         for (Membership stored : readMemberships()) {
             if (!ledger.isOfSameCluster(LedgerIdentity.of(stored))) {
-                throw new IOException(
-                        "directory=%s has the receipts of another cluster; restore that cluster's wallet, or give this node an empty data directory"
-                                .formatted(directory));
+                return "another cluster; restore that cluster's wallet, or stop this node and move that directory away";
             }
             if (stored.restoreId() != ledger.restoreId()
                     && stored.lastId() > ledger.lastId()
                     && stored.history().clusterId() != 0) {
-                throw new IOException(
-                        "directory=%s has the receipts of a restored wallet that has replaced this one; start that wallet, or restore a backup"
-                                .formatted(directory));
+                return "a restored wallet that has replaced this one; start that wallet, or restore a backup";
             }
         }
+        return "";
     }
 
     /** Stores {@code membership} durably, unless a later one is stored: the sender can be an outdated leader. */
