@@ -55,6 +55,19 @@ class StartupIT {
                 .contains("warmWallet");
     }
 
+    @Test
+    void gatewayCollectsTouchedHeapBeforeItsStartEnds() throws Exception {
+        List<String> command = createCommand("gateway", "-Xlog:gc");
+        command.add("--warm-up-ms=1");
+        Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+        try {
+            assertThat(process.inputReader().lines().takeWhile(line -> !line.contains("Started name=")))
+                    .anyMatch(line -> line.contains("(System.gc())") && line.contains("->"));
+        } finally {
+            process.destroyForcibly().waitFor();
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"wallet", "gateway", "bidder"})
     void namesANoexecTemporaryDirectoryInOneLine(String role) throws IOException {

@@ -20,6 +20,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
@@ -126,7 +128,7 @@ public final class WarmUp {
             int roundCount = runGatewayStage(
                     context, process, durability, traffic, new Stage(WarmUpCluster.DEADLINE, quarter, minRoundCount));
             // Any earlier, this would slow down the recovery of the gateway's money.
-            var _ = HeapSizer.startTouching(quarter.multipliedBy(2));
+            Future<?> heapTouch = HeapSizer.startTouching(quarter.multipliedBy(2));
             for (Stage stage : List.of(
                     new Stage(SHORT_DEADLINE, quarter.multipliedBy(2), 1),
                     new Stage(WarmUpCluster.DEADLINE, duration, 1))) {
@@ -134,8 +136,9 @@ public final class WarmUp {
                     roundCount += runGatewayStage(context, process, durability, traffic, stage);
                 }
             }
+            heapTouch.get();
             LOG.info("Warmed up with roundCount={}", roundCount);
-        } catch (IOException | TimeoutException exception) {
+        } catch (IOException | ExecutionException | TimeoutException exception) {
             logFailure(exception);
         }
     }
