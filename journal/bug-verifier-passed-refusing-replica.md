@@ -6,9 +6,10 @@
 
 **Cause.** The generator repeated the poll on the next replica, and recorded only that answer.
 
-**Fix.** It also records the failure of a replica that was serving before the poll and passes `/readyz` after it. Recording
-every failure was rejected, because a drain and a start are no faults.
+**Fix.** It records each replica's failure, unless that replica stops responding within 5 s (a drain), or has just started and is
+ready within 60 s. A first fix excused every replica that failed `/readyz`, however long it did.
 
-**Test.** `LoadGeneratorTest.recordsRefusedReportOnlyOfReadyReplica`.
+**Test.** `LoadGeneratorTest.recordsRefusedReportOfRunningReplica`, `RefusalTrackerTest`.
 
-**Cost.** One probe per failed attempt. A replica that also fails `/readyz` still counts as drained.
+**Cost.** One probe per failed attempt. A replica that does not respond at all still counts as removed, and an unready
+one is not judged in the last 5 s of a run.

@@ -25,3 +25,20 @@ In the second run, `fill-leader-disk` and both rolling restarts began at 17% ste
 in second 7, just before their fault, and `kill-leader` did so at 0.6% steal time. So steal time does not explain all of it.
 The cause was not traced; recompilation when the first campaigns near exhaustion is the first suspect. With four scenarios at a time,
 both rolling restarts passed in one run.
+
+## Traces
+
+`perf` sampled every thread of single scenarios on four CPUs, while the machine's other CPUs were busy. Without a fault, a scenario
+used 3.3 to 3.6 CPUs.
+
+| timeouts | cause | state |
+|---|---|---|
+| Second 7, and at random | `TieredStopAtLevel=1` shrinks the code cache from 240 to 48 MB, so each bidder ran a full collection (`CodeCache GC Threshold`) in its warm-up or under load, often at its first scrape. Logged pauses were 155 to 264 ms. The metric probes also created twelve HTTP clients. | The suite reserves 240 MB and reuses one client. Three later profiles had no full collection. |
+| A restarted gateway's first second | It was ready while it still [filled and collected its heap](bug-gateway-ready-during-heap-touch.md). | Fixed |
+| Second 0 | Load starts at its full rate. Each gateway's compiler then takes about a fifth of a CPU, and the bidders get less than in later seconds. In single runs p99 was 36 to 215 ms. | Open. Running the warm-up's skipped stages was not tried. |
+| A node's start | The new JVM takes 1 to 1.3 CPUs. [Lower priorities](start.md#the-low-priorities-made-a-restart-of-everything-slow) failed earlier. | Open |
+| A leadership transfer under quorum durability | In one of three transfers of a run, the new leader compiled for 500 ms, and 261 requests timed out. | Open |
+
+With the first change, `rolling-restart` passed its one run, and `quorum-rolling-restart` timed out 512 requests, half of them in second 0.
+`partition-leader` passed once. Another run timed out 1,767, most from second 17 on, when the samples in interrupt handling rose;
+steal time was not recorded in that run.

@@ -318,7 +318,9 @@ been saturated. So this machine's disk and scheduler do not rule out twice the p
   to each batch; by the prices above that gains nothing on 8 CPUs, and it was not built.
 - Bursts of the wallets' compilers, collectors, snapshots and spend reads take a share of some event loop's CPU for 20 to
   100 ms.
-- In one window of the comparison, a cell with one bidder answered 138 requests `unavailable`. The cause was not traced.
+- In one window of the comparison, a cell with one bidder answered 138 requests `unavailable`. That is the intended answer
+  once the only bidder has been silent for five deadlines. At 3,000 requests/s, a pause of 30 ms gave none, one of 100 ms gave 159, and
+  a forced full collection of 101 ms gave 135. What paused the bidder in that window is unknown.
 - With 20,000 idle connections, the worst second's p99 is 6 to 95 ms. A collection that moves their objects is the first suspect.
 - Traffic that starts at its full rate fails for its first seconds, while code is recompiled and creatives are encoded.
 - With `c9e0915`, no window under 75,000 requests/s had less than 98.5% good answers, but half missed 99.9%. The

@@ -15,6 +15,7 @@ import com.saltmarsh.security.SecretsDirectory;
 import com.saltmarsh.security.TokenFile;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -190,12 +191,13 @@ final class TestCluster implements AutoCloseable {
                 .orElseThrow();
     }
 
-    boolean isReady(Node node) {
-        return probeEndpoint(node, "/readyz");
-    }
-
+    /** Only connects, because a gateway that lacks CPU time answers {@code /healthz} seconds later. */
     boolean isListening(Node node) {
-        return probeEndpoint(node, "/healthz");
+        try (var _ = new Socket(node.host(), node.httpPort())) {
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
     }
 
     static void waitUntil(String description, Callable<Boolean> condition) throws Exception {
@@ -221,8 +223,8 @@ final class TestCluster implements AutoCloseable {
                 .collect(Collectors.joining(","));
     }
 
-    private boolean probeEndpoint(Node node, String path) {
-        HttpRequest request = HttpRequest.newBuilder(URI.create(node.getHttpUrl() + path))
+    boolean isReady(Node node) {
+        HttpRequest request = HttpRequest.newBuilder(URI.create(node.getHttpUrl() + "/readyz"))
                 .timeout(Duration.ofSeconds(1))
                 .build();
         return httpClient

@@ -1,0 +1,45 @@
+package com.saltmarsh.node.warmup;
+
+import static org.junit.jupiter.api.Assertions.assertTimeout;
+
+import com.saltmarsh.node.NodeContext;
+import com.saltmarsh.security.ClusterTls;
+import com.saltmarsh.security.SecretsDirectory;
+import com.saltmarsh.transport.EventLoops;
+import com.saltmarsh.transport.Transport;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+class WarmUpTest {
+    private static final Duration RECOVERY_LIMIT = Duration.ofSeconds(5);
+
+    @Test
+    @ExpectedToFail("A node that lacks CPU time completes its minimum rounds, even while no other node is bidding")
+    void endsWithinRecoveryLimitOnStarvedEventLoop(@TempDir Path secretsDirectory) throws Exception {
+        SecretsDirectory.initialize(secretsDirectory);
+        var loop = EventLoops.createLoop("test");
+        var context = new NodeContext(
+                loop,
+                new Transport(loop, ClusterTls.load(secretsDirectory)),
+                List.of(),
+                new PrometheusRegistry(),
+                (_, _) -> {},
+                _ -> {});
+        try {
+            assertTimeout(RECOVERY_LIMIT, () -> {
+                var _ = loop.submit(() -> {
+                    Thread.sleep(RECOVERY_LIMIT);
+                    return null;
+                });
+                new WarmUp(Duration.ofMillis(500)).warmBidder(context);
+            });
+        } finally {
+            loop.shutdownGracefully();
+        }
+    }
+}
