@@ -1,13 +1,11 @@
-# A commit lag of 100 ms dropped quorum bids at any deadline
+# A commit lag of 100 ms drops quorum bids at any deadline
 
-**Found by** an independent tester, a model, who read it in the code. Only the unit test reproduced it.
+**Found by** an independent test of the core, by a model, which read it in the code. Only a unit test reproduced it.
 
-**Symptom.** Under quorum durability, a request timed out although commits resumed within its deadline.
+**Symptom.** Under quorum durability, a request times out although commits resume within its deadline. Nothing is charged.
 
-**Cause.** The leader dropped pending receipts at a fixed commit lag.
+**Cause.** The leader sheds pending receipts at a fixed commit lag.
 
-**Fix.** The batch states the gateway's deadline, and the limit is at least that, as for grants.
-
-**Test.** `PendingBatchTest`.
-
-**Cost.** 8 bytes per batch.
+**What failed.** 9f95d9b admitted them until the lag equalled the deadline. With a saturated Raft link and a 1,000 ms deadline, they then
+committed too late, and reports queued behind them: bids fell from 56% to 10% of requests, and current reports from 25 of 74 to 1.
+That is worse, so it was undone.

@@ -67,7 +67,7 @@ class ReportAdmissionTest {
                         0,
                         List.of()),
                 new GrantBatch(1, 1, List.of(new GrantRequest(2, 0, excess))),
-                new PendingBatch(1, 1, 1, List.of(new Receipt(2, 0, 99, PRICE, 0, "request", "1"))));
+                new PendingBatch(1, 1, List.of(new Receipt(2, 0, 99, PRICE, 0, "request", "1"))));
     }
 
     @ParameterizedTest
@@ -93,7 +93,7 @@ class ReportAdmissionTest {
                         0,
                         List.of(new Grant(2, 0, 0, RAISED_PRICE))),
                 new GrantBatch(1, 1, List.of(new GrantRequest(2, 0, WalletFixture.createAmounts(RAISED_PRICE)))),
-                new PendingBatch(1, 1, 1, List.of(new Receipt(2, 0, 0, RAISED_PRICE, 0, "request", "1"))));
+                new PendingBatch(1, 1, List.of(new Receipt(2, 0, 0, RAISED_PRICE, 0, "request", "1"))));
     }
 
     @ParameterizedTest

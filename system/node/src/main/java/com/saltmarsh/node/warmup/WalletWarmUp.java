@@ -117,11 +117,8 @@ public final class WalletWarmUp implements Connection {
                 List.of(
                         new GrantRequest(streamId, index, candidates),
                         new GrantRequest(streamId, index + 1, candidates))));
-        deliverMessage(new PendingBatch(
-                leaseId,
-                index,
-                /* timeoutNanos= */ 0,
-                List.of(new Receipt(streamId, index, index, priceMicros, 0, "", ""))));
+        deliverMessage(
+                new PendingBatch(leaseId, index, List.of(new Receipt(streamId, index, index, priceMicros, 0, "", ""))));
 
         var empty = new Amounts();
         var range = new StreamRange(streamId, index, index + 1, empty, price, List.of(), false);

@@ -41,7 +41,6 @@ final class ReceiptRecorder {
                 (batchId, requests) -> new PendingBatch(
                         leaseId,
                         batchId,
-                        deadlineNanos,
                         requests.stream()
                                 .flatMap(request -> request.listBids().stream())
                                 .map(Caller.Bid::receipt)

@@ -258,8 +258,8 @@ public sealed interface CellMessage extends Message {
      */
     record GrantReply(long leaseId, List<Grant> grants, List<OfferId> refusals) implements CellMessage {}
 
-    /** Under quorum durability, receipts whose bids wait for the ledger, for at most {@code timeoutNanos}. */
-    record PendingBatch(long leaseId, long batchId, long timeoutNanos, List<Receipt> receipts) implements CellMessage {}
+    /** Under quorum durability, receipts whose bids wait for the ledger. */
+    record PendingBatch(long leaseId, long batchId, List<Receipt> receipts) implements CellMessage {}
 
     /** The ledger has committed and accepted a {@link PendingBatch}. */
     record PendingAccepted(long leaseId, long batchId) implements CellMessage {}

@@ -99,9 +99,7 @@ final class CellService {
             case CellReport report -> onReport(session, connection, report);
 
             case PendingBatch batch
-            when lease != null
-                    && pipeline.getCommitLagNanos()
-                            < Math.max(OnDemandGranter.MAX_COMMIT_LAG_NANOS, batch.timeoutNanos()) ->
+            when lease != null && pipeline.getCommitLagNanos() < OnDemandGranter.MAX_COMMIT_LAG_NANOS ->
                 onPendingBatch(session, connection, batch);
             case LogReport report -> onLogReport(session, connection, report);
             default -> {}
