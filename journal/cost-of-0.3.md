@@ -11,3 +11,13 @@ alternating between release 0.2.0 and ff8203e0. Every run was valid.
 
 The medians differ by -0.8%, +1.1 ms and +6%. Each lies within the range of 0.2.0, whose first run waited 10 s for the host's CPUs.
 Without that run, all three figures are worse, so a cost of a few percent is likely. Goodput at saturation was not measured.
+
+The same comparison with f883b2a2, also valid in every run:
+
+| figure | 0.2.0 | f883b2a2 |
+|---|---|---|
+| Goodput per second | 59,248; 58,485; 59,172 | 59,047; 58,709; 59,534 |
+| p99 in ms | 8.94; 9.67; 8.95 | 9.02; 9.76; 8.08 |
+| CPU microseconds per request | 62.4; 68.8; 67.1 | 71.2; 70.0; 65.6 |
+
+These medians differ by -0.2%, +0.07 ms and +4%.
