@@ -86,7 +86,42 @@ class WitnessScenarioTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A cell with one bidder left bids without witnesses", withExceptions = CheckFailure.class)
+    void joiningBidderWaitsForADelayedWitness() {
+        startCluster(WitnessPolicy.DEFAULT, 2);
+        separateNodes(List.of(gateway), listWitnesses());
+        bidder.getProcess().kill();
+        scheduler.runFor(Duration.ofMillis(200));
+        cluster.startNode(bidder);
+        destroyGatewayAndBidderAfterTraffic(Duration.ofMillis(700));
+    }
+
+    @Test
+    void bidderOnItsGatewaysHostWaitsForADelayedWitness() {
+        startCluster(WitnessPolicy.DEFAULT, 1);
+        bidder = cluster.addNode(Role.BIDDER, "gateway-host");
+        scheduler.runFor(Duration.ofSeconds(1));
+        separateNodes(List.of(bidder), listWitnesses());
+        destroyGatewayAndBidderAfterSilence(Duration.ofMillis(600));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 300", "false, 3300"})
+    void lastBidderOfACellResumesBidding(boolean isWitnessKilled, int timeoutMillis) {
+        startCluster(WitnessPolicy.DEFAULT, 2);
+        if (isWitnessKilled) {
+            listWitnesses().getFirst().getProcess().kill();
+        } else {
+            separateNodes(List.of(gateway), listWitnesses());
+        }
+        scheduler.scheduleEvery(Duration.ofMillis(10), this::sendRequest);
+        scheduler.runFor(Duration.ofMillis(timeoutMillis));
+        answers.clear();
+
+        scheduler.runFor(Duration.ofSeconds(10));
+        assertThat(answers).containsOnly("bid");
+    }
+
+    @Test
     void leaseClosesAfterTheGatewayHasLostAllOtherBidders() {
         startCluster(WitnessPolicy.DEFAULT, 3);
         destroyGatewayAndBidderAfterSilence(timeouts.streamTimeout().multipliedBy(2));
@@ -104,8 +139,12 @@ class WitnessScenarioTest {
 
     private void destroyGatewayAndBidderAfterSilence(Duration witnessSilence) {
         separateNodes(List.of(gateway), listWitnesses());
+        destroyGatewayAndBidderAfterTraffic(witnessSilence);
+    }
+
+    private void destroyGatewayAndBidderAfterTraffic(Duration duration) {
         scheduler.scheduleEvery(Duration.ofMillis(10), this::sendRequest);
-        scheduler.runFor(witnessSilence);
+        scheduler.runFor(duration);
         destroyGatewayAndBidder();
 
         awaitClose();

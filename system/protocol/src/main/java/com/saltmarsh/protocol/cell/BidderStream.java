@@ -212,6 +212,11 @@ final class BidderStream {
         return silentTickCount * Timeouts.TICK_NANOS;
     }
 
+    /** Returns whether the silence is longer than a heartbeat interval, which no constant latency causes. */
+    boolean isReplyOverdue() {
+        return getSilenceNanos() > Timeouts.HEARTBEAT_NANOS + Timeouts.TICK_NANOS;
+    }
+
     void onTick() {
         latency.onTick();
         chain.current.witnesses.onTick();

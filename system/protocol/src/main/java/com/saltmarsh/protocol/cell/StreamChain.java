@@ -31,6 +31,10 @@ final class StreamChain {
     @Nullable
     List<BidderStream> requestedWitnesses;
 
+    /** Since when {@link WitnessShortageTimer} has deferred a successor, in the gateway's running time. */
+    @Nullable
+    Long shortageStartNanos;
+
     /** When each host was found unable to copy from this bidder, in the gateway's running time. */
     final Map<String, Long> unreachableHosts = new HashMap<>();
 

@@ -180,6 +180,7 @@ final class StreamTable {
             return;
         }
         stream.state = BidderStream.State.ENDED;
+        witnessTable.onStreamEnded(stream);
         listener.onEvent(Event.STREAM_ENDED, "streamId=%d: %s".formatted(stream.chain.current.id, cause));
         Connection connection = stream.connection;
         if (connection != null) {

@@ -141,8 +141,15 @@ final class StreamWitnesses {
         return members.stream().anyMatch(member -> member.isActive() && member.getSilenceNanos() >= PROBE_DELAY_NANOS);
     }
 
+    /** A witness that the bidder loses long after the gateway did has probably only ended its stream, so it stays reachable. */
     void setReachableMask(int indexMask) {
-        unreachableMask = ~indexMask;
+        int acceptedMask = unreachableMask;
+        for (int index = 0; index < members.size(); index++) {
+            if (members.get(index).getSilenceNanos() < LAG_TIMEOUT_NANOS) {
+                acceptedMask |= 1 << index;
+            }
+        }
+        unreachableMask = ~indexMask & acceptedMask;
     }
 
     /** Returns whether {@code witness} is a member that the bidder has not reported as silent. */
@@ -248,6 +255,9 @@ final class StreamWitnesses {
             Copy copy = copies[index];
             if (copy.nextSequence >= copy.expectedSequence) {
                 copy.expectedSequence = copy.sampleSequence;
+                copy.expectedNanos = runningNanos;
+            } else if (bidder.isReplyOverdue() || members.get(index).isReplyOverdue()) {
+                // The delay is on a link of the gateway.
                 copy.expectedNanos = runningNanos;
             } else if (Math.min(bidder.lastContactNanos, members.get(index).lastContactNanos) - copy.expectedNanos
                     >= LAG_TIMEOUT_NANOS) {

@@ -123,9 +123,29 @@ final class WitnessSelector {
         return !isSilent(candidate, stream) && canWitness(candidate, stream);
     }
 
+    /**
+     * Returns whether {@code candidate} might join {@code selected} once it reaches the gateway. A bidder on the gateway's
+     * host shares its packet loss, so its probes rule out no host.
+     */
+    boolean isPotentialWitness(BidderStream candidate, BidderStream stream, List<BidderStream> selected) {
+        if (candidate.bidder == null) {
+            return true;
+        }
+        StreamWitnesses current = stream.chain.current.witnesses;
+        return isOnUsableHost(candidate, stream)
+                && selected.stream().noneMatch(witness -> isOnHost(candidate, witness.getBidder()))
+                && (isOnHost(stream, gateway)
+                        || current.getMembers().stream()
+                                .filter(member -> isOnHost(candidate, member.getBidder()))
+                                .allMatch(current::isReachableFromBidder));
+    }
+
     private boolean canWitness(BidderStream candidate, BidderStream stream) {
-        return candidate.isActive()
-                && !isOnHost(candidate, gateway)
+        return candidate.isActive() && isOnUsableHost(candidate, stream);
+    }
+
+    private boolean isOnUsableHost(BidderStream candidate, BidderStream stream) {
+        return !isOnHost(candidate, gateway)
                 && !isOnHost(candidate, stream.getBidder())
                 && !stream.chain.unreachableHosts.containsKey(
                         candidate.getBidder().hostId());

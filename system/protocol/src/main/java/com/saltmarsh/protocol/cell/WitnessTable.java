@@ -30,6 +30,7 @@ final class WitnessTable {
     private final List<BidderStream> streams;
     private final WitnessPolicy policy;
     private final WitnessSelector selector;
+    private final WitnessShortageTimer shortageTimer;
     private final long deadlineNanos;
     private final LeaseLog log;
     private final Clock clock;
@@ -51,6 +52,7 @@ final class WitnessTable {
         this.streams = streams;
         this.policy = terms.witnesses();
         this.selector = new WitnessSelector(streams, terms, ticker);
+        this.shortageTimer = new WitnessShortageTimer(streams, selector, policy.ackCount(), ticker);
         this.deadlineNanos = deadlineNanos;
         this.log = log;
         this.clock = clock;
@@ -76,6 +78,10 @@ final class WitnessTable {
         switchIfConnected(stream);
     }
 
+    void onStreamEnded(BidderStream stream) {
+        shortageTimer.onStreamEnded(stream);
+    }
+
     /** Returns whether an offer, present or future, depends on the acknowledgements of {@code witness}. */
     boolean isNeeded(BidderStream witness) {
         return streams.stream()
@@ -98,6 +104,7 @@ final class WitnessTable {
 
     /** Finds the witnesses that cannot reach their bidder, and abandons each successor that has lost a witness. */
     void checkWitnesses() {
+        shortageTimer.removeExpiredStreams();
         for (BidderStream stream : streams) {
             if (!stream.isActive()) {
                 continue;
@@ -169,6 +176,9 @@ final class WitnessTable {
                 continue;
             }
             List<BidderStream> witnesses = selector.selectWitnesses(stream);
+            if (shortageTimer.tryDeferSuccessor(stream, witnesses)) {
+                continue;
+            }
             if (!chain.permitsBids() || !witnesses.equals(chain.current.witnesses.getMembers())) {
                 chain.requestedWitnesses = witnesses;
                 witnesses.forEach(witness -> witness.chain.witnessedStreamCount++);
