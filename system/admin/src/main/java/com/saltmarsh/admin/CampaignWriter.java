@@ -67,6 +67,7 @@ final class CampaignWriter {
 
     private HttpHandler startWrite(HttpExchange exchange, String campaignId, WriteHandler handler) {
         var write = new Write(exchange, campaignId);
+        exchange.setCancellationListener(() -> sequencer.dropWrite(write.request));
         return _ -> {
             try {
                 recoverCampaigns();

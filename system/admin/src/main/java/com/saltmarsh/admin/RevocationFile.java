@@ -1,5 +1,6 @@
 package com.saltmarsh.admin;
 
+import com.saltmarsh.protocol.model.TokenTable;
 import com.saltmarsh.raft.ChecksummedFile;
 import com.saltmarsh.wire.WireReader;
 import java.io.IOException;
@@ -51,7 +52,18 @@ public final class RevocationFile {
         }
     }
 
-    void writeRevocations() throws IOException {
+    /** Returns the node's tokens after an attempt to store their revocations. Blocks. */
+    public TokenTable flushTokens() {
+        TokenTable table = tokens.getTable();
+        try {
+            writeRevocations();
+        } catch (IOException exception) {
+            LOG.warn("The revocations apply, but file={} lacks them: {}", file, exception.toString());
+        }
+        return table;
+    }
+
+    synchronized void writeRevocations() throws IOException {
         List<String> digests = tokens.getTable().revokedDigests();
         if (digests.equals(storedDigests)) {
             return;

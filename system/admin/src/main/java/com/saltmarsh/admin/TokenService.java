@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /** Tells the admin API which tokens a node applies. Each connection carries one reply. */
 public final class TokenService implements ConnectionListener {
@@ -29,10 +30,15 @@ public final class TokenService implements ConnectionListener {
         }
     }
 
-    private final NodeTokens tokens;
+    private final Supplier<TokenTable> tableSupplier;
 
     public TokenService(NodeTokens tokens) {
-        this.tokens = tokens;
+        this(tokens::getTable);
+    }
+
+    /** {@code tableSupplier} may block. A reply confirms a revocation, so a gateway stores that first. */
+    public TokenService(Supplier<TokenTable> tableSupplier) {
+        this.tableSupplier = tableSupplier;
     }
 
     /** Returns the revoked digests of the node at {@code peerAddress}, if it answers and has received the tokens. Blocks. */
@@ -65,7 +71,7 @@ public final class TokenService implements ConnectionListener {
 
     @Override
     public void onOpen(FramedConnection connection) {
-        connection.send(CODEC.encode(tokens.getTable()));
+        Thread.ofVirtual().name("token-reply").start(() -> connection.send(CODEC.encode(tableSupplier.get())));
     }
 
     @Override

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Numbers campaign writes as they arrive, and delays each until those with lower numbers have ended, so that concurrent
@@ -91,9 +92,10 @@ final class WriteSequencer {
         int lastCount = 0;
         for (long nanos = startNanos; nanos - startNanos < MAX_DELAY.toNanos(); nanos = clock.getNanos()) {
             List<WriteRequest> earlierWrites = listEarlierWrites(request, writeNumber);
-            if (isRetryExpected(request)) {
+            WriteOrder.ExpectedRetry retry = findExpectedRetry(request, hasCallerCount);
+            if (retry != null) {
                 // The commit of any earlier write would supersede the retry again.
-                if (hasCallerCount) {
+                if (hasCallerCount && retry.campaignId().equals(request.campaignId())) {
                     return;
                 }
             } else if (earlierWrites.stream().noneMatch(WriteRequest::isImport)) {
@@ -122,13 +124,29 @@ final class WriteSequencer {
                 .toList();
     }
 
-    private boolean isRetryExpected(WriteRequest request) {
+    /** Returns the expected retry that {@code request} either is or could supersede. */
+    private WriteOrder.@Nullable ExpectedRetry findExpectedRetry(WriteRequest request, boolean hasCallerCount) {
         return ledgerClient.readLocalLedger(ledger -> {
             WriteOrder.ExpectedRetry retry = ledger.getWriteOrder().findExpectedRetry();
-            return retry != null
-                    && retry.campaignId().equals(request.campaignId())
-                    && isRecent(retry.timeMillis(), RETRY_TIMEOUT);
+            if (retry == null) {
+                return null;
+            }
+            boolean isDue = isRecent(retry.timeMillis(), RETRY_TIMEOUT);
+            if (!retry.campaignId().isEmpty()) {
+                return isDue && retry.campaignId().equals(request.campaignId()) ? retry : null;
+            }
+            // An import without a caller's count would otherwise wait for itself.
+            boolean isOpen =
+                    (hasCallerCount || !request.isImport()) && isImportRetryOpen(ledger.getWriteOrder(), retry);
+            return isDue || isOpen ? retry : null;
         });
+    }
+
+    private boolean isImportRetryOpen(WriteOrder order, WriteOrder.ExpectedRetry retry) {
+        return order.listOpenWrites().stream()
+                .anyMatch(open -> open.request().isImport()
+                        && Math.abs(open.timeMillis() - retry.timeMillis()) < RETRY_TIMEOUT.toMillis()
+                        && isRecent(open.timeMillis(), IMPORT_TIMEOUT));
     }
 
     private boolean isRecent(long timeMillis, Duration maxAge) {

@@ -19,7 +19,9 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -206,10 +208,7 @@ class AbandonedWriteTest extends AdminApiFixture {
         wallet.afterProposal = command::complete;
         URI server = URI.create(admin.baseUrl());
         try (var socket = new Socket(server.getHost(), server.getPort())) {
-            String headers =
-                    "POST /v1/campaigns:import HTTP/1.1\r\nAuthorization: Bearer %s\r\nContent-Length: 99999\r\n\r\n"
-                            .formatted(admin.token());
-            socket.getOutputStream().write(headers.getBytes(UTF_8));
+            socket.getOutputStream().write(formatImportHeaders());
 
             assertThat(command).succeedsWithin(Duration.ofSeconds(60)).isInstanceOf(AdminCommand.OpenWrites.class);
         }
@@ -230,6 +229,40 @@ class AbandonedWriteTest extends AdminApiFixture {
         assertSuperseded(putBudget(2_000_000));
 
         assertThat(retry).isCompletedWithValueMatching(reply -> reply.getStatus() == 200);
+    }
+
+    @Test
+    void dropsImportWhoseUploadIsAborted() throws Exception {
+        var commands = new LinkedBlockingQueue<AdminCommand>();
+        wallet.afterProposal = commands::add;
+        URI server = URI.create(admin.baseUrl());
+        try (var socket = new Socket(server.getHost(), server.getPort())) {
+            socket.getOutputStream().write(formatImportHeaders());
+            assertThat(commands.poll(20, TimeUnit.SECONDS)).isInstanceOf(AdminCommand.OpenWrites.class);
+        }
+
+        assertThat(commands.poll(20, TimeUnit.SECONDS)).isInstanceOf(AdminCommand.DropWrite.class);
+    }
+
+    @Test
+    void appliesRetriedImportBeforeTheWritesThatWaitForIt() {
+        String file = formatCampaign("sale", DOMAIN, 9_000_000, PRICE_MICROS);
+        assertSuperseded(admin.sendRequest("POST", "/v1/campaigns:import", file, "X-Write-Count", "0"));
+        wallet.clockStep = Duration.ZERO;
+        var isEditNumbered = new CompletableFuture<Boolean>();
+        wallet.afterProposal = command -> {
+            if (command instanceof AdminCommand.OpenWrites && !isEditNumbered.complete(true)) {
+                // The retry arrives within RETRY_TIMEOUT, and commits after it.
+                wallet.advanceClock(1000);
+            }
+        };
+        var edit = CompletableFuture.supplyAsync(() -> putBudget(2_000_000), Thread::startVirtualThread);
+        isEditNumbered.join();
+
+        admin.sendRequest("POST", "/v1/campaigns:import", file, "X-Write-Count", readWriteCount())
+                .expectStatus(200);
+
+        assertSuperseded(edit.join());
     }
 
     @Test
@@ -337,6 +370,12 @@ class AbandonedWriteTest extends AdminApiFixture {
                 .join();
         wallet.applyCommand(new AdminCommand.Conditional(
                 writeCount, new AdminCommand.PutCampaigns(0, 0, List.of(pause), "other", 0)));
+    }
+
+    private byte[] formatImportHeaders() {
+        return "POST /v1/campaigns:import HTTP/1.1\r\nAuthorization: Bearer %s\r\nContent-Length: 99999\r\n\r\n"
+                .formatted(admin.token())
+                .getBytes(UTF_8);
     }
 
     private byte[] formatResumption() {

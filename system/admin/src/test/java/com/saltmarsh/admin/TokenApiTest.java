@@ -389,13 +389,11 @@ class TokenApiTest {
     void keepsRevocationAfterRestoreWithOriginalSecrets() throws IOException {
         LedgerSnapshot backup = wallet.readLedger(Ledger::captureSnapshot).join();
         revokeToken("bid", 200);
-        RevocationFile.open(directory, gatewayTokens).writeRevocations();
         var restoredTokens = new NodeTokens();
         var replica = new ReplicaTokens(copySecrets("wallet-1"), restoredTokens);
         wallet.ledgerListener = ledger -> replica.setLedgerTokens(ledger.getTokens());
         wallet.restoreSnapshot(PendingRestore.prepareSnapshot(backup, wallet.epochMillis, 1));
         var restartedGatewayTokens = new NodeTokens();
-        RevocationFile.open(directory, restartedGatewayTokens);
         startNode("gateway-0", restartedGatewayTokens);
 
         new RevocationFetcher(wallet, transport, restoredTokens).fetchGatewayRevocations();
@@ -502,8 +500,12 @@ class TokenApiTest {
 
     private ServerSocket startNode(String name, NodeTokens tokens) throws IOException {
         stores.add(tokens.getStore());
-        ServerSocket socket = transport.listen(
-                new Address("127.0.0.1", 0), Map.of(TokenService.SERVICE, () -> new TokenService(tokens)));
+        var service = name.startsWith("wallet")
+                ? new TokenService(tokens)
+                : new TokenService(RevocationFile.open(
+                        Files.createDirectories(directory.resolve("data-" + name)), tokens)::flushTokens);
+        ServerSocket socket =
+                transport.listen(new Address("127.0.0.1", 0), Map.of(TokenService.SERVICE, () -> service));
         NodeInfo.Role role = name.startsWith("wallet") ? NodeInfo.Role.WALLET : NodeInfo.Role.GATEWAY;
         wallet.applyCommand(new AdminCommand.RegisterNode(
                 new NodeInfo(role, name, 1, name, "", "127.0.0.1:" + socket.getPort(), "")));

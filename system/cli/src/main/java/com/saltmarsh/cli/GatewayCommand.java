@@ -123,9 +123,9 @@ final class GatewayCommand implements NodeStartCommand {
         ReceiptNode receipts =
                 ReceiptNode.open(nodeOptions.getDataDirectory(), archive, process.getTls(), process.getRegistry());
         var cell = new CellNode(context, config, receipts::startLog);
-        RevocationFile.open(nodeOptions.getDataDirectory(), process.getNodeTokens())
-                .startWriting();
-        var tokenService = new TokenService(process.getNodeTokens());
+        var revocations = RevocationFile.open(nodeOptions.getDataDirectory(), process.getNodeTokens());
+        revocations.startWriting();
+        var tokenService = new TokenService(revocations::flushTokens);
         context.transport()
                 .listen(
                         nodeOptions.getPeerListenAddress(),

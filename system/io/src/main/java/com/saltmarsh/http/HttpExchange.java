@@ -39,6 +39,7 @@ public final class HttpExchange {
     private String tokenName = "";
     private byte[] body = new byte[0];
     private Runnable authorizationCheck = () -> {};
+    private Runnable cancellationListener = () -> {};
     private @Nullable OutputStream responseStream;
     private boolean isResponseStarted;
     private boolean isCloseDelimited;
@@ -91,6 +92,11 @@ public final class HttpExchange {
         return channel.isActive();
     }
 
+    /** Sets what runs instead of a prepared handler if the body is incomplete or refused. It must not block. */
+    public void setCancellationListener(Runnable cancellationListener) {
+        this.cancellationListener = cancellationListener;
+    }
+
     /** Sets a response header, which is also sent with a problem that the handler throws later. */
     public void setHeader(String name, String value) {
         responseHeaders.set(name, value);
@@ -135,6 +141,10 @@ public final class HttpExchange {
 
     void setAuthorizationCheck(Runnable authorizationCheck) {
         this.authorizationCheck = authorizationCheck;
+    }
+
+    void cancelRequest() {
+        cancellationListener.run();
     }
 
     void setBody(byte[] body) {

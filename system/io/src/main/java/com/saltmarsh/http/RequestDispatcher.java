@@ -62,6 +62,12 @@ final class RequestDispatcher extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        cancelAcceptedRequest();
+        context.fireChannelInactive();
+    }
+
+    @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof IdleStateEvent && context.channel().config().isAutoRead()) {
             context.close();
@@ -141,8 +147,15 @@ final class RequestDispatcher extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     private void refuseAfterBody(ChannelHandlerContext context, HttpExchange exchange, HttpProblem problem) {
-        acceptedRequest = null;
+        cancelAcceptedRequest();
         pendingRefusal = () -> resumeReadingAfter(context, exchange.sendProblem(problem));
+    }
+
+    private void cancelAcceptedRequest() {
+        if (acceptedRequest != null) {
+            acceptedRequest.exchange().cancelRequest();
+            acceptedRequest = null;
+        }
     }
 
     private ChannelFuture runHandler(ChannelHandlerContext context, AcceptedRequest request) {
@@ -150,7 +163,12 @@ final class RequestDispatcher extends SimpleChannelInboundHandler<HttpObject> {
         try {
             exchange.setBody(request.body().toByteArray());
             Runnable authorizationCheck = () -> router.selectRoute(exchange, tokens);
-            authorizationCheck.run();
+            try {
+                authorizationCheck.run();
+            } catch (HttpProblem problem) {
+                exchange.cancelRequest();
+                throw problem;
+            }
             exchange.setAuthorizationCheck(authorizationCheck);
             return ScopedValue.where(CallerAuthorization.CHECK, authorizationCheck)
                     .call(() -> {

@@ -36,7 +36,10 @@ public final class WriteOrder {
     /** A request that has its write number, and is neither applied nor dropped. */
     public record OpenWrite(AdminCommand.WriteRequest request, long writeNumber, long timeMillis) {}
 
-    /** A superseded write whose caller must read the count again, and would lose each race against other writers. */
+    /**
+     * A superseded write whose caller must read the count again, and would lose each race against other writers.
+     * {@code campaignId} is empty for an import.
+     */
     public record ExpectedRetry(String campaignId, long timeMillis) {}
 
     private record Targets(TargetKind kind, List<String> names) {
@@ -99,7 +102,9 @@ public final class WriteOrder {
             if (findSlot(targets.kind(), name, formatVersion).getWriteNumber() > write.readWriteCount()
                     || isCommittedSinceCallerRead(write, targets.kind(), name)) {
                 if (write.isCallerCount() && write.command() instanceof AdminCommand.PutCampaigns put) {
-                    expectedRetry = new ExpectedRetry(name, put.timeMillis());
+                    OpenWrite open = findOpenWrite(put.importId());
+                    expectedRetry = new ExpectedRetry(
+                            open == null ? name : open.request().campaignId(), put.timeMillis());
                 }
                 // The loser of a race between conditional edits gains nothing from repeating its own.
                 if (formatVersion >= 3
