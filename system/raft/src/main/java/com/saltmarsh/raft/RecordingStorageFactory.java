@@ -51,6 +51,11 @@ final class RecordingStorageFactory extends DefaultJRaftServiceFactory {
                 return logTimer.timeWrite(() -> {
                     int appendedCount = super.appendEntries(entries);
                     if (appendedCount > 0) {
+                        for (LogEntry entry : entries) {
+                            if (entry.getPeers() != null) {
+                                recorder.recordMembers(RaftAddresses.fromPeerIds(entry.getPeers()));
+                            }
+                        }
                         var lastId = entries.get(appendedCount - 1).getId();
                         recorder.recordLastLogId(new LogId(lastId.getTerm(), lastId.getIndex()));
                     }

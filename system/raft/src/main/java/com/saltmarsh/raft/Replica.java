@@ -3,6 +3,8 @@ package com.saltmarsh.raft;
 import com.alipay.sofa.jraft.error.RaftError;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -55,8 +57,8 @@ final class Replica {
     private final Map<String, ReplicaStatus> lastStatusByAddress = new ConcurrentHashMap<>();
     private volatile List<ReplicaStatus> reachableReplicas = List.of();
     private volatile @Nullable Member member;
-    /** Guarded by {@code memberChangeLock}. */
-    private @Nullable MemberChange lastChange;
+    /** Guarded by {@code memberChangeLock}. Oldest first. JRaft refuses a concurrent change asynchronously. */
+    private final Deque<MemberChange> recentChanges = new ArrayDeque<>();
 
     /** Guarded by {@code memberChangeLock}. */
     private List<String> serviceAddresses = List.of();
@@ -292,10 +294,10 @@ final class Replica {
                 .flatMap(List::stream)
                 .toList();
         synchronized (memberChangeLock) {
+            recentChanges.removeIf(recent -> recent.result().isCompletedExceptionally());
+            MemberChange lastChange = recentChanges.peekLast();
             // Copying a long history outlasts a request.
-            if (lastChange != null
-                    && request.repeatsAddition(lastChange.request())
-                    && !lastChange.result().isCompletedExceptionally()) {
+            if (lastChange != null && request.repeatsAddition(lastChange.request())) {
                 return lastChange.result();
             }
             if (request.term() != node.readState().term()
@@ -306,7 +308,8 @@ final class Replica {
                                 .formatted(request.term(), request.readChangeCount()));
             }
             CompletableFuture<Void> change = node.changeMembers(request.added(), request.removed(), aliveReplicas);
-            lastChange = new MemberChange(request, change);
+            recentChanges.removeIf(recent -> recent.result().isDone());
+            recentChanges.add(new MemberChange(request, change));
             added.forEach(status -> lastStatusByAddress.put(status.address(), status));
             joiningAddresses.addAll(request.added());
             // Clients must learn of the added replicas from this one, because the change may remove all that they know.

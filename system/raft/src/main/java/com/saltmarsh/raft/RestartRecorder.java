@@ -39,6 +39,7 @@ final class RestartRecorder {
     private @Nullable RestartRecordFile recordFile;
     private @Nullable LastIndexFile indexFile;
     private @Nullable Minimum minimum;
+    private long clusterId;
     private List<String> diskIds = List.of();
     private volatile Vote vote = new Vote(0, "");
     private LogId lastLogId = new LogId(0, 0);
@@ -65,10 +66,19 @@ final class RestartRecorder {
 
     /** Must return before the log opens. A replica with peers does not update the file, so it deletes it. */
     synchronized void prepareIndexFile(ClusterIdentity identity) throws IOException {
+        clusterId = identity.clusterId();
         if (config.listPeers().isEmpty()) {
             indexFile = new LastIndexFile(config.dataDirectory(), identity.clusterId());
         } else {
             LastIndexFile.deleteFile(config.dataDirectory());
+        }
+    }
+
+    /** Starts the {@link LastIndexFile} if a log entry makes this replica the only one of {@code members}. */
+    synchronized void recordMembers(List<String> members) {
+        if (indexFile == null && members.equals(List.of(config.address()))) {
+            indexFile = Uncheck.get(() -> new LastIndexFile(config.dataDirectory(), clusterId));
+            Uncheck.accept(PrivateFiles::syncDirectory, config.dataDirectory());
         }
     }
 

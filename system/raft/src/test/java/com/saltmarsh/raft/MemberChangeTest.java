@@ -225,6 +225,9 @@ class MemberChangeTest {
                                 failure -> assertThat(failure.isInProgress())
                                         .as(failure.getMessage())
                                         .isTrue());
+                // A refused change must not replace the running one.
+                assertThatThrownBy(() -> group.client.changeMembers(readStatus(group, leader), List.of(), removed))
+                        .isInstanceOf(RaftRequestException.class);
             }
 
             slow.snapshotLoadGate.complete(null);

@@ -168,6 +168,37 @@ class StorageDamageTest {
     }
 
     @Test
+    void refusesTruncatedLogAfterGroupShrankToOneMember() throws Exception {
+        try (var group = new TestGroup(directory, 2)) {
+            group.members.forEach(Member::readEntries);
+            group.members.forEach(Member::stop);
+            for (Member member : group.members) {
+                member.snapshotIntervalSeconds = 3_600;
+                member.start();
+            }
+            group.members.forEach(Member::readEntries);
+            Member leader = group.awaitLeader();
+            List<String> remaining = List.of(leader.address);
+            leader.getNode()
+                    .changeMembers(List.of(), List.of(leader.listPeers().getFirst().address), remaining)
+                    .join();
+            leader.commitEntry("a".repeat(2_000));
+            group.members.forEach(Member::stop);
+            FileUtils.cleanDirectory(group.runtimeDirectory.toFile());
+            Path file = findWriteAheadLog(leader);
+            byte[] original = Files.readAllBytes(file);
+
+            Files.write(file, Arrays.copyOf(original, original.length - 1));
+            assertThatThrownBy(() -> leader.start(remaining)).hasMessageContaining("acknowledgedIndex");
+            leader.stop();
+
+            Files.write(file, original);
+            leader.start(remaining);
+            assertThat(leader.readEntries()).hasSize(1);
+        }
+    }
+
+    @Test
     void continuesAfterLastTermOfLogWithDamagedVote() throws Exception {
         try (var group = new TestGroup(directory, 1)) {
             Member member = group.awaitLeader();
