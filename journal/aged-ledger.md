@@ -24,3 +24,5 @@ After those fixes:
 A restored wallet commits nothing until a follower has copied the history, because the files are part of its Raft snapshot.
 `RaftLogTest.commitsAfterRestoreWhileFollowersStillCopyHistory` shows this, and is expected to fail. Copying them in the background was not tried:
 a majority would then acknowledge a restore whose history is on one disk.
+
+No test shows the durations. They are the time to read, verify and write 4.5 GB, so a test would take minutes, and its result would depend on the machine.

@@ -32,3 +32,5 @@ suite had hidden this, because it counted from the first answer of `/healthz`. I
 filled its heap. A replica that starts without a quorum begins its warm-up up to 5 s later. The wallet protocol has one more message.
 
 **Still open.** In a run of the whole suite, 8 scenarios at a time, `money_ms` was 5,621 in `kill-all` and 5,080 in `quorum-kill-all`.
+`MissedDeadlineTest.recoversFromRestartOfEveryNodeWithLongRunQueues` is expected to fail. It models the shortage of CPUs as 500 ms for each iteration
+of an event loop. With 200 ms the simulator still recovers within 5 s, so the protocol's own waits are not the limit. A test of real processes would pass or fail with the machine's load.

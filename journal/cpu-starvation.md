@@ -63,6 +63,20 @@ passed, and `quorum-rolling-restart` timed out 7 requests while a replica's JVM 
 scenario's CPUs idle, and a starting JVM takes 1 to 1.3, so the rest needs a cheaper request or start. Two tests of `MissedDeadlineTest`
 show this in the simulator, and are expected to fail.
 
+## A trace by gateway and second
+
+A run of the whole suite on an idle machine timed out 242 requests in `rolling-restart`, 292 in `quorum-rolling-restart`, 118 in
+`quorum-pause-leader` and 2 in `partition-leader-from-cells-outbound`. Its records were not kept. Two of the scenarios then ran once each, with
+every thread's CPU time sampled, while their CPUs had up to 45% steal time. So these runs show where requests time out, but not how many would on an idle machine.
+
+| scenario | timeouts |
+|---|---|
+| `rolling-restart` | At the gateways that kept serving, while another gateway's or a bidder's JVM started. A starting gateway took 0.5 to 1.1 CPUs, and a serving event loop waited for a CPU 70% of the time. No request timed out in the 4 s after the first restarted gateway became ready, so the warm-up is not too short. The script outlasted the load. |
+| `quorum-pause-leader` | At all three gateways, in most seconds up to second 19. Then none until the old leader resumed, and 182 in the 2 s in which it took 0.6 to 0.9 CPUs to catch up. |
+
+Nothing was changed. A start at a lower priority [failed earlier](start.md#the-low-priorities-made-a-restart-of-everything-slow), and
+a paced one would lengthen a rolling restart that already takes most of its 120 s.
+
 ## Two suspicions that changed nothing
 
 One run of 90 s had production options, 2,000 requests/s, and 16 busy processes on the cluster's four CPUs.

@@ -30,6 +30,8 @@ showed the bidders instead. In a cell of two, each bid waits for both, because o
 Not fixed: one `fdatasync` of about 70 ms in each large import, probably behind RocksDB's flush on the shared disk. And generated
 campaigns survive, so each young collection of their import takes 3 to 4 ms on all bidders alike. In `benchmarks/disturbances` the worst
 second of the import had 10.6 before and 10.6 to 10.7 after, and 11.9 with four bidders in each cell.
+`MissedDeadlineTest.bidsWithinDefaultDeadlineWhileImportDelaysSync` models that sync in the simulator, and is expected to fail. A test with a real
+import would pass or fail with the machine's load.
 
 ## Edits
 

@@ -9,6 +9,7 @@ import com.saltmarsh.protocol.model.LeaseTerms.GrantMode;
 import com.saltmarsh.protocol.model.NoBidReason;
 import com.saltmarsh.protocol.model.NodeInfo.Role;
 import com.saltmarsh.simulator.cluster.ClusterConfig;
+import com.saltmarsh.simulator.cluster.GatewayProcess;
 import com.saltmarsh.simulator.cluster.Latencies;
 import com.saltmarsh.simulator.cluster.Scheduler;
 import com.saltmarsh.simulator.cluster.SimulatedCluster;
@@ -26,7 +27,15 @@ class MissedDeadlineTest {
     private static final Duration SHORT_PAUSE = DEADLINE.dividedBy(5);
     private static final Duration LONG_PAUSE = DEADLINE.multipliedBy(2);
 
+    private static final Duration DEFAULT_DEADLINE = Duration.ofMillis(10);
+    private static final Duration RECOVERY_LIMIT = Duration.ofSeconds(5);
+
     private final Scheduler scheduler = new Scheduler(1);
+    private Duration deadline = DEADLINE;
+    /** The time that each iteration of every event loop waits for a CPU. */
+    private Duration runQueueDelay = Duration.ZERO;
+
+    private Duration syncTime = Duration.ofMillis(1);
     private SimulatedCluster cluster;
     private SimulatedNode gateway;
 
@@ -52,6 +61,51 @@ class MissedDeadlineTest {
         assertThat(sendRequestToPausedBidders(LONG_PAUSE)).isEqualTo("bid");
     }
 
+    @Test
+    void bidsWithinDefaultDeadlineWithFastSync() {
+        assertThat(sendRequestWithSyncTime(Duration.ofMillis(2))).isEqualTo("bid");
+    }
+
+    /** A large import was measured to delay one fdatasync by this time, on a disk that the nodes share. */
+    @Test
+    @ExpectedToFail(value = "journal/large-inputs.md", withExceptions = AssertionError.class)
+    void bidsWithinDefaultDeadlineWhileImportDelaysSync() {
+        assertThat(sendRequestWithSyncTime(Duration.ofMillis(70))).isEqualTo("bid");
+    }
+
+    @Test
+    void recoversFromRestartOfEveryNodeWithShortRunQueues() {
+        assertThat(isReadyAfterRestartOfEveryNode(DEADLINE)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-slow-restart-of-everything.md", withExceptions = AssertionError.class)
+    void recoversFromRestartOfEveryNodeWithLongRunQueues() {
+        assertThat(isReadyAfterRestartOfEveryNode(Duration.ofMillis(500))).isTrue();
+    }
+
+    private String sendRequestWithSyncTime(Duration time) {
+        deadline = DEFAULT_DEADLINE;
+        startCluster(Durability.LOCAL);
+        syncTime = time;
+        return sendRequest();
+    }
+
+    /** Returns whether the old lease is closed, and the gateway is ready, within {@link #RECOVERY_LIMIT}. */
+    private boolean isReadyAfterRestartOfEveryNode(Duration delay) {
+        startCluster(Durability.LOCAL);
+        long oldLeaseId = ((GatewayProcess) gateway.getProcess())
+                .getProtocol()
+                .getStatus()
+                .leaseId();
+        cluster.listNodes().forEach(node -> node.getProcess().kill());
+        runQueueDelay = delay;
+        cluster.listNodes().forEach(cluster::startNode);
+        scheduler.runFor(RECOVERY_LIMIT);
+        return cluster.getLedger().getLeaseTable().findLease(oldLeaseId) == null
+                && gateway.getProcess().isReady();
+    }
+
     private String sendRequestAfterLeaderChange(Duration pause) {
         startCluster(Durability.QUORUM);
         cluster.getConsensus().getLeaderNode().getProcess().kill();
@@ -67,14 +121,15 @@ class MissedDeadlineTest {
     }
 
     private void startCluster(Durability durability) {
-        var latencies = new Latencies(_ -> 200_000, _ -> 1_000_000, _ -> 1_000_000, _ -> 0);
+        var latencies =
+                new Latencies(_ -> 200_000, _ -> syncTime.toNanos(), _ -> 1_000_000, _ -> runQueueDelay.toNanos());
         cluster = new SimulatedCluster(
                 scheduler,
                 new ClusterConfig(
                         3,
                         durability,
                         GrantMode.MEMORY,
-                        DEADLINE,
+                        deadline,
                         Timeouts.DEFAULT,
                         latencies,
                         _ -> new SyntheticMatcher(),
@@ -104,7 +159,7 @@ class MissedDeadlineTest {
                 answer.append(error);
             }
         });
-        scheduler.runFor(DEADLINE);
+        scheduler.runFor(deadline);
         return answer.toString();
     }
 }
