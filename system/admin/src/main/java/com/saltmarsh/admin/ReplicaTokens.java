@@ -9,6 +9,10 @@ import com.saltmarsh.security.TokenFile;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,10 +24,13 @@ import org.slf4j.LoggerFactory;
 public final class ReplicaTokens {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaTokens.class);
     private static final Duration SYNC_INTERVAL = Duration.ofMillis(100);
+    private static final Duration RECORDING_TIMEOUT = Duration.ofSeconds(5);
 
     private final TokenFile file;
     private final NodeTokens nodeTokens;
-    /** Orders this replica's reads and writes of the file. The wallet's event loop never takes it. */
+    private final Executor changeExecutor = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().daemon().name("token-change-write").factory());
+    /** Orders the contents that this replica reads from the file. The wallet's event loop never takes it. */
     private final Object fileMonitor = new Object();
 
     private TokenFile.Content content;
@@ -99,17 +106,29 @@ public final class ReplicaTokens {
                 recordedTokens = tokens;
                 return;
             }
-            file.updateContent(newContent -> {
+        }
+        // A paused process can hold the file's lock for any time, so waiting for it must not block readFile.
+        file.updateContent(newContent -> {
+            synchronized (fileMonitor) {
                 // Otherwise a token that was deleted since the last read would be recorded again.
                 applyContent(newContent.copyContent(newContent.revisionId()));
                 TokenFileEdits.recordTable(getTokensToRecord(), newContent);
-            });
-            readFile();
-        }
+            }
+        });
+        readFile();
     }
 
-    /** Updates the file after a committed change, for the commands that take their secret from it. */
+    /**
+     * Updates the file after a committed change, for the commands that take their secret from it. After {@link
+     * #RECORDING_TIMEOUT} the update continues in the background.
+     */
     void recordChange(List<Token> addedTokens) {
+        CompletableFuture.runAsync(() -> writeChange(addedTokens), changeExecutor)
+                .completeOnTimeout(null, RECORDING_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
+    }
+
+    private void writeChange(List<Token> addedTokens) {
         try {
             writeFile();
             for (Token token : addedTokens) {
