@@ -8,8 +8,10 @@ import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.raft.RaftRequestException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 
 /** Blocking access to the ledger for HTTP handlers. A refusal or a missing quorum is an {@link HttpProblem}. */
@@ -101,7 +103,10 @@ public final class LedgerClient {
                         "the change is too large for one commit, and has no effect: %s; divide it, such as a prune by earlier cutoffs"
                                 .formatted(cause.getMessage()));
             }
-            throw new HttpProblem(503, cause.getMessage() + "; " + consequence);
+            String description = cause instanceof TimeoutException
+                    ? "the request timed out in this replica"
+                    : Objects.requireNonNullElse(cause.getMessage(), cause.toString());
+            throw new HttpProblem(503, description + "; " + consequence);
         }
     }
 }

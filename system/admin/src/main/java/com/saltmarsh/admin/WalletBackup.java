@@ -65,8 +65,8 @@ public record WalletBackup(long timeMillis, LedgerSnapshot snapshot, List<Path> 
             }
             return new WalletBackup(timeMillis, snapshot, historyFiles);
         } catch (ZipException | EOFException | WireFormatException exception) {
-            throw new IOException(
-                    "the file is damaged, truncated or not a wallet backup: " + exception.getMessage(), exception);
+            String reason = exception instanceof EOFException ? "unexpected end of file" : exception.getMessage();
+            throw new IOException("the file is damaged, truncated or not a wallet backup: " + reason, exception);
         }
     }
 

@@ -208,7 +208,8 @@ class ReceiptApiTest extends ReceiptApiFixture {
     void refusesDamagedBackup() throws IOException {
         byte[] bytes = createBackup();
         assertThatThrownBy(() -> readBackup(Arrays.copyOf(bytes, bytes.length - 1)))
-                .hasMessageContaining("truncated");
+                .hasMessageContaining("truncated")
+                .hasMessageEndingWith(": unexpected end of file");
         bytes[bytes.length / 2] ^= -1;
         assertThatThrownBy(() -> readBackup(bytes)).hasMessageContaining("damaged");
     }
