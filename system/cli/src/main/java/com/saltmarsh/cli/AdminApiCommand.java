@@ -77,7 +77,7 @@ abstract class AdminApiCommand implements Callable<Integer> {
         } finally {
             output.flush();
         }
-        return System.out.checkError() ? 1 : 0;
+        return 0;
     }
 
     /** Writes the response of a GET to {@code file}, or to standard output if that is {@link #STANDARD_STREAM}. */

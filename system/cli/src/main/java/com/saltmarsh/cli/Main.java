@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.function.Function;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
@@ -45,7 +46,12 @@ public final class Main {
         var helpOutput = new PrintWriter(System.out, true, System.out.charset());
         System.setOut(EscapingOutputStream.createPrintStream(FileDescriptor.out));
         System.setErr(EscapingOutputStream.createPrintStream(FileDescriptor.err));
-        System.exit(createCommandLine(arguments).setOut(helpOutput).execute(arguments));
+        int exitStatus = createCommandLine(arguments).setOut(helpOutput).execute(arguments);
+        if (exitStatus == ExitCode.OK && (System.out.checkError() || helpOutput.checkError())) {
+            System.err.println("error: the command has finished, but cannot write to standard output");
+            exitStatus = ExitCode.SOFTWARE;
+        }
+        System.exit(exitStatus);
     }
 
     static CommandLine createCommandLine(String... arguments) {

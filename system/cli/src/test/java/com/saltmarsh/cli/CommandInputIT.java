@@ -6,6 +6,7 @@ import com.saltmarsh.process.LoopbackPorts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commands use or refuse each of their arguments and environment variables. */
 class CommandInputIT {
@@ -47,6 +49,17 @@ class CommandInputIT {
             """)
     void exitsWithStatus2OnUsageError(String words, String expectedText) throws IOException {
         assertThat(runCommand(words).expectUsageError()).contains(expectedText);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"cluster status", "cluster status --json", "campaign list", "--version", "cluster --help"})
+    void failsIfStandardOutputCannotBeWritten(String words) throws IOException {
+        List<String> command = new ArrayList<>(List.of("sh", "-c", "exec \"$@\" >/dev/full", "sh"));
+        command.addAll(CommandRun.createCommand(words));
+
+        CommandRun run = CommandRun.runProcess(Map.of("SALTMARSH_DATA_DIR", directory.toString()), command.toArray());
+
+        assertThat(run.expectFailure()).contains("cannot write to standard output");
     }
 
     @Test
