@@ -30,7 +30,7 @@ A round that waits until each replica has numbered its own writes: two replicas 
 
 - The first fix counted every write that a replica learned of within 300 ms of a request's arrival as earlier. A raise in a follower that was paused or cut off
   for less then overwrote a later decrease. Without that window, 116 of 400 writes by 4 concurrent writers got 503.
-- The kernel's age of a request can be a tick too high, which reordered two that one replica had read at once. A tick is now subtracted.
+- The kernel's age of a request can be a tick too high, which reordered two that one replica had read at once. A tick is now subtracted (`ArrivalEstimateTest`).
 - A model that tested the numbering found two holes. Over a link with 100 ms of delay, a reported write seemed later than it was: a report of writes that takes over 20 ms now
   counts as missing, so concurrent writers on such a link can get 503. The rest of a large body moved its request's arrival to the end of a pause: such a request that may have waited over 40 ms
   now overwrites only what its replica knew before.
