@@ -11,6 +11,10 @@
 One case keeps the lower number: the only unreachable node is a gateway without a lease. The manual's removal stops a gateway, waits for the status, and only then
 unregisters it, so a cluster that shrinks to two hosts would wait forever. Three replicas on hosts of their own never reach that case.
 
+A review, by a model, noted that a crashed gateway matches this case once its lease is settled. Exempting only a drained one would not work: the manual,
+since 0.2.0, removes a destroyed machine by the same steps. Stopping a second node makes the status fail before any disk is erased.
+The command did pass without mentioning the gateway, and now names it (`ReceiptsIT.namesCrashedGatewayInStatusThatPasses`).
+
 The copies of campaigns and settlements stayed on three gateways with `--witnesses 3`. They now follow the receipts' number of hosts.
 
 **Test.** `ReceiptLossTest.requiresThirdCopyWhileThirdHostIsUnreachable`, `passesStatusForRemovalOfOnlyOneStoppedGateway` and

@@ -205,10 +205,13 @@ final class ReceiptsCommand {
             status.path("archive_failures")
                     .forEachEntry((name, failure) ->
                             System.err.printf("Archiving fails on %s: %s%n", name, failure.asText()));
+            JsonNode names = status.path("unreachable_nodes");
             if (underReplicatedCount + unreachableCount > 0) {
-                JsonNode names = status.path("unreachable_nodes");
                 throw new IOException("not every receipt has all its copies"
                         + (names.isEmpty() ? "" : "; start, replace or remove the unreachable nodes " + names));
+            }
+            if (!names.isEmpty()) {
+                System.err.printf("This result is for the cluster without the unreachable nodes %s.%n", names);
             }
         }
     }

@@ -152,6 +152,21 @@ class ReceiptsIT {
         assertEachBidExportedOnce();
     }
 
+    @Test
+    void namesCrashedGatewayInStatusThatPasses() throws Exception {
+        ClusterNode gateway = manifest.getNodes(NodeRole.GATEWAY).getLast();
+        gateway.findProcess().orElseThrow().destroyForcibly();
+        waitUntil(() -> wallet.getJson("/v1/cluster").path("leases").size() == 1);
+        waitUntil(() -> {
+            JsonNode status = wallet.getJson("/v1/receipts:status");
+            return status.path("under_replicated_records").asLong() == 0
+                    && status.path("unreachable_records").asLong() == 0;
+        });
+
+        assertThat(runCommand("receipts status").errors())
+                .contains("without the unreachable nodes [\"%s\"]".formatted(gateway.name()));
+    }
+
     private void signalWallets(String signal) throws IOException {
         for (ClusterNode replica : manifest.getNodes(NodeRole.WALLET)) {
             CommandRun.runProcess(
