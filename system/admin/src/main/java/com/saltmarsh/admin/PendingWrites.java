@@ -20,10 +20,7 @@ import java.util.function.Supplier;
  * later. It may therefore overwrite only those that this replica knew of when it arrived.
  */
 public final class PendingWrites {
-    /** Later data on a connection moves the estimate of a request that was not read yet, so a long wait invalidates it. */
-    private static final Duration MAX_ARRIVAL_UNCERTAINTY = Duration.ofMillis(300);
-
-    /** If such data is known to exist, any wait beyond the interval of the probes invalidates the estimate. */
+    /** Later data on a connection moves the estimate of an unread request, so a wait beyond the probe interval invalidates it. */
     private static final Duration MAX_LATER_DATA_UNCERTAINTY = Duration.ofMillis(40);
 
     /** The pending writes of the process {@code replicaId}, with every one that arrived before the report was requested. */
@@ -38,9 +35,8 @@ public final class PendingWrites {
     private record Entry(
             WriteRequest request, ArrivalTime arrival, boolean isUnreported, CompletableFuture<Numbering> numbering) {
         boolean isUnordered() {
-            Duration maxUncertainty =
-                    arrival.hasLaterData().getAsBoolean() ? MAX_LATER_DATA_UNCERTAINTY : MAX_ARRIVAL_UNCERTAINTY;
-            return isUnreported || arrival.estimatedNanos() - arrival.earliestNanos() > maxUncertainty.toNanos();
+            long uncertaintyNanos = arrival.estimatedNanos() - arrival.earliestNanos();
+            return isUnreported || (arrival.hasLaterData() && uncertaintyNanos > MAX_LATER_DATA_UNCERTAINTY.toNanos());
         }
     }
 

@@ -33,6 +33,9 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** In these tests the connection of a delayed write stays open, as it does after a lost FIN or behind a proxy. */
@@ -230,7 +233,7 @@ class AbandonedWriteTest extends AdminApiFixture {
         wallet.writeDelay = Duration.ZERO;
         long earliestNanos = System.nanoTime();
         sendAction("pause").expectStatus(200);
-        var arrival = new ArrivalTime(earliestNanos, System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(50), () -> true);
+        var arrival = new ArrivalTime(earliestNanos, System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(50), true);
 
         var numbering = new WriteNumberer(wallet, follower, wallet).openWrite(OTHER_REQUEST, arrival);
 
@@ -238,26 +241,10 @@ class AbandonedWriteTest extends AdminApiFixture {
                 .hasFieldOrPropertyWithValue("reason", CommandResult.Reason.SUPERSEDED);
     }
 
-    @Test
-    @ExpectedToFail(value = "journal/bug-abandoned-write.md: partial headers", withExceptions = AssertionError.class)
-    void refusesWriteWhoseArrivalTimeWasMovedByPartialHeaders() {
-        PendingWrites follower = wallet.addReplica();
-        wallet.peers.put("follower", follower::requestReport);
-        wallet.writeDelay = Duration.ZERO;
-        sendAction("pause").expectStatus(200);
-        // The resumption arrived at earliestNanos, and the first bytes of a second request 100 ms later.
-        long estimatedNanos = System.nanoTime();
-        var arrival = new ArrivalTime(estimatedNanos - TimeUnit.MILLISECONDS.toNanos(100), estimatedNanos);
-
-        var numbering = new WriteNumberer(wallet, follower, wallet).openWrite(OTHER_REQUEST, arrival);
-
-        assertThat(commitOtherWrite(numbering.join(), Campaign.Status.ACTIVE))
-                .hasFieldOrPropertyWithValue("reason", CommandResult.Reason.SUPERSEDED);
-    }
-
-    /** The loop stalls while a resumption, another replica's pause and a second request arrive, in that order. */
-    @Test
-    void refusesWriteWhoseArrivalTimeWasMovedByPipelinedRequest() throws Exception {
+    /** The loop stalls while a resumption, another replica's pause and more data arrive, in that order. */
+    @ParameterizedTest
+    @MethodSource("listLaterData")
+    void refusesWriteWhoseArrivalTimeWasMovedByLaterData(String body, String laterData) throws Exception {
         var isLoopPaused = new CompletableFuture<Boolean>();
         var isLoopResumed = new CompletableFuture<Boolean>();
         URI server = URI.create(admin.baseUrl());
@@ -274,13 +261,13 @@ class AbandonedWriteTest extends AdminApiFixture {
             isLoopPaused.join();
             socket.getOutputStream()
                     .write(
-                            "POST /v1/campaigns/sale:resume HTTP/1.1\r\nAuthorization: Bearer %s\r\nConnection: close\r\n\r\n"
-                                    .formatted(admin.token())
+                            "POST /v1/campaigns/sale:resume HTTP/1.1\r\nAuthorization: Bearer %s\r\nConnection: close\r\nContent-Length: %d\r\n\r\n"
+                                    .formatted(admin.token(), body.length())
                                     .getBytes(UTF_8));
             Thread.sleep(30);
             commitWrite(OTHER_REQUEST, createStatusCommand(Campaign.Status.PAUSED), List.of(replicaId));
             Thread.sleep(30);
-            socket.getOutputStream().write("GET /healthz HTTP/1.1\r\n\r\n".getBytes(UTF_8));
+            socket.getOutputStream().write((body + laterData).getBytes(UTF_8));
             isLoopResumed.complete(true);
 
             assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
@@ -289,6 +276,11 @@ class AbandonedWriteTest extends AdminApiFixture {
             isLoopResumed.complete(true);
         }
         assertPauseIsInEffect();
+    }
+
+    static List<Arguments> listLaterData() {
+        return List.of(
+                Arguments.of("", "GET /healthz HTTP/1.1\r\n\r\n"), Arguments.of("", "GET /he"), Arguments.of("{}", ""));
     }
 
     @Test

@@ -1,18 +1,17 @@
 package com.saltmarsh.http;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.EpollServerSocketChannel;
-import io.netty.channel.epoll.EpollSocketChannel;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,21 +44,26 @@ public final class ArrivalClock {
         private long lastInputNanos = System.nanoTime();
         private long lastEstimateNanos = Long.MIN_VALUE;
         private Polling polling = Polling.ON;
+        private long readByteCount;
+
+        /** The number of TCP segments that had arrived when all their data was last known to be read. */
+        private int readSegmentCount;
 
         private InputTracker(long emptyNanos) {
             this.emptyNanos = emptyNanos;
         }
 
         /** Returns the arrival time of the input that is being read from {@code connection}. */
-        ArrivalTime getArrivalTime(Channel connection, BooleanSupplier hasLaterData) {
+        ArrivalTime getArrivalTime(Channel connection) {
             long earliestNanos = getEarliestArrivalNanos();
             long nanos = System.nanoTime();
-            if (connection instanceof EpollSocketChannel socket && socket.isOpen()) {
-                nanos -= TimeUnit.MILLISECONDS.toNanos(
-                        Math.max(0, socket.tcpInfo().lastDataRecv() - KERNEL_TICK_MILLIS));
+            var statistics = TcpInputStatistics.readStatistics(connection);
+            if (statistics != null) {
+                nanos -= TimeUnit.MILLISECONDS.toNanos(Math.max(0, statistics.lastDataAgeMillis() - KERNEL_TICK_MILLIS));
             }
             lastEstimateNanos = Math.max(lastEstimateNanos, Math.max(earliestNanos, nanos));
-            return new ArrivalTime(earliestNanos, lastEstimateNanos, hasLaterData);
+            boolean isSingleSegment = statistics != null && statistics.segmentCount() - readSegmentCount == 1;
+            return new ArrivalTime(earliestNanos, lastEstimateNanos, !isSingleSegment);
         }
 
         long getEarliestArrivalNanos() {
@@ -67,8 +71,18 @@ public final class ArrivalClock {
         }
 
         @Override
+        public void channelRead(ChannelHandlerContext context, Object message) {
+            readByteCount += ((ByteBuf) message).readableBytes();
+            context.fireChannelRead(message);
+        }
+
+        @Override
         public void channelReadComplete(ChannelHandlerContext context) {
             recordInput();
+            var statistics = TcpInputStatistics.readStatistics(context.channel());
+            if (statistics != null && statistics.byteCount() == readByteCount) {
+                readSegmentCount = statistics.segmentCount();
+            }
             if (!context.channel().config().isAutoRead()) {
                 polling = polling == Polling.ON ? Polling.UNTIL_INPUT : Polling.OFF;
                 if (polling == Polling.UNTIL_INPUT) {

@@ -3,17 +3,15 @@ package com.saltmarsh.http;
 import com.saltmarsh.http.Router.Route;
 import com.saltmarsh.security.TokenStore;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelPromise;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
@@ -34,9 +32,6 @@ import org.slf4j.LoggerFactory;
 final class RequestDispatcher extends SimpleChannelInboundHandler<HttpObject> {
     private static final Logger LOG = LoggerFactory.getLogger(RequestDispatcher.class);
 
-    /** A body of this size fits in the initial receive window of a socket. */
-    private static final int MAX_SMALL_BODY_BYTES = 8 << 10;
-
     private sealed interface PreparedRequest {
         HttpExchange exchange();
     }
@@ -51,9 +46,6 @@ final class RequestDispatcher extends SimpleChannelInboundHandler<HttpObject> {
     private final ArrivalClock.@Nullable InputTracker inputTracker;
     private final Queue<PreparedRequest> preparedRequests = new ArrayDeque<>();
     private @Nullable AcceptedRequest acceptedRequest;
-
-    /** Whether the caller has ever sent a request before the response to its previous one. */
-    private volatile boolean isPipelined;
 
     /** Sends the refusal of the current request once its body has ended. */
     private @Nullable Runnable pendingRefusal;
@@ -98,39 +90,24 @@ final class RequestDispatcher extends SimpleChannelInboundHandler<HttpObject> {
 
     /** Returns the handler that prepares each request as it is decoded, even while an earlier one is served. */
     ChannelHandler createPreparer() {
-        return new ChannelDuplexHandler() {
-            private int unansweredCount;
-
+        return new ChannelInboundHandlerAdapter() {
             @Override
             public void channelRead(ChannelHandlerContext context, Object message) {
                 if (message instanceof HttpRequest request) {
-                    if (++unansweredCount > 1) {
-                        isPipelined = true;
-                    }
                     preparedRequests.add(prepareRequest(context, request));
                 }
                 context.fireChannelRead(message);
-            }
-
-            @Override
-            public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
-                if (message instanceof HttpResponse response
-                        && !response.status().equals(HttpResponseStatus.CONTINUE)) {
-                    unansweredCount--;
-                }
-                context.write(message, promise);
             }
         };
     }
 
     private PreparedRequest prepareRequest(ChannelHandlerContext context, HttpRequest request) {
-        boolean hasLargeBody = hasLargeBody(request);
         var exchange = new HttpExchange(
                 context.channel(),
                 request,
                 inputTracker == null
                         ? ArrivalTime.createCurrent()
-                        : inputTracker.getArrivalTime(context.channel(), () -> hasLargeBody || isPipelined));
+                        : inputTracker.getArrivalTime(context.channel()));
         try {
             Route route = selectRoute(exchange, request);
             return new AcceptedRequest(
@@ -138,12 +115,6 @@ final class RequestDispatcher extends SimpleChannelInboundHandler<HttpObject> {
         } catch (HttpProblem problem) {
             return new RefusedRequest(exchange, problem);
         }
-    }
-
-    private static boolean hasLargeBody(HttpRequest request) {
-        return request.decoderResult().isSuccess()
-                && (HttpUtil.isTransferEncodingChunked(request)
-                        || HttpUtil.getContentLength(request, 0L) > MAX_SMALL_BODY_BYTES);
     }
 
     private void readHeaders(ChannelHandlerContext context, HttpRequest request) {

@@ -104,6 +104,32 @@ class ArrivalClockTest {
     }
 
     @Test
+    void reportsLaterDataOnlyForSeveralUnreadSegments(@TempDir Path directory) throws Exception {
+        EventLoop loop = EventLoops.createLoop("arrival-test");
+        try (var server = startServer(loop, directory);
+                var client = new RawHttpClient(server.getPort())) {
+            for (int segmentCount : List.of(1, 1, 2, 1)) {
+                // The loop cannot read between the writes of one task.
+                loop.submit(() -> {
+                            for (int count = 0; count < segmentCount; count++) {
+                                client.write(request);
+                                Thread.sleep(100);
+                            }
+                            return true;
+                        })
+                        .sync();
+                for (int count = 0; count < segmentCount; count++) {
+                    client.readResponse();
+                }
+            }
+
+            assertThat(arrivalTimes).map(ArrivalTime::hasLaterData).containsExactly(false, false, true, true, false);
+        } finally {
+            loop.shutdownGracefully();
+        }
+    }
+
+    @Test
     void countsPipelinedRequestsFromBeforeTheyWereSent(@TempDir Path directory) throws Exception {
         EventLoop loop = EventLoops.createLoop("arrival-test");
         responsePermits.drainPermits();
