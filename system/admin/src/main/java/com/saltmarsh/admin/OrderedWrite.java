@@ -8,9 +8,7 @@ import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.AdminCommand.WriteRequest;
 import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.WriteOrder.TargetKind;
-import io.netty.util.AttributeKey;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -34,12 +32,6 @@ final class OrderedWrite {
 
     private static final int MAX_NAMES_PER_ENTRY = 4096;
 
-    /** The number of the last write that a connection has applied to each campaign, which its later requests always follow. */
-    private static final AttributeKey<Map<String, Long>> APPLIED_NUMBERS =
-            AttributeKey.valueOf("applied-write-numbers");
-
-    private static final int MAX_APPLIED_NUMBERS = 1024;
-
     /** Answers a request that may write. */
     interface Handler {
         void handleWrite(HttpExchange exchange, OrderedWrite write) throws Exception;
@@ -54,6 +46,10 @@ final class OrderedWrite {
     private @Nullable Numbering numbering;
     private boolean isApplied;
     private boolean isRetryExpected;
+    /** Whether a target may have this write's number. */
+    private boolean isRecorded;
+    /** Whether a refusal may have replaced the number of another caller's later write. */
+    private boolean hidesOtherWrite;
 
     private OrderedWrite(LedgerClient ledgerClient, HttpExchange exchange, TargetKind kind, String campaignId) {
         this.ledgerClient = ledgerClient;
@@ -112,20 +108,15 @@ final class OrderedWrite {
 
     /** Commits {@code command} unless a later request has written its target, and returns its result. */
     CommandResult proposeCommand(AdminCommand command) {
-        Numbering ownNumbering = awaitEarlierWrites();
-        Map<String, Long> appliedNumbers = getAppliedNumbers();
-        // A retry's number can be below that of an earlier write of its connection.
-        long precedingNumber =
-                Math.min(appliedNumbers.getOrDefault(request.campaignId(), 0L), ownNumbering.writeNumber() - 1);
-        long readWriteCount = Math.min(Math.max(ownNumbering.readWriteCount(), precedingNumber), callerWriteCount);
+        long readWriteCount = Math.min(computeReadWriteCount(command), callerWriteCount);
         ledgerClient.awaitReadBarrier(LedgerClient.TIMEOUT);
         Exchanges.requireCaller(exchange);
         var proposal = ledgerClient.startProposal(
                 new AdminCommand.Conditional(readWriteCount, command, callerWriteCount, request.writeId()));
+        boolean isSuperseded = LedgerClient.isRefused(proposal, CommandResult.Reason.SUPERSEDED);
+        isRecorded |= !isSuperseded;
         // A retry that fails has been overtaken, so the next attempt needs a new number.
-        if (LedgerClient.isRefused(proposal, CommandResult.Reason.SUPERSEDED)
-                && callerWriteCount != Long.MAX_VALUE
-                && request.previousAttemptId() == 0) {
+        if (isSuperseded && callerWriteCount != Long.MAX_VALUE && request.previousAttemptId() == 0) {
             isRetryExpected = true;
             throw new HttpProblem(
                     503,
@@ -134,29 +125,42 @@ final class OrderedWrite {
         }
         CommandResult result = LedgerClient.awaitProposal(proposal);
         isApplied = true;
-        if (!request.campaignId().isEmpty()) {
-            appliedNumbers.put(request.campaignId(), ownNumbering.writeNumber());
-        }
         return result;
     }
 
     /** Supersedes every delayed write to the named targets, which this request answers about and does not change. */
     void recordRefusal(List<String> names) {
-        names.stream()
-                .gather(Gatherers.windowFixed(MAX_NAMES_PER_ENTRY))
-                .forEach(part -> LedgerClient.awaitProposal(ledgerClient.startProposal(
-                        new AdminCommand.RecordWrite(request.kind(), part, request.writeId()))));
+        long writeNumber = awaitEarlierWrites().writeNumber();
+        names.stream().gather(Gatherers.windowFixed(MAX_NAMES_PER_ENTRY)).forEach(part -> {
+            var command = new AdminCommand.RecordWrite(request.kind(), part, request.writeId());
+            hidesOtherWrite |= computeReadWriteCount(command) < writeNumber - 1;
+            isRecorded = true;
+            LedgerClient.awaitProposal(ledgerClient.startProposal(command));
+        });
     }
 
-    private Map<String, Long> getAppliedNumbers() {
-        var attribute = exchange.getConnectionAttribute(APPLIED_NUMBERS);
-        if (attribute.get() == null || attribute.get().size() >= MAX_APPLIED_NUMBERS) {
-            attribute.set(new HashMap<>());
+    /** Returns the highest write number that {@code command} may overwrite. The connection orders its own writes. */
+    private long computeReadWriteCount(AdminCommand command) {
+        Numbering ownNumbering = awaitEarlierWrites();
+        long writeNumber = ownNumbering.writeNumber();
+        var connectionWrites = ConnectionWrites.getInstance(exchange);
+        long knownCount = connectionWrites.raiseReadWriteCount(ownNumbering.readWriteCount());
+        // A retry's number can be below that of an earlier write of its connection.
+        if (knownCount >= writeNumber - 1) {
+            return writeNumber - 1;
         }
-        return attribute.get();
+        return ledgerClient.readLedger(ledger -> ledger.getWriteOrder()
+                        .listConflictingNumbers(request, command)
+                        .filter(number -> number > knownCount && !connectionWrites.containsWrite(number))
+                        .reduce(writeNumber, Math::min))
+                - 1;
     }
 
     private void endWrite() {
+        // The retry of another connection can take over the number.
+        if (numbering != null && isRecorded && !hidesOtherWrite && !isRetryExpected) {
+            ConnectionWrites.getInstance(exchange).addWrite(numbering.writeNumber());
+        }
         if (isRetryExpected) {
             dropWriteAt(numberer.getClock().getNanos() + RETRY_TIMEOUT.toNanos());
         } else if (!isApplied) {

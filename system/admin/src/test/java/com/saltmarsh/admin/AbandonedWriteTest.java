@@ -15,6 +15,7 @@ import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.LedgerSnapshot;
 import com.saltmarsh.protocol.ledger.WriteOrder.TargetKind;
+import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -22,6 +23,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Scanner;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
@@ -36,6 +38,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** In these tests the connection of a delayed write stays open, as it does after a lost FIN or behind a proxy. */
@@ -349,10 +352,70 @@ class AbandonedWriteTest extends AdminApiFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-pipelined-write.md", withExceptions = AssertionError.class)
     void appliesWriteAfterRefusedOneOfItsConnectionEvenWithoutReport() throws Exception {
         omitReports();
         assertPipelinedWritesApply("\r\nIf-Match: \"99\"");
+    }
+
+    @Test
+    void appliesPipelinedWritesOfEveryKindEvenWithoutReport() throws Exception {
+        omitReports();
+        String creation = formatCampaign("new", DOMAIN, BUDGET_MICROS, PRICE_MICROS);
+        String file = creation + formatCampaign("sale", DOMAIN, 9_000_000, PRICE_MICROS);
+
+        assertThat(sendPipelinedRequests(
+                        formatRequest("POST /v1/campaigns/new:pause", "", ""),
+                        formatRequest("PUT /v1/campaigns/new", "", creation),
+                        formatRequest("POST /v1/campaigns/sale:resume", "", ""),
+                        formatRequest("POST /v1/campaigns:import", "", file),
+                        formatRequest("POST /v1/campaigns/sale:pause", "", ""),
+                        formatRequest("DELETE /v1/nodes/absent", "", ""),
+                        formatRequest("DELETE /v1/nodes/absent", "", "")))
+                .containsExactly(404, 201, 200, 200, 200, 404, 404);
+        assertThat(getStoredText("status")).isEqualTo("paused");
+    }
+
+    /** The pause has the lowest number. It commits either at once, or just before the refusal is recorded. */
+    @ParameterizedTest
+    @ValueSource(classes = {AdminCommand.OpenWrites.class, AdminCommand.RecordWrite.class})
+    void refusesPipelinedWriteAfterRefusalThatHidesLaterPause(Class<?> commandType) throws Exception {
+        wallet.writeDelay = Duration.ZERO;
+        var pause = new CompletableFuture<PendingWrites.Numbering>();
+        wallet.beforeProposal = command -> {
+            if (!pause.isDone()) {
+                wallet.applyCommand(new AdminCommand.OpenWrites(List.of(OTHER_REQUEST), List.of(), wallet.epochMillis));
+                long number = wallet.readLedger(ledger -> ledger.getWriteOrder().getWriteCount()).join();
+                pause.complete(new PendingWrites.Numbering(number, number - 1));
+            }
+            if (commandType.isInstance(command) && !otherResult.isDone()) {
+                otherResult.complete(commitOtherWrite(pause.join(), Campaign.Status.PAUSED));
+            }
+        };
+
+        assertThat(sendPipelinedRequests(
+                        formatRequest("POST /v1/campaigns/sale:resume", "If-Match: \"99\"\r\n", ""),
+                        formatRequest("POST /v1/campaigns/sale:resume", "", "")))
+                .containsExactly(412, 503);
+        assertPauseIsInEffect();
+    }
+
+    private String formatRequest(String methodAndPath, String headers, String body) {
+        return "%s HTTP/1.1\r\nAuthorization: Bearer %s\r\n%sContent-Length: %d\r\n\r\n%s"
+                .formatted(methodAndPath, admin.token(), headers, body.length(), body);
+    }
+
+    /** Returns the statuses of the responses. */
+    private List<Integer> sendPipelinedRequests(String... requests) throws IOException {
+        URI server = URI.create(admin.baseUrl());
+        try (var socket = new Socket(server.getHost(), server.getPort());
+                var responses = new Scanner(socket.getInputStream(), UTF_8)) {
+            socket.getOutputStream().write(String.join("", requests).getBytes(UTF_8));
+            return responses
+                    .findAll("HTTP/1.1 (\\d{3}) ")
+                    .limit(requests.length)
+                    .map(match -> Integer.valueOf(match.group(1)))
+                    .toList();
+        }
     }
 
     private void omitReports() {

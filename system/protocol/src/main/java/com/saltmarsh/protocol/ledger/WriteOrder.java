@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,6 +87,20 @@ public final class WriteOrder {
                                         .getWriteNumber()
                                 < open.writeNumber())
                 .toList();
+    }
+
+    /** Returns the numbers that the targets of {@code command} have, and those that an open write may still give them. */
+    public LongStream listConflictingNumbers(AdminCommand.WriteRequest request, AdminCommand command) {
+        Targets targets = listTargets(command);
+        long[] targetNumbers = targets.names().stream()
+                .mapToLong(name -> findSlot(targets.kind(), name, LedgerSnapshot.FORMAT_VERSION).getWriteNumber())
+                .toArray();
+        long minNumber = LongStream.of(targetNumbers).min().orElse(Long.MAX_VALUE);
+        return LongStream.concat(
+                LongStream.of(targetNumbers),
+                openWrites.stream()
+                        .filter(open -> open.writeNumber() > minNumber && open.request().mayShareTarget(request))
+                        .mapToLong(OpenWrite::writeNumber));
     }
 
     /** Returns whether the request {@code writeId} was recently opened or dropped. */
