@@ -14,6 +14,7 @@ import com.alipay.sofa.jraft.rpc.RpcResponseClosure;
 import com.alipay.sofa.jraft.storage.LogManager;
 import com.google.protobuf.Message;
 import java.lang.reflect.Field;
+import java.lang.reflect.Method;
 import java.util.List;
 import java.util.Set;
 
@@ -23,6 +24,8 @@ final class CorrectedNode extends NodeImpl {
     private static final Field CONFIGURATION = findField(NodeImpl.class, "conf");
     private static final Field LOG_MANAGER = findField(NodeImpl.class, "logManager");
     private static final Field BALLOT_BOX = findField(NodeImpl.class, "ballotBox");
+    private static final Field CHANGE_CONTEXT = findField(NodeImpl.class, "confCtx");
+    private static final Field CHANGE_STAGE = findField(CHANGE_CONTEXT.getType(), "stage");
     private static final Field COMMITTED_INDEX = findField(BallotBox.class, "lastCommittedIndex");
 
     CorrectedNode(String groupId, PeerId serverId) {
@@ -103,6 +106,27 @@ final class CorrectedNode extends NodeImpl {
             CONFIGURATION.set(this, !previous.isStable() && previous.contains(getServerId()) ? previous : last);
         } catch (IllegalAccessException exception) {
             throw new LinkageError("cannot write field=" + CONFIGURATION, exception);
+        } finally {
+            writeLock.unlock();
+        }
+    }
+
+    /**
+     * JRaft refuses a transfer during a change of the members. A change whose added replicas still copy the log has no entry
+     * yet, so this ends it first, as the end of the term would.
+     */
+    Status abortAdditionAndTransfer(PeerId target) {
+        writeLock.lock();
+        try {
+            Object changeContext = readField(CHANGE_CONTEXT);
+            if (((Enum<?>) CHANGE_STAGE.get(changeContext)).name().equals("STAGE_CATCHING_UP")) {
+                Method reset = changeContext.getClass().getDeclaredMethod("reset");
+                reset.setAccessible(true);
+                reset.invoke(changeContext);
+            }
+            return transferLeadershipTo(target);
+        } catch (ReflectiveOperationException exception) {
+            throw new LinkageError("cannot reset field=" + CHANGE_CONTEXT, exception);
         } finally {
             writeLock.unlock();
         }

@@ -211,7 +211,15 @@ final class JRaftNode {
 
     /** Starts a transfer to {@code target}. */
     void transferLeadership(String target) {
-        Status status = node.transferLeadershipTo(RaftAddresses.toPeerId(target));
+        requireSuccess(node.transferLeadershipTo(RaftAddresses.toPeerId(target)));
+    }
+
+    /** Like {@link #transferLeadership}, but first ends an addition whose replicas have not caught up. */
+    void abortAdditionAndTransfer(String target) {
+        requireSuccess(node.abortAdditionAndTransfer(RaftAddresses.toPeerId(target)));
+    }
+
+    private static void requireSuccess(Status status) {
         if (!status.isOk()) {
             throw new RaftRequestException(status);
         }

@@ -174,7 +174,7 @@ public final class RaftLog implements AutoCloseable {
         return current == null ? 0 : current.getUncommittedBytes();
     }
 
-    /** If this replica leads, transfers the leadership to a follower, and waits up to {@code timeout} for that. */
+    /** If this replica leads, ends a running addition, transfers the leadership to a follower, and waits up to {@code timeout} for that. */
     public void transferLeadership(Duration timeout) throws InterruptedException {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         if (!startTransfer(deadlineNanos)) {
@@ -188,14 +188,15 @@ public final class RaftLog implements AutoCloseable {
         }
     }
 
-    /** Tries again until {@code deadlineNanos} while a follower is alive, because that may only be lagging. */
+    /** Tries again until {@code deadlineNanos} while a live follower lags, or a change of the members commits. */
     private boolean startTransfer(long deadlineNanos) throws InterruptedException {
         while (appender != null) {
             try {
-                replica.transferLeadership("");
+                replica.awaitNode().abortAdditionAndTransfer(replica.selectSuccessor(""));
                 return true;
             } catch (RaftRequestException exception) {
-                if (exception.error() != RaftError.EHOSTDOWN || System.nanoTime() - deadlineNanos >= 0) {
+                boolean isTemporary = exception.error() == RaftError.EHOSTDOWN || exception.error() == RaftError.EBUSY;
+                if (!isTemporary || System.nanoTime() - deadlineNanos >= 0) {
                     LOG.info("The leadership is not transferred: {}", exception.getMessage());
                     return false;
                 }

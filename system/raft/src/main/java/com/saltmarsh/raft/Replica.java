@@ -212,8 +212,8 @@ final class Replica {
         return Objects.requireNonNull(member).node();
     }
 
-    /** Starts a transfer to {@code target}, or if that is empty, to any follower. Nothing commits meanwhile, so the follower must answer first. */
-    void transferLeadership(String target) {
+    /** Returns {@code target}, or if that is empty, any follower. Nothing commits during a transfer, so the follower must answer first. */
+    String selectSuccessor(String target) {
         JRaftNode node = awaitNode();
         List<String> candidates = List.of(target);
         if (target.isEmpty()) {
@@ -226,8 +226,7 @@ final class Replica {
         for (String candidate : candidates) {
             if (client.selectCaughtUpReplicas(List.of(candidate), getClusterId())
                     .contains(candidate)) {
-                node.transferLeadership(candidate);
-                return;
+                return candidate;
             }
         }
         throw candidates.isEmpty()
@@ -286,7 +285,7 @@ final class Replica {
         if (type == RequestType.CHANGE_MEMBERS) {
             startMemberChange(node, MemberChangeRequest.CODEC.decode(body)).join();
         } else if (type == RequestType.TRANSFER_LEADERSHIP) {
-            transferLeadership(new String(body, StandardCharsets.UTF_8));
+            node.transferLeadership(selectSuccessor(new String(body, StandardCharsets.UTF_8)));
         } else {
             logger.warn("An operator overrode the vote filter, which had awaitedPeers={}", voteFilter.awaitedPeers());
             voteFilter.override(readStatus(), probePeers());

@@ -286,6 +286,26 @@ class MemberChangeTest {
     }
 
     @Test
+    void drainingLeaderTransfersLeadershipDuringAddition() throws Exception {
+        try (var group = new TestGroup(directory, 3)) {
+            Member leader = group.awaitLeader();
+            Member slow = startMembers(group, 1).getFirst();
+            slow.snapshotLoadGate = new CompletableFuture<>();
+            leader.truncateLog();
+            assertThatThrownBy(() -> group.client.changeMembers(
+                            readStatus(group, leader), List.of(slow.address), List.of(), 1_000))
+                    .hasMessageContaining("still copying");
+
+            leader.log.transferLeadership(TestGroup.TIMEOUT);
+
+            assertThat(leader.log.isLeading()).isFalse();
+            slow.snapshotLoadGate.complete(null);
+            changeMembers(group, List.of(slow), List.of());
+            assertThat(readStatus(group, group.awaitLeader()).members()).hasSize(4);
+        }
+    }
+
+    @Test
     void callsNoChangeInvalidWhileEarlierOneCanStillCommit() throws Exception {
         try (var group = new TestGroup(directory, 1)) {
             Member leader = group.awaitLeader();
