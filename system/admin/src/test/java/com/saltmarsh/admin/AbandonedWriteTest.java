@@ -23,8 +23,10 @@ import java.net.Socket;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Queue;
 import java.util.Scanner;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -33,6 +35,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -131,6 +134,37 @@ class AbandonedWriteTest extends AdminApiFixture {
 
         replies.forEach(reply -> reply.join().expectStatus(200));
         assertThat(getStoredNumber("budget_micros")).isEqualTo(BUDGET_MICROS + 16);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-many-open-writes.md", withExceptions = AssertionError.class)
+    void appliesQueuedWritesThatOutlastTheDelayOfLaterWrite() {
+        List<WriteRequest> requests = LongStream.rangeClosed(1, 50)
+                .mapToObj(id -> new WriteRequest(id, TargetKind.CAMPAIGN, "sale", 0))
+                .toList();
+        wallet.applyCommand(new AdminCommand.OpenWrites(requests, List.of(), wallet.epochMillis));
+        Queue<CommandResult> results = new ConcurrentLinkedQueue<>();
+        Runnable commitNextWrite =
+                () -> wallet.readLedger(ledger -> ledger.getWriteOrder().findOpenWrite(results.size() + 1))
+                        .thenAccept(open -> results.add(wallet.applyCommand(new AdminCommand.Conditional(
+                                open.writeNumber() - 1,
+                                createStatusCommand(Campaign.Status.ACTIVE),
+                                Long.MAX_VALUE,
+                                open.request().writeId()))))
+                        .join();
+        // Each poll of the waiting pause takes 1 s on the wallet's clock, in which one queued write commits.
+        wallet.ledgerListener = _ -> {
+            if (!Thread.holdsLock(wallet) && results.size() < requests.size()) {
+                commitNextWrite.run();
+            }
+        };
+
+        sendAction("pause").expectStatus(200);
+        while (results.size() < requests.size()) {
+            commitNextWrite.run();
+        }
+
+        assertThat(results).hasOnlyElementsOfType(CommandResult.CampaignsPut.class);
     }
 
     @Test
@@ -384,7 +418,8 @@ class AbandonedWriteTest extends AdminApiFixture {
         wallet.beforeProposal = command -> {
             if (!pause.isDone()) {
                 wallet.applyCommand(new AdminCommand.OpenWrites(List.of(OTHER_REQUEST), List.of(), wallet.epochMillis));
-                long number = wallet.readLedger(ledger -> ledger.getWriteOrder().getWriteCount()).join();
+                long number = wallet.readLedger(ledger -> ledger.getWriteOrder().getWriteCount())
+                        .join();
                 pause.complete(new PendingWrites.Numbering(number, number - 1));
             }
             if (commandType.isInstance(command) && !otherResult.isDone()) {

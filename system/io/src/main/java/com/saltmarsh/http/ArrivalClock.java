@@ -59,7 +59,8 @@ public final class ArrivalClock {
             long nanos = System.nanoTime();
             var statistics = TcpInputStatistics.readStatistics(connection);
             if (statistics != null) {
-                nanos -= TimeUnit.MILLISECONDS.toNanos(Math.max(0, statistics.lastDataAgeMillis() - KERNEL_TICK_MILLIS));
+                nanos -=
+                        TimeUnit.MILLISECONDS.toNanos(Math.max(0, statistics.lastDataAgeMillis() - KERNEL_TICK_MILLIS));
             }
             lastEstimateNanos = Math.max(lastEstimateNanos, Math.max(earliestNanos, nanos));
             boolean isSingleSegment = statistics != null && statistics.segmentCount() - readSegmentCount == 1;

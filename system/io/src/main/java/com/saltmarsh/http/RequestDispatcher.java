@@ -105,9 +105,7 @@ final class RequestDispatcher extends SimpleChannelInboundHandler<HttpObject> {
         var exchange = new HttpExchange(
                 context.channel(),
                 request,
-                inputTracker == null
-                        ? ArrivalTime.createCurrent()
-                        : inputTracker.getArrivalTime(context.channel()));
+                inputTracker == null ? ArrivalTime.createCurrent() : inputTracker.getArrivalTime(context.channel()));
         try {
             Route route = selectRoute(exchange, request);
             return new AcceptedRequest(

@@ -59,6 +59,21 @@ class WriteOrderTest {
     }
 
     @Test
+    void appliesEveryOpenWriteOfDeepPipeline() {
+        openWrites(LongStream.rangeClosed(1, 3000)
+                .mapToObj(id -> createRequest(id, 0))
+                .toList());
+        openWrites(List.of(createRequest(1, 0)));
+
+        for (long id = 1; id <= 2; id++) {
+            var put = new AdminCommand.PutCampaigns(id, 0, List.of(createChange("a", id)), "test", 0);
+            assertThat(applyCommand(new Conditional(id - 1, put, Long.MAX_VALUE, id)))
+                    .isInstanceOf(CommandResult.CampaignsPut.class);
+        }
+        assertThat(ledger.getWriteOrder().listOpenWrites()).hasSize(2998);
+    }
+
+    @Test
     void numbersRequestOnceEvenAfterItHasEnded() {
         applyCommand(new AdminCommand.DropWrite(1));
         openWrites(List.of(createRequest(1, 0), createRequest(2, 0), createRequest(3, 0)));

@@ -23,9 +23,10 @@ public final class WriteOrder {
     /** Before format version 3, the index in {@link #lastWrites} of all that is not an existing campaign. */
     private static final int SHARED_TARGET = 0;
 
-    // Both limits are part of the stored format.
+    // These limits are part of the stored format.
     private static final int HASH_COUNT = 4096;
-    private static final int MAX_OPEN_WRITES = 1024;
+    private static final int MAX_OPEN_WRITES = 16_384;
+    private static final int MAX_RECENT_WRITES = 1024;
 
     /** The namespace of a target's name. */
     public enum TargetKind {
@@ -93,13 +94,15 @@ public final class WriteOrder {
     public LongStream listConflictingNumbers(AdminCommand.WriteRequest request, AdminCommand command) {
         Targets targets = listTargets(command);
         long[] targetNumbers = targets.names().stream()
-                .mapToLong(name -> findSlot(targets.kind(), name, LedgerSnapshot.FORMAT_VERSION).getWriteNumber())
+                .mapToLong(name -> findSlot(targets.kind(), name, LedgerSnapshot.FORMAT_VERSION)
+                        .getWriteNumber())
                 .toArray();
         long minNumber = LongStream.of(targetNumbers).min().orElse(Long.MAX_VALUE);
         return LongStream.concat(
                 LongStream.of(targetNumbers),
                 openWrites.stream()
-                        .filter(open -> open.writeNumber() > minNumber && open.request().mayShareTarget(request))
+                        .filter(open ->
+                                open.writeNumber() > minNumber && open.request().mayShareTarget(request))
                         .mapToLong(OpenWrite::writeNumber));
     }
 
@@ -166,7 +169,7 @@ public final class WriteOrder {
 
     CommandResult openWrites(AdminCommand.OpenWrites command) {
         for (AdminCommand.WriteRequest request : command.requests()) {
-            if (!addRecentWrite(request.writeId())) {
+            if (!addRecentWrite(request.writeId()) || findOpenWrite(request.writeId()) != null) {
                 continue;
             }
             // A retry keeps the number of its first attempt, so the writes that wait for it apply afterwards.
@@ -215,7 +218,7 @@ public final class WriteOrder {
     /** Returns false if {@code writeId} is known. */
     private boolean addRecentWrite(long writeId) {
         boolean isNew = recentWriteIds.add(writeId);
-        if (recentWriteIds.size() > MAX_OPEN_WRITES) {
+        if (recentWriteIds.size() > MAX_RECENT_WRITES) {
             recentWriteIds.removeFirst();
         }
         return isNew;
