@@ -15,11 +15,14 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class GatewayRemovalTest {
+    /** Two poll intervals. The wait must fail at the first poll that finds no progress for this long. */
+    private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(2);
+
     @Test
     void waitsForReplicationOnlyWhileItProgresses() {
         assertThatThrownBy(() -> awaitReplication(9, 8, 8, 8, 0))
                 .isInstanceOf(IOException.class)
-                .hasMessageContaining("8 receipt records lack copies");
+                .hasMessage("8 receipt records lack copies, and that number has not fallen for 2 s");
     }
 
     @Test
@@ -43,7 +46,7 @@ class GatewayRemovalTest {
 
         try (var client = new AdminClient(
                 List.of("http://127.0.0.1:" + server.getAddress().getPort()), "token")) {
-            GatewayRemoval.awaitReplication(client, Duration.ZERO, _ -> {});
+            GatewayRemoval.awaitReplication(client, PROGRESS_TIMEOUT, _ -> {});
         } finally {
             server.stop(0);
         }
