@@ -114,7 +114,6 @@ class TokenApiTest {
 
     @Test
     void acceptsConcurrentAdditionsOncePerName() {
-        wallet.clockStep = Duration.ZERO;
         for (int round = 0; round < 10; round++) {
             List<Reply> replies = Stream.of("same-" + round, "same-" + round, "other-" + round)
                     .gather(Gatherers.mapConcurrent(
@@ -128,6 +127,18 @@ class TokenApiTest {
                             "Bearer " + reply.expectStatus(201).path("secret").asText())
                     .allMatch(header -> stores.stream().allMatch(store -> store.authenticate(header) != null));
         }
+    }
+
+    @Test
+    void answersOvertakenAdditionOfUsedNameWithStatus409() {
+        wallet.beforeProposal = command -> {
+            if (command instanceof AdminCommand.Conditional) {
+                wallet.beforeProposal = _ -> {};
+                addToken("name=same&scope=bid", 201);
+            }
+        };
+
+        addToken("name=same&scope=admin", 409);
     }
 
     @Test

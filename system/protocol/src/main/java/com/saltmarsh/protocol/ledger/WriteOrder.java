@@ -116,6 +116,7 @@ public final class WriteOrder {
         if (formatVersion < 3 && targets.names().isEmpty()) {
             targets = Targets.DEFAULT;
         }
+        OpenWrite open = findOpenWrite(write.writeId());
         for (String name : targets.names()) {
             Slot slot = findSlot(targets.kind(), name, formatVersion);
             if (slot.getWriteNumber() > write.readWriteCount()
@@ -128,6 +129,13 @@ public final class WriteOrder {
                     if (refusal != null && refusal.reason() == Reason.VERSION_MISMATCH) {
                         return refusal;
                     }
+                }
+                // So does the loser of a race for a token's name, whose action is refused without a change.
+                if (write.command() instanceof AdminCommand.AddToken
+                        && !tokens.get().listDigests(name).isEmpty()
+                        && open != null
+                        && open.writeNumber() < slot.getWriteNumber()) {
+                    return action.get();
                 }
                 return new Refused(
                         Reason.SUPERSEDED,
@@ -143,7 +151,6 @@ public final class WriteOrder {
             return result;
         }
         writeCount++;
-        OpenWrite open = findOpenWrite(write.writeId());
         if (open == null) {
             recordWrite(targets, writeCount, formatVersion);
         } else {
