@@ -36,6 +36,7 @@ A round that waits until each replica has numbered its own writes: two replicas 
   now overwrites only what its replica knew before.
 - Another model showed that a pipelined request moves the arrival of an unread one, even without a fault: a raise overwrote an answered decrease in 11 of 12 rounds, and now in none.
   Once a connection has pipelined, its writes have the same limit of 40 ms. That is decided when a write gets its number, because the next request is decoded after it.
+- Both rules missed the rest of a small body and a partial request. [A count of segments](bug-later-data-moves-arrival.md) replaced them.
 - Requests counted from the fourth last tick of a timer. Behind 100 health checks in the accept queue, a raise was read later than that.
 - With `X-Write-Count`, the command line lost every race against four closed loops. See [its retry](bug-concurrent-writes-superseded.md).
 - A count that was read during an [open import](bug-import-refused-during-edits.md) included that import. A caller's count is now
@@ -44,13 +45,11 @@ A round that waits until each replica has numbered its own writes: two replicas 
 **Limits**, for writes without `X-Write-Count`.
 
 - A request that a proxy or the network held has the same bytes and arrival time as one that was just sent, and that one must apply. No fix is possible. A test is expected to fail.
-- Two writes that arrive within a round trip between replicas, plus two kernel ticks (8 ms), or within 40 ms if one has a body over 8 KiB or is pipelined, apply in either order.
+- Two writes that arrive within a round trip between replicas, plus two kernel ticks (8 ms), or within 40 ms if one is read from several TCP segments, apply in either order.
   The kernel's times are no finer, and replicas compare no clocks. Refusing all such writes failed 116 of 400, as above.
 - Over a link of more than 20 ms, the order of concurrent writes is unknown, so one can get 503.
-- The rest of a small body, or incomplete headers of the connection's first pipelined request, make an unread request count from that data, within 300 ms. The kernel keeps only the time
-  of the last data. A limit of 40 ms for all writes would close this, but would refuse concurrent writes whenever a replica stalls for 15 ms. It was not tried.
 
-The last three also have tests that are expected to fail.
+The last two also have tests that are expected to fail.
 
 **Tests.** `AbandonedWriteTest`, `WriteOrderTest`, `ArrivalClockTest` and `AdminClientTest`. On processes, a raise, an import or a token's creation was followed after 20 ms by its opposite through another
 replica, during pauses and partitions of 50 to 400 ms. With the window, the first write won 21 of 50 rounds. It now wins none, with three replicas or five.

@@ -11,11 +11,16 @@
 **Tests.** `ArrivalClockTest.countsPipelinedRequestsFromBeforeTheyWereSent` and `advancesWhileTheConnectionAwaitsAResponse`.
 
 **A later regression**, found by a model: about 90 of 200 pipelined edits of one campaign got 503, because one that waited unread could not overwrite
-its predecessors. A write may now always follow the last one that its connection applied to that campaign
+its predecessors. The first fix let a write follow the last one that its connection applied to that campaign
 (`AbandonedWriteTest.appliesWriteAfterThoseOfItsConnectionEvenWithoutReport`).
 
-**Cost.** A pipelined write that waited over 40 ms can get a needless 503 if it is an import or has another kind of target, or follows an import, a 404 or a 412.
-In one run each, that limit raised the 503s among 120 edits, of which every tenth got 412, from 9 to 27, and among 100 writes of tokens from 15 to 42.
+That left 503s after a 404, a 412 or an import, and for other targets, which release 0.2.0 did not have (a model's test: 99 of 120 edits, of which every tenth got 412).
+Counting every refusal as applied is unsafe: it is recorded unconditionally, so its number can hide another caller's later decrease.
 
-A refusal cannot count as applied. It is recorded unconditionally, so its number can be above that of another caller's later decrease, which the next write would then overwrite.
-`appliesWriteAfterRefusedOneOfItsConnectionEvenWithoutReport` is expected to fail.
+**Fix.** A connection keeps the numbers of its writes (`ConnectionWrites`). A write of uncertain arrival reads its targets' numbers, and those of the open writes that can still
+change them. It may overwrite everything below the first that is neither its connection's nor known to be earlier. A refusal joins the connection's numbers only if the same read finds no such write.
+
+**Tests.** `AbandonedWriteTest.appliesPipelinedWritesOfEveryKindEvenWithoutReport`, `appliesWriteAfterRefusedOneOfItsConnectionEvenWithoutReport` and
+`refusesPipelinedWriteAfterRefusalThatHidesLaterPause`. On processes, none of 860 pipelined writes of these kinds got 503.
+
+**Cost.** One more read of the ledger for a write of uncertain arrival, and up to 65,536 numbers per connection.
