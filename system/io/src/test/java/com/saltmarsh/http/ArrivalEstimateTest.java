@@ -50,7 +50,7 @@ class ArrivalEstimateTest {
     private static void checkEstimate(Connection connection) {
         long ageBeforeMillis = connection.channel().tcpInfo().lastDataRecv();
         long startNanos = System.nanoTime();
-        ArrivalTime arrival = connection.tracker().getArrivalTime(connection.channel(), () -> false);
+        ArrivalTime arrival = connection.tracker().getArrivalTime(connection.channel());
         long ageAfterMillis = connection.channel().tcpInfo().lastDataRecv();
         if (ageBeforeMillis == ageAfterMillis) {
             assertThat(startNanos - arrival.estimatedNanos())
