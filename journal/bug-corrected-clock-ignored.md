@@ -12,8 +12,7 @@ reports. After a leader had been ahead, a report that lacked bids passed as curr
 
 A later independent test showed that such an `as_of` became valid when the clock reached it, if its cell stayed cut off. The leader now lowers
 a silent lease's `as_of` in the ledger if that follows the lease's last report. This needs a leader with a correct clock. While the leader stays ahead,
-[the age in monotonic time](bug-skewed-report-passes-as-current.md) still makes the report stale, but an export has no such check. A new leader cannot know when the lease last reported, and lowers it only to just before its own election.
-An export can then lack bids of its period, because their receipts have the wrong leader's later time. In one run, all 485 such bids were in the next period's export.
+[the age in monotonic time](bug-skewed-report-passes-as-current.md) still makes the report stale. For that case and for a new leader, [the gateway's own time](bug-new-leader-keeps-late-as-of.md) is a second bound.
 
 **Failed attempt.** A test that ran a JVM under libfaketime hung in the JVM in 2 of 3 runs, so the test injects an
 `InstantSource`.

@@ -16,6 +16,5 @@ No other `GET` handler records that its response was received.
 **Cost.** An export without `--to` waits for the next reports, for at most 3 s. Twelve small ones under load took 0.22 to 0.67 s in total each, and no later prune was refused.
 After such a restore, the period needs one more export even if the first had all bids.
 
-**Limits.** HTTP has no acknowledgement of a response, so an export counts if its caller fails with the last rows in the socket buffers.
-Without `--to`, the start is the time on the replica's clock or of the latest report, whichever is later. Bids between that and a later cutoff leave no gap.
-`doesNotCountExportWhoseRowsAreDiscardedFromSocketBuffer` and `keepsBidBetweenExportStartAndCutoffIfReplicaClockIsBehind` show these, and are expected to fail: the prune succeeds.
+**Limit.** HTTP has no acknowledgement of a response, so an export counts if its caller fails with the last rows in the socket buffers.
+`doesNotCountExportWhoseRowsAreDiscardedFromSocketBuffer` shows this, and is expected to fail: the prune succeeds. A replica whose clock is behind needed [another fix](bug-open-export-on-slow-clock.md).

@@ -13,8 +13,7 @@ On processes, the row stayed at 384 bids with 20 s, and the prune was refused wi
 
 **Still open.** Beyond a minute, a final day still grows, but its receipts are not pruned. Some limit is necessary: after a leader that was a year ahead,
 a final day could stay final only if a year of bids were invoiced on one future day.
-From reading: a new lease's presumed receipts do not get the bound, and the ledger does not learn of an `as_of` that came from the reader's clock,
-because no lease could hold money, or of one that followed a restored backup.
+[Three more paths](bug-final-day-unknown-to-ledger.md) lacked the bound.
 
 **Test.** `ReopenedPeriodTest`, and `ExportGapTest.keepsBidThatFollowsExportUnderLeaderThatWasAhead`.
 

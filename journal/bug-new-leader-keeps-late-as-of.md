@@ -1,17 +1,27 @@
-# A new leader lowers a future `as_of` too little
+# A new leader lowered a future `as_of` too little
 
 **Found by** two independent tests with clock offsets, by models.
 
 **Symptom.** A leader's clock was 15 s ahead, a cell was cut off, and that leader was killed 8 s later. An export got 200 and lacked 489 of 878 bids.
 
-**Cause.** The new leader takes the start of its term for the time of the lease's last report.
+**Cause.** A lease's time came from one clock. A new leader takes the start of its term for the time of the last report, so [it lowers that time](bug-corrected-clock-ignored.md) too little.
 
-**Not fixed.** The bids are not lost: their receipts have the wrong leader's later time. See also [the first fix](bug-corrected-clock-ignored.md).
+**Fix.** Each report also has the gateway's own time. An export relies on the earlier of the two, unless it sees the lease report twice. If a silent lease's
+time follows its gateway's, the leader marks it as unproven, and spend reports use the gateway's until the cell reports again. The lease's time still dates
+write-offs. On processes that export now gets 503, with one cell and with three.
 
-**Failed attempt.** A leader that had had no report from the lease lowered such an `as_of` to 0, and the export then got 503. But the ledger also dates
-adjustments and presumed receipts with that field. An independent test of the fix, by a model, got a write-off dated 1970-01-01, which no
-query of a real period showed. Exports of all periods also needed `allow_incomplete`, so the change was reverted.
+**Failed attempt.** A leader that had had no report from the lease lowered such an `as_of` to 0. An independent test of that fix, by a model, got a write-off
+dated 1970-01-01, and exports of all periods needed `allow_incomplete`.
 
-**Untried.** Keep the lease's time, and mark it as unproven with a flag.
+**Not chosen.** A flag that only a new leader sets. It misses a leader that stays ahead, and a time that the clocks pass before the election.
 
-**Test.** `ClusterScenarioTest.newLeaderLowersFutureTimestampToBeforeUnreportedBids`, which is expected to fail.
+**Test.** `ClusterScenarioTest.newLeaderLowersFutureTimestampToBeforeUnreportedBids` and `timestampOfALeaderThatRemainsAheadStaysStaleWhenOtherClocksReachIt`, and
+`ExportGapTest.refusesExportOfTimeThatSilentLeaseReportedOnlyByLeaderThatWasAhead`.
+
+**Cost.** One more field in each report and two in each lease, and one more kind of ledger entry. While a gateway whose clock is behind is silent, reports are refused
+from 750 ms on, and so are exports that end after its own time.
+
+**Still open.** If the gateway's clock was ahead too, the symptom remains (`newLeaderLowersTimestampIfGatewayWasAheadToo`, expected to fail). The failed attempt
+covered part of that case, but could not tell it from a new leader whose clock is behind.
+
+**Limit.** Receipts keep the wrong leader's later time, because earlier days can be final. When the cell returns, its bids are in the later period's export.

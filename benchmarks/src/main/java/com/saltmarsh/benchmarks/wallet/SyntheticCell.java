@@ -226,7 +226,7 @@ final class SyntheticCell extends SyntheticNode {
         Amounts refillRequests = takeRefillRequests();
         var balances = new Amounts();
         refillRequests.forEach((campaignIndex, _) -> balances.add(campaignIndex, heldMicros[campaignIndex]));
-        var progress = new CellProgress(++reportSequence, leaderMillis, 0, 1, 1, 1);
+        var progress = new CellProgress(++reportSequence, leaderMillis, 0, 1, 1, 1, 0);
         return new CellReport(
                 leaseId,
                 progress,

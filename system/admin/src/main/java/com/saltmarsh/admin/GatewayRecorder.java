@@ -4,6 +4,7 @@ import com.saltmarsh.protocol.Clock;
 import com.saltmarsh.protocol.ledger.CellLease;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.PrunedReceipts.LogBound;
+import com.saltmarsh.protocol.model.DailyRow;
 import com.saltmarsh.receipt.finance.RecordedCampaigns;
 import com.saltmarsh.receipt.finance.RecordedSettlements;
 import com.saltmarsh.receipt.finance.RestoreTable;
@@ -68,6 +69,7 @@ final class GatewayRecorder implements RestoreRecorder {
                         ledger.getClusterHistory(),
                         ledger.getRecoveredReceipts().size(),
                         ledger.getMissedReceipts(),
+                        DailyRow.toEpochDay(ledger.getMaxAsOfMillis()),
                         ledger.getPrunedReceipts().pruneCount()),
                 this::copySettlements);
     }

@@ -5,6 +5,7 @@ import static com.saltmarsh.security.Scope.READ_ONLY;
 
 import com.saltmarsh.http.Router;
 import com.saltmarsh.protocol.Clock;
+import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.ledger.WriteOrder.TargetKind;
 import com.saltmarsh.receipt.replication.StoreClients;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
@@ -23,13 +24,13 @@ public final class ReceiptApi {
     private final SpendRollup rollup;
     private final Supplier<StoreClients> clientFactory;
 
-    public ReceiptApi(WalletAccess wallet, Clock clock, Supplier<StoreClients> clientFactory) {
+    public ReceiptApi(WalletAccess wallet, Clock clock, Timeouts timeouts, Supplier<StoreClients> clientFactory) {
         ledgerClient = new LedgerClient(wallet);
         var scans = new ReceiptScans(clientFactory);
         var ledgerReader = new CompleteLedgerReader(ledgerClient);
         this.clientFactory = clientFactory;
         rollup = new SpendRollup(ledgerClient, ledgerReader, clock);
-        receipts = new ReceiptEndpoints(ledgerClient, ledgerReader, rollup, scans, clock);
+        receipts = new ReceiptEndpoints(ledgerClient, ledgerReader, rollup, scans, clock, timeouts.leaseTtl());
         dailySpend = new DailySpendEndpoint(ledgerClient, ledgerReader, scans);
         archive = new ArchiveEndpoint(ledgerClient, scans);
         backups = new BackupEndpoints(ledgerClient, scans, clock);

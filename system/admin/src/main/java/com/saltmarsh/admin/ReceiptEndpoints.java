@@ -8,11 +8,9 @@ import com.saltmarsh.http.HttpExchange;
 import com.saltmarsh.http.HttpProblem;
 import com.saltmarsh.protocol.Clock;
 import com.saltmarsh.protocol.ledger.AdminCommand;
-import com.saltmarsh.protocol.ledger.CellLease;
 import com.saltmarsh.protocol.ledger.ExportGap;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.PrunedReceipts;
-import com.saltmarsh.protocol.ledger.SpendReport;
 import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.receipt.finance.ChargedReceipts;
@@ -30,7 +28,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -39,26 +36,27 @@ import org.slf4j.LoggerFactory;
 /** Exports, reconciles and prunes receipts. */
 final class ReceiptEndpoints {
     private static final Logger LOG = LoggerFactory.getLogger(ReceiptEndpoints.class);
-    private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(3);
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
     private final LedgerClient ledgerClient;
     private final CompleteLedgerReader ledgerReader;
     private final SpendRollup rollup;
     private final ReceiptScans scans;
     private final Clock clock;
+    private final Duration leaseTtl;
 
     ReceiptEndpoints(
             LedgerClient ledgerClient,
             CompleteLedgerReader ledgerReader,
             SpendRollup rollup,
             ReceiptScans scans,
-            Clock clock) {
+            Clock clock,
+            Duration leaseTtl) {
         this.ledgerClient = ledgerClient;
         this.ledgerReader = ledgerReader;
         this.rollup = rollup;
         this.scans = scans;
         this.clock = clock;
+        this.leaseTtl = leaseTtl;
     }
 
     void exportReceipts(HttpExchange exchange) throws IOException {
@@ -78,9 +76,9 @@ final class ReceiptEndpoints {
                 campaignId == null ? ReceiptFilter.ANY_CAMPAIGN : ledgerClient.requireCampaignIndex(campaignId);
         // A response to HEAD has no rows, so it must not count as an export.
         boolean isHead = exchange.getMethod().equals("HEAD");
-        long startMillis = computeStartMillis(timeRange.toMillis());
-        awaitReports(
-                Math.min(timeRange.toMillis(), startMillis), !allowIncomplete && timeRange.toMillis() <= startMillis);
+        ReportWaiter.Result reports =
+                new ReportWaiter(ledgerClient, clock, leaseTtl, timeRange.toMillis()).awaitReports(allowIncomplete);
+        long startMillis = reports.startMillis();
         Ledger ledger = isHead ? scans.runScan(_ -> {}, ledgerReader::copyLedger) : copyLedgerForExport();
         if (!allowIncomplete) {
             requireUnpruned(timeRange, ledger.getPrunedReceipts());
@@ -121,7 +119,8 @@ final class ReceiptEndpoints {
             }
             writer.flush();
             exchange.awaitResponseWritten();
-            return ExportGaps.listGaps(ledger, receipts, timeRange, startMillis, allowIncomplete);
+            return ExportGaps.listGaps(
+                    ledger, receipts, timeRange, startMillis, reports.laggingLeases(), allowIncomplete);
         });
         if (isHead) {
             return;
@@ -139,18 +138,6 @@ final class ReceiptEndpoints {
         }
     }
 
-    /**
-     * Returns the present time, or {@code toMillis} if that may have passed on the caller's clock. This replica's clock can be
-     * behind the leader's, whose last time the leases have.
-     */
-    private long computeStartMillis(long toMillis) {
-        long nowMillis = clock.getEpochMillis();
-        long leaderMillis = ledgerClient.readLedger(ledger -> ledger.getLeaseTable().getLeases().stream()
-                .mapToLong(lease -> lease.getProgress().asOfMillis() + 1)
-                .reduce(nowMillis, Math::max));
-        return toMillis <= leaderMillis + SpendReport.MAX_AGE_MILLIS ? Math.max(toMillis, nowMillis) : leaderMillis;
-    }
-
     /** Returns a ledger after which no receipt of its written-off leases is found unnoticed by a prune. */
     private Ledger copyLedgerForExport() throws IOException {
         while (true) {
@@ -160,31 +147,6 @@ final class ReceiptEndpoints {
                 return ledger;
             }
             LedgerClient.awaitProposal(ledgerClient.startProposal(new AdminCommand.StartExport(leaseIds)));
-        }
-    }
-
-    /**
-     * Waits until the leases have reported their bids before {@code toMillis}, so that the export leaves no gap. Unless
-     * {@code isRequired}, it waits only for open leases, and a timeout is no error.
-     */
-    private void awaitReports(long toMillis, boolean isRequired) {
-        long deadlineNanos = clock.getNanos() + REPORT_TIMEOUT.toNanos();
-        while (true) {
-            List<Long> leaseIds = ledgerClient.readLedger(ledger -> ledger.getLeaseTable().getLeases().stream()
-                    .filter(lease -> (isRequired || lease.isOpen()) && ExportGaps.isLagging(lease, toMillis))
-                    .map(CellLease::getId)
-                    .toList());
-            boolean isTimedOut = clock.getNanos() - deadlineNanos > 0;
-            if (leaseIds.isEmpty() || (isTimedOut && !isRequired)) {
-                return;
-            }
-            if (isTimedOut) {
-                throw new HttpProblem(
-                        503,
-                        "leases %s can have bids before to=%s that are not charged yet; start their nodes or write them off, or set allow_incomplete"
-                                .formatted(leaseIds, Instant.ofEpochMilli(toMillis)));
-            }
-            LockSupport.parkNanos(POLL_INTERVAL.toNanos());
         }
     }
 

@@ -10,6 +10,7 @@ import com.saltmarsh.http.Router;
 import com.saltmarsh.protocol.ledger.ExportGap;
 import com.saltmarsh.protocol.ledger.LeaderCommand;
 import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;
 import com.saltmarsh.security.Scope;
@@ -87,11 +88,63 @@ class ExportGapTest extends ReceiptApiFixture {
             if (readCount.incrementAndGet() == 5) {
                 wallet.advanceClock(1000);
                 reportRange(601, 1000);
+            } else if (readCount.get() == 6) {
+                wallet.advanceClock(100);
+                reportRange(602, 0);
             }
         };
         assertThat(exportBids(query)).contains("bid-2-600 confirmed");
         assertThat(listGaps()).isEmpty();
         sendPost(PRUNE, 200);
+    }
+
+    /** The replica is a minute behind, and the cell takes each timestamp one report before it sends it. */
+    @Test
+    void waitsForBidThatPrecedesExportIfReplicaClockIsBehind() throws Exception {
+        gateway.appendBids(STREAM_ID, 600, 601);
+        wallet.advanceClock(-60_000);
+        wallet.clockStep = Duration.ZERO;
+        var readCount = new AtomicInteger();
+        wallet.ledgerListener = _ -> {
+            int count = readCount.incrementAndGet();
+            if (count == 3 || count == 6) {
+                long offsetMillis = count == 3 ? 60_050 : 60_500;
+                wallet.advanceClock(offsetMillis);
+                reportRange(count == 3 ? 550 : 601, count == 3 ? 0 : 1000);
+                wallet.advanceClock(-offsetMillis);
+            }
+        };
+        assertThat(exportBids("")).contains("bid-2-600 confirmed");
+        assertThat(listGaps()).isEmpty();
+    }
+
+    @Test
+    void refusesExportOfTimeThatSilentLeaseReportedOnlyByLeaderThatWasAhead() throws Exception {
+        reportWithLeaderAhead(11);
+        wallet.advanceClock(30_000);
+        admin.sendGet("/v1/receipts?" + PERIOD).expectStatus(503);
+        assertThat(exportBids("to=" + getBidTime(500))).hasSize(10);
+    }
+
+    @Test
+    void exportsTimeThatReportingGatewayWithSlowClockHasNotReached() throws Exception {
+        gatewayClockOffsetMillis = -3_600_000;
+        wallet.advanceClock(1000);
+        reportRange(11, 0);
+        wallet.clockStep = Duration.ZERO;
+        wallet.ledgerListener = _ -> {
+            wallet.advanceClock(100);
+            reportRange(reportedSequence + 1, 0);
+        };
+        assertThat(exportBids(PERIOD)).hasSize(10);
+        assertThat(listGaps()).isEmpty();
+    }
+
+    private void reportWithLeaderAhead(long toSequence) {
+        gatewayClockOffsetMillis = -15_000;
+        wallet.advanceClock(15_000);
+        reportRange(toSequence, 0);
+        wallet.advanceClock(-15_000);
     }
 
     @Test
@@ -134,7 +187,6 @@ class ExportGapTest extends ReceiptApiFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-export-counted-too-much.md", withExceptions = AssertionError.class)
     void keepsBidBetweenExportStartAndCutoffIfReplicaClockIsBehind() throws Exception {
         gateway.appendBids(STREAM_ID, 600, 601);
         wallet.advanceClock(-60_000);
@@ -180,6 +232,23 @@ class ExportGapTest extends ReceiptApiFixture {
         reportRange(602, 0);
         exportBids(PERIOD + "&campaign_id=sale");
         assertPruneNeedsExport("bid-2-600 confirmed");
+    }
+
+    /** Bid 10 is old, but follows newer ones, so the first prune keeps it. */
+    @Test
+    void ignoresBidThatEarlierPruneCoveredInReopenedPeriod() throws Exception {
+        gateway.log.appendReceipt(
+                new Receipt(STREAM_ID, 10, 0, 1000, getBidTime(1).toEpochMilli(), "r", "1"));
+        gateway.log.appendOutcome(STREAM_ID, 10, true);
+        gateway.appendBids(STREAM_ID, 11, 12);
+        reportRange(12, 2000);
+        sendPost("/v1/receipts:prune?before=" + getBidTime(4), 200);
+        wallet.applyCommand(new LeaderCommand.LowerAsOf(LEASE_ID, getBidTime(0).toEpochMilli()));
+        wallet.advanceClock(1000);
+        reportRange(13, 0);
+        sendPost(PRUNE, 409);
+        assertThat(exportBids(PERIOD + "&from=" + getBidTime(4))).hasSize(7);
+        sendPost(PRUNE, 200);
     }
 
     @Test

@@ -116,7 +116,7 @@ final class InMemoryWallet implements WalletAccess, Clock {
         var range = new CellMessage.StreamRange(
                 streamId, reportCount, reportCount + 1, createAmounts(spentMicros), new Amounts(), List.of(), false);
         var progress = new CellMessage.CellProgress(
-                ++reportCount, epochMillis, ledger.getCampaigns().getCatalog().getVersion(), 0, 0, 0);
+                ++reportCount, epochMillis, ledger.getCampaigns().getCatalog().getVersion(), 0, 0, 0, 0);
         var report = new CellMessage.CellReport(
                 leaseId,
                 progress,

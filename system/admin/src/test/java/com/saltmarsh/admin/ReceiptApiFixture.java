@@ -62,6 +62,7 @@ abstract class ReceiptApiFixture {
     ApiCaller admin;
     ReceiptApi receiptApi;
     long reportedSequence;
+    long gatewayClockOffsetMillis;
     private int restoreCount;
 
     @BeforeEach
@@ -74,7 +75,7 @@ abstract class ReceiptApiFixture {
                 .secret();
         tokens = new TokenStore(new TokenFile(root.resolve("secrets")).readTokens());
         var router = new Router();
-        receiptApi = new ReceiptApi(wallet, wallet, backup.node::createClients);
+        receiptApi = new ReceiptApi(wallet, wallet, Timeouts.DEFAULT, backup.node::createClients);
         new AdminApi(wallet, wallet, Timeouts.DEFAULT, receiptApi.getRestoreRecorder()).addRoutes(router);
         receiptApi.addRoutes(router);
         int port = HttpServer.start(group, new HttpBinding(new Address("127.0.0.1", 0), null), router, tokens)
@@ -135,7 +136,8 @@ abstract class ReceiptApiFixture {
                 1,
                 gateway.syncedPosition,
                 gateway.syncedPosition,
-                gateway.backedUpPosition);
+                gateway.backedUpPosition,
+                wallet.epochMillis - 500 + gatewayClockOffsetMillis);
         var report = new CellMessage.CellReport(
                 LEASE_ID,
                 progress,

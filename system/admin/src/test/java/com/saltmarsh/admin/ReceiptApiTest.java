@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.saltmarsh.http.Router;
+import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.LeaderCommand;
 import com.saltmarsh.protocol.ledger.Ledger;
@@ -35,7 +36,7 @@ class ReceiptApiTest extends ReceiptApiFixture {
     @Test
     void describesEveryRouteAndItsScopeInOpenApi() {
         var router = new Router();
-        new ReceiptApi(wallet, wallet, backup.node::createClients).addRoutes(router);
+        new ReceiptApi(wallet, wallet, Timeouts.DEFAULT, backup.node::createClients).addRoutes(router);
         OpenApiDescription.INSTANCE.checkRoutes(router, "receipts");
     }
 

@@ -319,7 +319,7 @@ class ReceiptLossTest extends ReceiptApiFixture {
             long position = other.appendBids(leaseId + 1, 1, 11);
             var range = new CellMessage.StreamRange(
                     leaseId + 1, 1, 11, InMemoryWallet.createAmounts(10_000), new Amounts(), List.of(), false);
-            var progress = new CellMessage.CellProgress(2, wallet.epochMillis, 1, position, position, position);
+            var progress = new CellMessage.CellProgress(2, wallet.epochMillis, 1, position, position, position, 0);
             wallet.applyCommand(new LeaderCommand.ApplyReport(
                     new CellMessage.CellReport(
                             leaseId,

@@ -69,7 +69,7 @@ class StreamArchiveTest extends ReceiptApiFixture {
     private void closeStream(long streamId, long sequence) {
         var range = new StreamRange(streamId, sequence, sequence, new Amounts(), new Amounts(), List.of(), true);
         var progress = new CellProgress(
-                ++reportSequence, wallet.epochMillis - 500, 1, gateway.syncedPosition, 0, gateway.backedUpPosition);
+                ++reportSequence, wallet.epochMillis - 500, 1, gateway.syncedPosition, 0, gateway.backedUpPosition, 0);
         var report = new CellReport(
                 LEASE_ID,
                 progress,

@@ -35,7 +35,7 @@ class BackupAssignmentTest {
                     connection,
                     new CellReport(
                             connections.size(),
-                            new CellProgress(1, 0, 1, 1, 0, 0),
+                            new CellProgress(1, 0, 1, 1, 0, 0, 0),
                             CellPhase.SERVING,
                             List.of(),
                             new Amounts(),

@@ -2,6 +2,7 @@ package com.saltmarsh.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.saltmarsh.protocol.ledger.CommandResult.Opened;
 import com.saltmarsh.protocol.ledger.LeaderCommand;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.LedgerSnapshot;
@@ -9,6 +10,7 @@ import com.saltmarsh.protocol.ledger.LedgerStream;
 import com.saltmarsh.protocol.message.BidderMessage;
 import com.saltmarsh.protocol.model.DailyRow;
 import com.saltmarsh.protocol.model.LeaseTerms;
+import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
 import java.time.Duration;
@@ -83,6 +85,36 @@ class FinalDayTest {
         ledger.applyCommand(ledger.getAppliedIndex() + 1, 1, formatVersion, new LeaderCommand.RecoverStream(report));
         assertThat(ledger.getRecoveredReceipts().getFirst().receipt().timeMillis())
                 .isEqualTo(expectedMillis);
+    }
+
+    /** The earlier leader had reached midnight. Without holdings, the presumed receipt gets an adjustment too. */
+    @ParameterizedTest
+    @CsvSource({"true, 20000, 0", "false, 20000, 0", "true, 3600000, 3600000", "false, 3600000, 3600000"})
+    void datesPresumedSpendAfterDayThatEarlierLeaderEnded(
+            boolean isNewLease, long offsetMillis, long expectedAgeMillis) {
+        var wallet = new WalletFixture(100 * WalletFixture.PRICE);
+        LeaseTerms terms = cluster.createLeaseTerms();
+        long nowMillis = MIDNIGHT_MILLIS - offsetMillis;
+        long leaseId = ((Opened) wallet.applyCommand(new LeaderCommand.OpenLease(terms, MIDNIGHT_MILLIS))).id();
+        if (isNewLease) {
+            leaseId = ((Opened) wallet.applyCommand(new LeaderCommand.OpenLease(terms, nowMillis))).id();
+        } else {
+            wallet.applyCommand(new LeaderCommand.LowerAsOf(leaseId, nowMillis));
+        }
+        var bidder = new NodeInfo(NodeInfo.Role.BIDDER, "bidder", 1, "host", "", "", "");
+        long streamId = ((Opened) wallet.applyCommand(new LeaderCommand.OpenStream(leaseId, bidder))).id();
+        wallet.applyCommand(new LeaderCommand.FenceLease(leaseId));
+        var presumed = new RecoveredReceipt(
+                RecoveredReceipt.Kind.PRESUMED, new Receipt(streamId, 0, 0, WalletFixture.PRICE, nowMillis, "r", "1"));
+
+        var ledger = new Ledger(wallet.replica.getLedger().captureSnapshot());
+        ledger.applyCommand(
+                ledger.getAppliedIndex() + 1,
+                1,
+                new LeaderCommand.RecoverStream(new BidderMessage.RecoveryReport(streamId, 1, 0, List.of(presumed))));
+        assertThat(ledger.getRecoveredReceipts())
+                .extracting(recovered -> MIDNIGHT_MILLIS - recovered.receipt().timeMillis())
+                .containsExactly(expectedAgeMillis, expectedAgeMillis);
     }
 
     @Test

@@ -98,7 +98,7 @@ class NodeRestartTest {
         cluster.applyCommand(new LeaderCommand.OpenStream(1, bidder));
         var none = new Amounts();
         var report = new CellReport(
-                1, new CellProgress(1, 0, 1, 1, 1, 1), CellPhase.SERVING, List.of(), none, none, none, 0, List.of());
+                1, new CellProgress(1, 0, 1, 1, 1, 1, 0), CellPhase.SERVING, List.of(), none, none, none, 0, List.of());
         cluster.applyCommand(new LeaderCommand.ApplyReport(report, WalletFixture.createAmounts(BUDGET)));
         String requestId = "x".repeat(256);
         cluster.earlierLog = new LogReport(

@@ -58,7 +58,7 @@ class ReportAdmissionTest {
         return List.of(
                 new CellReport(
                         1,
-                        new CellProgress(2, 0, 1, 1, 0, 0),
+                        new CellProgress(2, 0, 1, 1, 0, 0, 0),
                         CellPhase.SERVING,
                         List.of(),
                         excess,
@@ -84,7 +84,7 @@ class ReportAdmissionTest {
         return List.of(
                 new CellReport(
                         1,
-                        new CellProgress(2, 0, 1, 1, 0, 0),
+                        new CellProgress(2, 0, 1, 1, 0, 0, 0),
                         CellPhase.SERVING,
                         List.of(),
                         none,

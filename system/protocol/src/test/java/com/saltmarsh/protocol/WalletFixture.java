@@ -84,7 +84,7 @@ final class WalletFixture {
 
         CellReport createReport(
                 long logPosition, long grantTerm, List<StreamRange> ranges, List<Grant> receivedGrants) {
-            var progress = new CellProgress(++reportSequence, 0, 1, logPosition, 0, 0);
+            var progress = new CellProgress(++reportSequence, 0, 1, logPosition, 0, 0, 0);
             return new CellReport(
                     lease.getId(),
                     progress,

@@ -111,7 +111,7 @@ class WriteOffReceiptsTest {
         var none = new Amounts();
         var report = new CellReport(
                 leaseId,
-                new CellProgress(1, 0, 1, 1, 0, 0),
+                new CellProgress(1, 0, 1, 1, 0, 0, 0),
                 CellPhase.SERVING,
                 List.of(),
                 none,

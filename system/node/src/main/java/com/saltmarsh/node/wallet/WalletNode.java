@@ -123,7 +123,7 @@ public final class WalletNode {
         var router = new Router();
         new HealthEndpoints(process.getRegistry(), () -> process.getTokens().isLoaded() && node.isReady())
                 .addRoutes(router);
-        var receiptApi = new ReceiptApi(wallet, clock, receipts::createClients);
+        var receiptApi = new ReceiptApi(wallet, clock, timeouts, receipts::createClients);
         var adminApi = new AdminApi(wallet, clock, timeouts, receiptApi.getRestoreRecorder());
         adminApi.addRoutes(router);
         adminApi.startSamplingSpend();

@@ -122,7 +122,7 @@ public final class WalletWarmUp implements Connection {
 
         var empty = new Amounts();
         var range = new StreamRange(streamId, index, index + 1, empty, price, List.of(), false);
-        var progress = new CellProgress(index + 1, 0, 0, 0, 0, 0);
+        var progress = new CellProgress(index + 1, 0, 0, 0, 0, 0, 0);
         if (index % 2 == 1) {
             deliverMessage(new LateGrantShare(1));
         }

@@ -33,9 +33,6 @@ final class SpendReporter {
     /** A report cancels unused grants, which offers in flight spend sooner than the wallet could grant them again. */
     private static final long MAX_UNUSED_GRANT_DELAY_NANOS = 10_000_000;
 
-    /** A stalled disk under a long deadline must not make spend reports stale. */
-    private static final long MAX_BARRIER_DELAY_MILLIS = 1000;
-
     private final long leaseId;
     private final CellConfig config;
     private final Clock clock;
@@ -49,13 +46,15 @@ final class SpendReporter {
     private @Nullable CellReport unanswered;
     private int statedLatePercent;
     private int cellCount;
-    private CellProgress progress = new CellProgress(0, 0, 0, 0, 0, 0);
+    private CellProgress progress;
     private long sendNanos;
     private long renewalNanos;
     private boolean renewed;
     private long grantTerm;
     /** A leader timestamp that can be echoed once every stream's barrier is reported; 0 if there is none. */
     private long barrierMillis;
+    /** When the barrier was set, on this node's wall clock. */
+    private long barrierGatewayMillis;
 
     SpendReporter(
             long leaseId,
@@ -78,6 +77,8 @@ final class SpendReporter {
         this.log = log;
         this.streams = streams;
         this.witnessTable = witnessTable;
+        this.progress = new CellProgress(0, 0, 0, 0, 0, 0, clock.getEpochMillis());
+        this.barrierGatewayMillis = progress.gatewayMillis();
         this.renewalNanos = clock.getNanos();
         this.sendNanos = renewalNanos - Timeouts.HEARTBEAT_NANOS;
     }
@@ -154,6 +155,7 @@ final class SpendReporter {
         if (barrierMillis == 0) {
             log.onLeaderTime(reply.leaderMillis(), reply.maxAsOfMillis());
             barrierMillis = computeBarrierMillis(reply.leaderMillis());
+            barrierGatewayMillis = clock.getEpochMillis();
             forEachStream(UnreportedOffers::setBarrier);
         }
         return true;
@@ -168,7 +170,7 @@ final class SpendReporter {
             }
         }
         long dayEndMillis = (DailyRow.toEpochDay(oldestMillis) + 1L) * DailyRow.DAY_MILLIS - 1;
-        return Math.clamp(leaderMillis - MAX_BARRIER_DELAY_MILLIS, oldestMillis, dayEndMillis);
+        return Math.clamp(leaderMillis - CellProgress.MAX_BARRIER_DELAY_MILLIS, oldestMillis, dayEndMillis);
     }
 
     private void forEachStream(Consumer<UnreportedOffers> action) {
@@ -245,7 +247,8 @@ final class SpendReporter {
                 catalogVersion,
                 log.getSyncedPosition(),
                 replayPosition,
-                log.getBackedUpPosition());
+                log.getBackedUpPosition(),
+                barrierReported ? barrierGatewayMillis : progress.gatewayMillis());
         if (barrierReported) {
             barrierMillis = 0;
         }

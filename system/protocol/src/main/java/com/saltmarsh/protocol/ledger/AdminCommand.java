@@ -238,8 +238,8 @@ public sealed interface AdminCommand extends Command {
         }
     }
 
-    /** Adds what the lost ledger knew of exports to a restored one. It is idempotent. */
-    record RestoreExports(MissedReceipts recorded) implements AdminCommand {}
+    /** Adds what the lost ledger knew of exports and final days to a restored one. It is idempotent. */
+    record RestoreExports(MissedReceipts recorded, long maxAsOfMillis) implements AdminCommand {}
 
     /** Stores receipts from the logs of written-off leases. It is idempotent, and changes no campaign's spend. */
     record RecordLateReceipts(List<RecoveredReceipt> receipts) implements AdminCommand {}

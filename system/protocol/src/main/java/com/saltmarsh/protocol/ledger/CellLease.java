@@ -35,6 +35,10 @@ public final class CellLease {
     CellMessage.CellProgress progress;
     /** See {@link #getReportedAsOfMillis}. No snapshot has it, so no rule may read it. */
     long reportedAsOfMillis;
+    /** The cell fell silent with a timestamp that follows its gateway's own time, so either clock can be the wrong one. */
+    private boolean isAsOfUnproven;
+    /** The latest time that spend reports can have passed, or 0. See {@link #getMinReceiptMillis}. */
+    private long minReceiptMillis;
     /** The result of the latest report, which a retry gets again. */
     Amounts lastRefills;
     /** The term whose leader may have answered grants that are not in the ledger; 0 if there is none. */
@@ -62,6 +66,8 @@ public final class CellLease {
         overdrafts = snapshot.overdrafts().copy();
         state = snapshot.state();
         progress = snapshot.progress();
+        isAsOfUnproven = snapshot.isAsOfUnproven();
+        minReceiptMillis = snapshot.minReceiptMillis();
         lastRefills = snapshot.lastRefills();
         grantTerm = snapshot.grantTerm();
         logConfirmed = snapshot.logConfirmed();
@@ -99,6 +105,20 @@ public final class CellLease {
 
     public CellMessage.CellProgress getProgress() {
         return progress;
+    }
+
+    public boolean isAsOfUnproven() {
+        return isAsOfUnproven;
+    }
+
+    /** Returns the earliest time for a presumed receipt or an adjustment, because the days before it can be final. */
+    public long getMinReceiptMillis() {
+        return Math.max(minReceiptMillis, progress.asOfMillis());
+    }
+
+    /** Keeps {@code previousMillis}, a time that reports have passed, unless the lease's time shows that it was far ahead. */
+    void updateMinReceiptMillis(long previousMillis) {
+        minReceiptMillis = previousMillis - progress.asOfMillis() > Ledger.MAX_LEADER_SKEW_MILLIS ? 0 : previousMillis;
     }
 
     public long getGrantTerm() {
@@ -175,13 +195,15 @@ public final class CellLease {
 
     /** Adopts {@code latest}, but keeps the highest log position that any node has reported. */
     void updateProgress(CellMessage.CellProgress latest, long logPosition) {
+        isAsOfUnproven &= latest.gatewayMillis() == progress.gatewayMillis();
         progress = new CellMessage.CellProgress(
                 latest.reportSequence(),
                 latest.asOfMillis() == 0 ? progress.asOfMillis() : latest.asOfMillis(),
                 latest.catalogVersion(),
                 Math.max(progress.logPosition(), logPosition),
                 latest.replayPosition(),
-                latest.backupPosition());
+                latest.backupPosition(),
+                latest.gatewayMillis());
     }
 
     CommandResult lowerAsOf(long asOfMillis) {
@@ -191,7 +213,13 @@ public final class CellLease {
                 progress.catalogVersion(),
                 progress.logPosition(),
                 progress.replayPosition(),
-                progress.backupPosition());
+                progress.backupPosition(),
+                progress.gatewayMillis());
+        return new CommandResult.Applied();
+    }
+
+    CommandResult markAsOfUnproven() {
+        isAsOfUnproven = true;
         return new CommandResult.Applied();
     }
 
@@ -212,11 +240,14 @@ public final class CellLease {
                 fenceAllowances.copy(),
                 expired,
                 lostGrantLimits != null,
-                lostGrantLimits == null ? new LongColumn() : lostGrantLimits.copy());
+                lostGrantLimits == null ? new LongColumn() : lostGrantLimits.copy(),
+                isAsOfUnproven,
+                minReceiptMillis);
     }
 
     /** A timestamp from a leader whose clock was ahead proves nothing about {@code nowMillis}, and counts as 0. */
     long getReportedUntilMillis(long nowMillis) {
-        return progress.asOfMillis() - nowMillis > SpendReport.MAX_AGE_MILLIS ? 0 : progress.asOfMillis();
+        long asOfMillis = isAsOfUnproven ? progress.getEarliestAsOfMillis() : progress.asOfMillis();
+        return asOfMillis - nowMillis > SpendReport.MAX_AGE_MILLIS ? 0 : asOfMillis;
     }
 }

@@ -47,7 +47,8 @@ public final class CommandCodec {
             AdminCommand.KeepDecreases.class,
             AdminCommand.RestoreCampaigns.class,
             LeaderCommand.LowerAsOf.class,
-            AdminCommand.RestoreExports.class));
+            AdminCommand.RestoreExports.class,
+            LeaderCommand.MarkAsOfUnproven.class));
 
     private CommandCodec() {}
 }

@@ -128,7 +128,7 @@ final class Escrow {
                             recoveredReceipts.size(),
                             campaignIndex,
                             deltaMicros,
-                            lease.progress.asOfMillis(),
+                            lease.getMinReceiptMillis(),
                             "",
                             "")));
         }

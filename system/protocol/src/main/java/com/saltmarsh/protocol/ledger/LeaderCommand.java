@@ -55,6 +55,9 @@ public sealed interface LeaderCommand extends Command {
     /** Lowers the time until which a lease has reported, because it came from a clock that was ahead. */
     record LowerAsOf(long leaseId, long asOfMillis) implements LeaderCommand {}
 
+    /** Makes spend reports use the gateway's time of a silent lease, if that is earlier, until the cell reports a new one. */
+    record MarkAsOfUnproven(long leaseId) implements LeaderCommand {}
+
     /** Changes nothing. A leader that applies it has applied every entry that was committed before its append. */
     record ReadBarrier() implements LeaderCommand {}
 }

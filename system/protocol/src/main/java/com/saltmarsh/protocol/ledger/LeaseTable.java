@@ -101,12 +101,12 @@ public final class LeaseTable {
                 && recovered.receipt().sequence() < reportedSequence;
     }
 
-    long openLease(LeaseTerms terms, long timeMillis, boolean usesAllowances) {
+    long openLease(LeaseTerms terms, long timeMillis, long minReceiptMillis, boolean usesAllowances) {
         var lease = new CellLease(new LedgerSnapshot.Lease(
                 ++lastId,
                 terms,
                 LeaseState.OPEN,
-                new CellMessage.CellProgress(0, timeMillis, 0, 0, 0, 0),
+                new CellMessage.CellProgress(0, timeMillis, 0, 0, 0, 0, 0),
                 new Amounts(),
                 0,
                 false,
@@ -117,7 +117,9 @@ public final class LeaseTable {
                 new LongColumn(),
                 false,
                 false,
-                new LongColumn()));
+                new LongColumn(),
+                false,
+                minReceiptMillis));
         leases.put(lease.id, lease);
         publishEvent(Event.LEASE_OPENED, lease);
         return lease.id;

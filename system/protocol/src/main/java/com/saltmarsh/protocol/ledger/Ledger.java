@@ -6,6 +6,7 @@ import com.saltmarsh.protocol.ledger.CommandResult.Applied;
 import com.saltmarsh.protocol.ledger.CommandResult.Opened;
 import com.saltmarsh.protocol.ledger.CommandResult.Reason;
 import com.saltmarsh.protocol.ledger.CommandResult.Refused;
+import com.saltmarsh.protocol.model.DailyRow;
 import com.saltmarsh.protocol.model.DailyTotals;
 import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.protocol.model.LeaseState;
@@ -126,6 +127,8 @@ public final class Ledger {
                 applyToLease(leaseId, RECOVERING, recoveryRules::markExpired);
             case LeaderCommand.LowerAsOf(long leaseId, long asOfMillis) ->
                 updateLeaseTime(leaseId, formatVersion, lease -> lease.lowerAsOf(asOfMillis));
+            case LeaderCommand.MarkAsOfUnproven(long leaseId) ->
+                applyToLease(leaseId, ANY_STATE, CellLease::markAsOfUnproven);
             case LeaderCommand.OpenStream(long leaseId, var bidder) ->
                 applyToLease(leaseId, OPEN, lease -> new Opened(leases.openStream(lease, bidder)));
             case LeaderCommand.FenceLease(long leaseId) ->
@@ -161,7 +164,10 @@ public final class Ledger {
                         : campaigns.putCampaigns(put, !getPendingRestore().isPending(), formatVersion);
             case AdminCommand.PruneReceipts prune ->
                 formatVersion >= 2 ? pruneReceipts(prune) : pruneRules.pruneReceipts(prune, _ -> {});
-            case AdminCommand.SetLeaderDay(long epochDay) -> dailySpendRules.setLeaderEpochDay(epochDay);
+            case AdminCommand.SetLeaderDay(long epochDay) -> {
+                maxAsOfMillis = Math.max(maxAsOfMillis, epochDay * DailyRow.DAY_MILLIS);
+                yield dailySpendRules.setLeaderEpochDay(epochDay);
+            }
             case AdminCommand.StoreDaySegment _ -> dailySpendRules.allocateSegmentId();
             case AdminCommand.CommitRollup rollup -> dailySpendRules.commitRollup(rollup, getPrunedReceipts());
             case AdminCommand.RecordLateReceipts(var receipts) -> recordLateReceipts(receipts);
@@ -173,7 +179,8 @@ public final class Ledger {
                 missedReceipts = missedReceipts.withFinishedExport(export);
                 yield new Applied();
             }
-            case AdminCommand.RestoreExports(var recorded) -> {
+            case AdminCommand.RestoreExports(var recorded, long recordedMillis) -> {
+                maxAsOfMillis = Math.max(maxAsOfMillis, recordedMillis);
                 missedReceipts = missedReceipts.withRecordedState(recorded);
                 yield new Applied();
             }
@@ -223,8 +230,10 @@ public final class Ledger {
     private CommandResult updateLeaseTime(long leaseId, int formatVersion, Function<CellLease, CommandResult> action) {
         return applyToLease(leaseId, ANY_STATE, lease -> {
             long previousMillis = lease.progress.asOfMillis();
+            long minReceiptMillis = lease.getMinReceiptMillis();
             CommandResult result = action.apply(lease);
             if (formatVersion >= 3) {
+                lease.updateMinReceiptMillis(minReceiptMillis);
                 recordAsOf(previousMillis, lease.progress.asOfMillis());
             }
             return result;
@@ -312,7 +321,7 @@ public final class Ledger {
         if (formatVersion >= 3) {
             recordAsOf(maxAsOfMillis, command.timeMillis());
         }
-        return new Opened(leases.openLease(command.terms(), command.timeMillis(), formatVersion >= 2));
+        return new Opened(leases.openLease(command.terms(), command.timeMillis(), maxAsOfMillis, formatVersion >= 2));
     }
 
     /** Returns what a write-off of {@code lease} would charge now. */
@@ -406,7 +415,7 @@ public final class Ledger {
         return archiveIndex;
     }
 
-    /** Returns the highest {@code asOfMillis} of any lease, closed ones too, since the last decrease of over {@link #MAX_LEADER_SKEW_MILLIS}. */
+    /** Returns the highest {@code asOfMillis} of any lease, closed ones too, or the start of the leader's day, since the last decrease of over {@link #MAX_LEADER_SKEW_MILLIS}. */
     public long getMaxAsOfMillis() {
         return maxAsOfMillis;
     }
@@ -448,7 +457,7 @@ public final class Ledger {
      */
     public SpendReport getSpendReport(int campaignIndex, long readStartMillis, Map<Long, Long> overdueLeases) {
         boolean isOverdue = getPendingRestore().isPending();
-        long asOfMillis = readStartMillis;
+        long asOfMillis = Math.min(readStartMillis, getLeaderDayEndMillis());
         if (isOverdue) {
             // A backup's time that follows the read came from a clock that was ahead, and proves nothing.
             long backupMillis = getPendingRestore().asOfMillis();
@@ -477,6 +486,13 @@ public final class Ledger {
                 accounts.get(campaignIndex, Field.PRESUMED),
                 asOfMillis,
                 isOverdue);
+    }
+
+    /** A report that passes a day makes it final, so the reader's clock alone must not pass it. */
+    private long getLeaderDayEndMillis() {
+        return getLeaderEpochDay() == 0
+                ? Long.MAX_VALUE
+                : (Math.max(getLeaderEpochDay(), DailyRow.toEpochDay(maxAsOfMillis)) + 1) * DailyRow.DAY_MILLIS - 1;
     }
 
     /** Returns whether the requested budget binds, and every cell that could bid has the latest definition. */

@@ -86,7 +86,9 @@ public record LedgerSnapshot(
             @Since(2) LongColumn fenceAllowances,
             @Since(2) boolean expired,
             @Since(3) boolean hasLostGrantLimits,
-            @Since(3) LongColumn lostGrantLimits) {}
+            @Since(3) LongColumn lostGrantLimits,
+            @Since(3) boolean isAsOfUnproven,
+            @Since(3) long minReceiptMillis) {}
 
     /** The state of a {@link LedgerStream}. */
     public record Stream(

@@ -158,7 +158,7 @@ final class RecoveryRules {
      * is known to have done, or follows it by over {@link #MAX_OFFER_DELAY_MILLIS}, is from a wrong clock and is replaced.
      */
     private void chargePresumed(CellLease lease, Receipt receipt, long gatewayMillis, int formatVersion) {
-        long earliestMillis = Math.max(gatewayMillis, lease.progress.asOfMillis());
+        long earliestMillis = Math.max(gatewayMillis, lease.getMinReceiptMillis());
         boolean isPlausible = receipt.timeMillis() >= earliestMillis
                 && receipt.timeMillis() - earliestMillis <= MAX_OFFER_DELAY_MILLIS;
         long timeMillis = formatVersion < 3 || isPlausible ? receipt.timeMillis() : earliestMillis;

@@ -75,6 +75,7 @@ public sealed interface CellMessage extends Message {
      * @param logPosition the synced position of the receipt log
      * @param replayPosition every unreported receipt is after this log position
      * @param backupPosition the log is on every backup up to this position
+     * @param gatewayMillis the gateway's own time when it received {@code asOfMillis}, or the lease; 0 if it is unknown
      */
     record CellProgress(
             long reportSequence,
@@ -82,7 +83,16 @@ public sealed interface CellMessage extends Message {
             long catalogVersion,
             long logPosition,
             long replayPosition,
-            long backupPosition) {}
+            long backupPosition,
+            @Since(3) long gatewayMillis) {
+        /** How long {@code asOfMillis} waits for an offer in flight. A stalled disk under a long deadline must not make spend reports stale. */
+        public static final long MAX_BARRIER_DELAY_MILLIS = 1000;
+
+        /** Returns a time before which every bid is reported, unless the leader's and the gateway's clock were both ahead. */
+        public long getEarliestAsOfMillis() {
+            return gatewayMillis == 0 ? asOfMillis : Math.min(asOfMillis, gatewayMillis);
+        }
+    }
 
     /**
      * Whether a cell takes no streams yet (WARMING_UP), takes new streams (SERVING), is ending its streams (DRAINING) or

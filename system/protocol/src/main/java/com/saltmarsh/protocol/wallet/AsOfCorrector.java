@@ -10,7 +10,8 @@ import com.saltmarsh.protocol.ledger.SpendReport;
 
 /**
  * Lowers a silent lease's {@code asOfMillis} if that follows its last report, and so came from a clock that was ahead.
- * It would otherwise pass as current when the clocks reach it.
+ * It would otherwise pass as current when the clocks reach it. A leader that is still ahead, or was elected after that
+ * report, cannot tell. So it also marks an {@code asOfMillis} as unproven if that follows the gateway's own time.
  */
 final class AsOfCorrector {
     /** The silence is measured in ticks, and the clocks of two leaders differ a little. */
@@ -53,6 +54,13 @@ final class AsOfCorrector {
                 // The lag of that report is unknown, so this assumes the most that a current report can have.
                 pipeline.appendCommand(
                         new LeaderCommand.LowerAsOf(lease.getId(), lastReportMillis - SpendReport.MAX_AGE_MILLIS),
+                        _ -> session.isCorrectionUncommitted = false);
+            } else if (!lease.isAsOfUnproven()
+                    && lease.getProgress().asOfMillis()
+                            > lease.getProgress().getEarliestAsOfMillis() + TOLERANCE_MILLIS) {
+                session.isCorrectionUncommitted = true;
+                pipeline.appendCommand(
+                        new LeaderCommand.MarkAsOfUnproven(lease.getId()),
                         _ -> session.isCorrectionUncommitted = false);
             }
         }

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -27,9 +28,16 @@ public final class ExportGaps {
     /**
      * Returns the gaps of an export of {@code receipts}, which are those of {@code ledger}, that started at {@code startMillis}.
      * Without {@code allowIncomplete}, only the unreadable records of an accepted loss can hold a charged bid.
+     *
+     * @param laggingLeases by the id of each lease that can have uncharged bids, a time that follows all of them
      */
     public static List<ExportGap> listGaps(
-            Ledger ledger, ChargedReceipts receipts, TimeRange range, long startMillis, boolean allowIncomplete) {
+            Ledger ledger,
+            ChargedReceipts receipts,
+            TimeRange range,
+            long startMillis,
+            Map<Long, Long> laggingLeases,
+            boolean allowIncomplete) {
         long toMillis = Math.min(range.toMillis(), startMillis);
         List<Extent> unreadable = receipts.listUnreadableExtents();
         List<Extent> ignored = allowIncomplete
@@ -39,14 +47,14 @@ public final class ExportGaps {
         Map<Long, List<Extent>> extentsByLease =
                 Extent.subtractExtents(unreadable, ignored).stream().collect(Collectors.groupingBy(Extent::leaseId));
         Map<Long, List<StreamBound>> boundsByLease = ledger.getLeaseTable().getLeases().stream()
-                .filter(lease -> isLagging(lease, toMillis))
+                .filter(lease -> laggingLeases.containsKey(lease.getId()) || isLagging(lease, toMillis))
                 .collect(Collectors.toMap(CellLease::getId, lease -> listUnchargedBounds(ledger, lease)));
         return Stream.concat(extentsByLease.keySet().stream(), boundsByLease.keySet().stream())
                 .distinct()
                 .map(leaseId -> new ExportGap(
                         leaseId,
                         range.fromMillis(),
-                        toMillis,
+                        Math.min(range.toMillis(), laggingLeases.getOrDefault(leaseId, startMillis)),
                         boundsByLease.getOrDefault(leaseId, List.of()),
                         extentsByLease.getOrDefault(leaseId, List.of())))
                 .filter(gap -> gap.fromMillis() < gap.toMillis())
@@ -92,11 +100,17 @@ public final class ExportGaps {
                         (_, _) -> {});
             }
         }
+        // An earlier prune has covered these, and no export returns them.
+        Predicate<Receipt> isExpired = ledger.getPrunedReceipts().createExpiryTest();
         for (ReopenedPeriod period : ledger.getMissedReceipts().reopenedPeriods()) {
             if (period.fromMillis() < beforeMillis) {
                 receipts.visitReceipts(
                         ReceiptFilter.ofTimes(period.fromMillis(), Math.min(period.toMillis(), beforeMillis)),
-                        (_, receipt) -> times.accept(receipt.timeMillis()));
+                        (_, receipt) -> {
+                            if (!isExpired.test(receipt)) {
+                                times.accept(receipt.timeMillis());
+                            }
+                        });
             }
         }
         return times;

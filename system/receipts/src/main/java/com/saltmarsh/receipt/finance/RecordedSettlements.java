@@ -54,17 +54,19 @@ public final class RecordedSettlements {
             List<ClosedStream> streams,
             List<RecoveredReceipt> receipts,
             List<LogBound> logEnds,
-            MissedReceipts missedReceipts) {
-        private static final State EMPTY = createEmpty(MissedReceipts.NONE);
+            MissedReceipts missedReceipts,
+            long maxAsOfMillis) {
+        private static final State EMPTY = createEmpty(MissedReceipts.NONE, 0);
 
-        private static State createEmpty(MissedReceipts missedReceipts) {
-            return new State(0, 0, List.of(), List.of(), List.of(), missedReceipts);
+        private static State createEmpty(MissedReceipts missedReceipts, long maxAsOfMillis) {
+            return new State(0, 0, List.of(), List.of(), List.of(), missedReceipts, maxAsOfMillis);
         }
     }
 
     private final Map<Long, ClosedStream> streamsById = new TreeMap<>();
     private final Map<Long, Long> logEnds;
     private final MissedReceipts missedReceipts;
+    private final long maxAsOfMillis;
     private final boolean isUsable;
     private final Set<OfferId> recoveredOffers = new HashSet<>();
     private final List<RecoveredReceipt> newReceipts = new ArrayList<>();
@@ -77,6 +79,7 @@ public final class RecordedSettlements {
     RecordedSettlements(Ledger ledger, Map<Long, Long> chargedSequences, RestoreTable.Copy copy) {
         State state = decodeState(copy);
         missedReceipts = state.missedReceipts();
+        maxAsOfMillis = state.maxAsOfMillis();
         PendingRestore restore = ledger.getPendingRestore();
         // A prune removes recovered receipts, so what it leaves would charge too little.
         if (state.pruneCount() != ledger.getPrunedReceipts().pruneCount()
@@ -134,8 +137,12 @@ public final class RecordedSettlements {
                         .toList(),
                 ledger.getRecoveredReceipts(),
                 logEnds,
-                ledger.getMissedReceipts());
-        byte[] bytes = Stream.of(wholeState, State.createEmpty(ledger.getMissedReceipts()), State.EMPTY)
+                ledger.getMissedReceipts(),
+                ledger.getMaxAsOfMillis());
+        byte[] bytes = Stream.of(
+                        wholeState,
+                        State.createEmpty(ledger.getMissedReceipts(), ledger.getMaxAsOfMillis()),
+                        State.EMPTY)
                 .map(CODEC::encode)
                 .filter(encoded -> encoded.length <= MAX_PART_COUNT * ChangeFile.PAGE_BYTES)
                 .findFirst()
@@ -191,6 +198,10 @@ public final class RecordedSettlements {
 
     MissedReceipts getMissedReceipts() {
         return missedReceipts;
+    }
+
+    long getMaxAsOfMillis() {
+        return maxAsOfMillis;
     }
 
     Collection<ClosedStream> getStreams() {

@@ -319,7 +319,8 @@ public final class RestorePlanner {
             }
         });
         return new AdminCommand.RestoreExports(
-                new MissedReceipts(recorded.exportedLeaseIds(), recorded.entries(), gaps, recorded.reopenedPeriods()));
+                new MissedReceipts(recorded.exportedLeaseIds(), recorded.entries(), gaps, recorded.reopenedPeriods()),
+                settlements.getMaxAsOfMillis());
     }
 
     /** Returns, for each stream of {@code leaseId}, the first sequence that the backup has not charged. */

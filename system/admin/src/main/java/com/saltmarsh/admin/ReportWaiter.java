@@ -1,0 +1,141 @@
+package com.saltmarsh.admin;
+
+import com.saltmarsh.http.HttpProblem;
+import com.saltmarsh.protocol.Clock;
+import com.saltmarsh.protocol.ledger.CellLease;
+import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.SpendReport;
+import com.saltmarsh.protocol.message.CellMessage.CellProgress;
+import com.saltmarsh.receipt.finance.ExportGaps;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+
+/**
+ * Waits for the reports that one export needs, and relies on no single wall clock. A cell takes each timestamp after the
+ * commit of the previous one, so the second new timestamp of a lease covers every bid that preceded the export.
+ */
+final class ReportWaiter {
+    private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+    private static final int REQUIRED_CHANGE_COUNT = 2;
+
+    /**
+     * @param startMillis the time up to which the export has the bids of all other leases
+     * @param laggingLeases by the id of each lease that can have uncharged bids, a time that follows all of them
+     */
+    record Result(long startMillis, Map<Long, Long> laggingLeases) {}
+
+    /** How often the timestamp of a lease has changed since the export started. */
+    private record Observation(long gatewayMillis, int changeCount) {}
+
+    private record LaggingLease(long leaseId, boolean isOpen, long endMillis) {}
+
+    private final LedgerClient ledgerClient;
+    private final Clock clock;
+    private final Duration leaseTtl;
+    private final long toMillis;
+    /** The leases that had streams at the start, until they have reported every bid before it. */
+    private final Map<Long, Observation> pendingLeases = new HashMap<>();
+
+    private long startMillis;
+
+    ReportWaiter(LedgerClient ledgerClient, Clock clock, Duration leaseTtl, long toMillis) {
+        this.ledgerClient = ledgerClient;
+        this.clock = clock;
+        this.leaseTtl = leaseTtl;
+        this.toMillis = toMillis;
+    }
+
+    /**
+     * Waits until the leases have reported their bids before {@link #toMillis}, or before this call if that is earlier. In the latter
+     * case, or with {@code allowIncomplete}, it waits only for open leases, and a timeout is no error.
+     */
+    Result awaitReports(boolean allowIncomplete) {
+        long nowMillis = clock.getEpochMillis();
+        startMillis = ledgerClient.readLedger(ledger -> {
+            ledger.getLeaseTable().getLeases().stream()
+                    .filter(lease -> !lease.getStreams().isEmpty())
+                    .forEach(lease -> pendingLeases.put(
+                            lease.getId(), new Observation(lease.getProgress().gatewayMillis(), 0)));
+            return computeStartMillis(ledger, nowMillis);
+        });
+        boolean isPastPeriod = toMillis <= startMillis;
+        boolean isRequired = isPastPeriod && !allowIncomplete;
+        long deadlineNanos = clock.getNanos() + REPORT_TIMEOUT.toNanos();
+        while (true) {
+            List<LaggingLease> leases = ledgerClient.readLedger(ledger -> findLaggingLeases(ledger, isPastPeriod));
+            boolean isTimedOut = clock.getNanos() - deadlineNanos > 0;
+            if (leases.stream().noneMatch(lease -> isRequired || lease.isOpen()) || (isTimedOut && !isRequired)) {
+                return new Result(
+                        startMillis,
+                        leases.stream().collect(Collectors.toMap(LaggingLease::leaseId, LaggingLease::endMillis)));
+            }
+            if (isTimedOut) {
+                throw new HttpProblem(
+                        503,
+                        "leases %s can have bids before to=%s that are not charged yet; start their nodes or write them off, or set allow_incomplete"
+                                .formatted(
+                                        leases.stream()
+                                                .map(LaggingLease::leaseId)
+                                                .toList(),
+                                        Instant.ofEpochMilli(toMillis)));
+            }
+            LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+        }
+    }
+
+    /**
+     * Returns the present time, or {@link #toMillis} if that may have passed on the caller's clock. This replica's clock can be
+     * behind the leader's, whose last time the leases have.
+     */
+    private long computeStartMillis(Ledger ledger, long nowMillis) {
+        long leaderMillis = ledger.getLeaseTable().getLeases().stream()
+                .mapToLong(lease -> lease.getProgress().asOfMillis() + 1)
+                .reduce(nowMillis, Math::max);
+        return toMillis <= leaderMillis + SpendReport.MAX_AGE_MILLIS ? Math.max(toMillis, nowMillis) : leaderMillis;
+    }
+
+    private List<LaggingLease> findLaggingLeases(Ledger ledger, boolean isPastPeriod) {
+        ledger.getLeaseTable().getLeases().forEach(lease -> observeLease(lease, isPastPeriod));
+        long endMillis = Math.min(toMillis, startMillis);
+        return ledger.getLeaseTable().getLeases().stream()
+                .filter(lease -> ExportGaps.isLagging(lease, endMillis)
+                        || (pendingLeases.containsKey(lease.getId())
+                                && !lease.getStreams().isEmpty()
+                                && (!isPastPeriod || lease.getProgress().getEarliestAsOfMillis() < endMillis)))
+                .map(lease -> new LaggingLease(lease.getId(), lease.isOpen(), computeEndMillis(lease)))
+                .toList();
+    }
+
+    private void observeLease(CellLease lease, boolean isPastPeriod) {
+        Observation previous = pendingLeases.get(lease.getId());
+        CellProgress progress = lease.getProgress();
+        if (previous == null || previous.gatewayMillis() == progress.gatewayMillis()) {
+            return;
+        }
+        if (previous.changeCount() + 1 < REQUIRED_CHANGE_COUNT) {
+            pendingLeases.put(lease.getId(), new Observation(progress.gatewayMillis(), previous.changeCount() + 1));
+            return;
+        }
+        pendingLeases.remove(lease.getId());
+        if (!isPastPeriod) {
+            // An offer that is still in flight can have an earlier receipt. The second term limits the wait for a
+            // gateway that is ahead.
+            startMillis = Math.max(
+                    startMillis,
+                    Math.min(progress.gatewayMillis(), progress.asOfMillis() + CellProgress.MAX_BARRIER_DELAY_MILLIS));
+        }
+    }
+
+    /** This replica's clock can be behind, but a cell stops bidding one lease TTL after its last report. */
+    private long computeEndMillis(CellLease lease) {
+        long reportMillis =
+                Math.max(lease.getMinReceiptMillis(), lease.getProgress().gatewayMillis());
+        return Math.max(startMillis, reportMillis + SpendReport.MAX_AGE_MILLIS + leaseTtl.toMillis());
+    }
+}
