@@ -47,6 +47,7 @@ final class InMemoryCluster implements Caller, ReceiptLog {
     LogReport earlierLog;
 
     long gatewayClockOffsetMillis;
+    long committedReportCount;
     boolean isDiskStalled;
     Duration deadline = Duration.ofMillis(100);
     final List<Receipt> loggedReceipts = new ArrayList<>();
@@ -261,6 +262,11 @@ final class InMemoryCluster implements Caller, ReceiptLog {
 
     @Override
     public void assignBackups(NodeInfo gateway, List<NodeInfo> stores, int hostCount) {}
+
+    @Override
+    public void onReportCommitted() {
+        committedReportCount++;
+    }
 
     @Override
     public void readLog(LogRequest request) {
