@@ -10,6 +10,8 @@ Replicas that share a secrets directory each take the lock within 100 ms of a ch
 
 **Fix.** The wait for the lock holds no monitor. A call waits 5 s for its record, which is otherwise written once the lock is free.
 
+**Failed attempt.** The timeout first completed the task's own future, so a record that was still queued was never written. A check on processes found that.
+
 **Test.** `ReplicaTokensTest`.
 
 **Cost.** If the replica exits before the lock is free, its file lacks the new secret. The caller has it.

@@ -123,7 +123,9 @@ public final class ReplicaTokens {
      * #RECORDING_TIMEOUT} the update continues in the background.
      */
     void recordChange(List<Token> addedTokens) {
+        // The timeout completes a copy, because runAsync skips a queued task whose own future is complete.
         CompletableFuture.runAsync(() -> writeChange(addedTokens), changeExecutor)
+                .copy()
                 .completeOnTimeout(null, RECORDING_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
                 .join();
     }

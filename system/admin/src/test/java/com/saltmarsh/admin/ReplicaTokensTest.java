@@ -43,6 +43,8 @@ class ReplicaTokensTest {
         }));
         isLocked.join();
         try {
+            startTask(() -> replica.recordChange(List.of())).get(30, TimeUnit.SECONDS);
+            // This update is still queued when its call times out.
             startTask(() -> replica.recordChange(List.of(token))).get(30, TimeUnit.SECONDS);
             assertThat(nodeTokens.getStore().authenticate(bidHeader)).isNotNull();
 
@@ -54,7 +56,7 @@ class ReplicaTokensTest {
         } finally {
             isResumed.complete(true);
         }
-        long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(30);
+        long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(20);
         while (!file.readTokens().contains(token) && System.nanoTime() - deadlineNanos < 0) {
             Thread.sleep(10);
         }
