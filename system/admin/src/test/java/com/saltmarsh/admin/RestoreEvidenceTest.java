@@ -354,6 +354,19 @@ class RestoreEvidenceTest extends RestoreFixture {
     }
 
     @Test
+    void storeOfAnotherClusterRefusesBackupsBeforeFirstRequestOfWallet() throws Exception {
+        try (TestNode foreign = startForeignNode(NodeInfo.Role.GATEWAY);
+                StoreClients clients = backup.node.createClients()) {
+            assertThatThrownBy(() -> clients.getClient(foreign.info.peerAddress())
+                            .sendRequest(
+                                    new StoreMessage.Blocks(9, new byte[0]),
+                                    StoreMessage.Done.class,
+                                    Duration.ofSeconds(30)))
+                    .hasMessageContaining("takes no backups until");
+        }
+    }
+
+    @Test
     void restoresWithReceiptsDirectoryOfFormattedReplica() throws Exception {
         byte[] bytes = createBackup();
         sendBid(gateway, 0);

@@ -74,9 +74,13 @@ public final class MembershipFiles {
         return readMemberships().stream().max(Membership.TIME_ORDER).map(LedgerIdentity::of);
     }
 
-    /** Throws if {@link #requireCurrentLedger} has refused this store's wallet. A gateway's requests name no ledger, and follow its wallet's. */
+    /** Throws unless {@link #isWalletVerified}, because a gateway's requests name no ledger. */
     public void requireAcceptedLedger() throws IOException {
         requireNoConflict(lastConflict);
+        if (!isWalletVerified) {
+            throw new IOException("directory=%s takes no backups until the wallet leader has confirmed its cluster"
+                    .formatted(directory));
+        }
     }
 
     /** Returns false if this store has served a cluster, and this process's wallet is not known to be that cluster's. It does no I/O. */
