@@ -39,7 +39,19 @@ above. The two under quorum were in bursts in which other requests timed out, on
 
 **Not fixed.** At 10 ms a recall cannot finish, so only money at the wallet helps a cascade's last campaign. A wallet that keeps half of each budget
 passed seed 44004, and doubled the on-demand bids to 34%. It was not adopted, because it [triples the misses](slice-recalls.md#rejected) of a `tunneled` cascade.
-`refusesNoRequestThatTheBudgetCoversWithinTenMilliseconds` is expected to fail.
+`refusesNoRequestThatTheBudgetCoversWithinTenMilliseconds` and `refusesNoRequestOfABurstOnManyGatewaysWithinTenMilliseconds` are expected to fail.
+
+A trace of seed 44004 shows that the grants would have been late. No process stalled. The campaign had 270 prices, 200 in the cells and 70 at the wallet.
+
+| ms after the traffic's end | event |
+|---|---|
+| -0.15 to -0.06 | The 7 requests that will miss are sent. Their deadline is at 9.9. |
+| 2.9 | The wallet makes the campaign's first grant. |
+| 4 to 7 | All 230 bids are sent, 160 from slices and 70 on demand. Other cells keep 40 prices. |
+| 5.1 | The wallet has granted its last price, and refuses the rest. The runner-up bids. |
+
+A recall needs a round trip (2 ms) and a commit (5 ms), and the grant 1 ms more. One that began with the first grant would reach the gateway at 10.9, and one that
+began with the first refusal at 13.1. Earlier campaigns of a cascade pass because requests of the next milliseconds spend what the cells keep.
 
 **Earlier observations.**
 

@@ -136,6 +136,34 @@ class SmallBudgetTest {
     }
 
     @Test
+    void refusesNoRequestOfABurstOnManyGatewaysIfTheDeadlineAllowsARecall() {
+        assertThat(sendBurst(Duration.ofMillis(100))).hasSize(256).containsOnly("bid");
+    }
+
+    @Test
+    @ExpectedToFail(value = "A grant from recalled money is late", withExceptions = AssertionError.class)
+    void refusesNoRequestOfABurstOnManyGatewaysWithinTenMilliseconds() {
+        assertThat(sendBurst(Duration.ofMillis(10))).containsOnly("bid");
+    }
+
+    /** Asks 28 of 32 gateways for 95% of a budget within 1 ms, as the traffic does for the last campaign of a full-size cascade. */
+    private static List<String> sendBurst(Duration deadline) {
+        var scheduler = new Scheduler(1);
+        SimulatedCluster cluster = startCluster(scheduler, deadline, Durability.LOCAL, 32);
+        cluster.putCampaigns(List.of(SyntheticMatcher.createCampaign(0, 270 * PRICE, PRICE, PRICE)));
+        scheduler.runFor(Duration.ofSeconds(1));
+        List<SimulatedNode> gateways = cluster.listNodes(Role.GATEWAY);
+        List<String> answers = new ArrayList<>();
+        for (int index = 0; index < 256; index++) {
+            cluster.sendRequest(
+                    gateways.get(index % 28), SyntheticMatcher.createRequest(1, 0, 1, 0), new RecordingCaller(answers));
+            scheduler.runFor(Duration.ofNanos(4000));
+        }
+        scheduler.runFor(deadline);
+        return answers;
+    }
+
+    @Test
     @ExpectedToFail(value = "A recall takes longer than the deadline", withExceptions = AssertionError.class)
     void refusesNoRequestThatTheBudgetCoversWithinTenMilliseconds() {
         assertThat(spendBudget(Duration.ofMillis(10), Durability.LOCAL, 40, 1, 2000)
