@@ -264,10 +264,7 @@ class WitnessScenarioTest {
     void cutOffBidderStaysIdleWhileItIsTheOnlyWitnessOfTheOther(boolean pausesOtherBidder) {
         startCluster(WitnessPolicy.DEFAULT, 2);
         SimulatedNode otherBidder = listWitnesses().getFirst();
-        // New connections to bidder time out, while those that it opens work.
-        SimulatedNode offlineNode = cluster.addNode(Role.BIDDER, "offline-host");
-        offlineNode.getProcess().cutPower();
-        cluster.getNetwork().setResolver((_, target) -> target.equals(bidder) ? offlineNode : target);
+        dropConnectionsToBidder();
         bidder.getProcess().kill();
         cluster.startNode(bidder);
         scheduler.scheduleEvery(Duration.ofMillis(10), this::sendRequest);
@@ -283,6 +280,51 @@ class WitnessScenarioTest {
         destroyGatewayAndBidder();
 
         awaitClose();
+    }
+
+    @Test
+    void bidderKeepsItsOnlyWitnessWhileThatRejoins() {
+        startCluster(WitnessPolicy.DEFAULT, 2);
+        SimulatedNode otherBidder = listWitnesses().getFirst();
+        dropConnectionsToBidder();
+        bidder.getProcess().kill();
+        cluster.startNode(bidder);
+        scheduler.scheduleEvery(Duration.ofMillis(10), this::sendRequest);
+        scheduler.runFor(Duration.ofSeconds(3));
+        otherBidder.getProcess().pauseFor(Duration.ofMillis(300));
+
+        for (int millis = 0; millis < 4000; millis++) {
+            scheduler.runFor(Duration.ofMillis(1));
+            assertThat(lease.getStreams())
+                    .filteredOn(stream -> stream.getBidder().name().equals(otherBidder.getName()))
+                    .allSatisfy(stream ->
+                            assertThat(stream.getWitnesses().listAwaited()).isNotEmpty());
+        }
+        assertThat(countBids()).isGreaterThan(answers.size() * 95L / 100);
+    }
+
+    /** The search of that many hosts outlasts the time for which a host counts as unreachable. */
+    @ParameterizedTest
+    @ValueSource(ints = {4, 30})
+    void bidderWithoutWitnessesRejoinsIfItReachesNoneOfManyHosts(int hostCount) {
+        startCluster(WitnessPolicy.DEFAULT, 1);
+        dropConnectionsToBidder();
+        for (int index = 1; index <= hostCount; index++) {
+            cluster.addNode(Role.BIDDER, "bidder-host-" + index);
+        }
+        scheduler.scheduleEvery(Duration.ofMillis(10), this::sendRequest);
+        scheduler.runFor(Duration.ofSeconds(15));
+
+        destroyGatewayAndBidder();
+
+        awaitClose();
+    }
+
+    /** New connections to {@link #bidder} time out, while those that it opens work. */
+    private void dropConnectionsToBidder() {
+        SimulatedNode offlineNode = cluster.addNode(Role.BIDDER, "offline-host");
+        offlineNode.getProcess().cutPower();
+        cluster.getNetwork().setResolver((_, target) -> target.equals(bidder) ? offlineNode : target);
     }
 
     @Test

@@ -52,6 +52,15 @@ final class WitnessShortageTimer {
         }
     }
 
+    /** The bidders that need {@code stream} as a witness wait for its return. */
+    void onRejoinStarted(BidderStream stream) {
+        rejoinDeadlines.put(stream, ticker.getRunningNanos() + SHORTAGE_TIMEOUT.toNanos());
+    }
+
+    boolean isRejoining(BidderStream stream) {
+        return rejoinDeadlines.containsKey(stream);
+    }
+
     void removeExpiredStreams() {
         rejoinDeadlines.values().removeIf(deadlineNanos -> ticker.getRunningNanos() >= deadlineNanos);
     }
@@ -92,14 +101,13 @@ final class WitnessShortageTimer {
     }
 
     /**
-     * Returns whether {@code stream} bids without witnesses and has just failed to reach any, although another stream can
+     * Returns whether {@code stream} bids without witnesses and has just failed to reach one, although another stream can
      * bid with witnesses. It must then end, because only a new stream can stay idle.
      */
     boolean mustRejoin(BidderStream stream) {
         return stream.chain.permitsBids()
                 && stream.chain.current.witnesses.getMembers().isEmpty()
-                && canStayIdle(stream)
-                && selector.selectWitnesses(stream).isEmpty();
+                && canStayIdle(stream);
     }
 
     private boolean hasPotentialWitness(BidderStream stream, List<BidderStream> witnesses, boolean acceptsLocal) {

@@ -96,8 +96,14 @@ final class WitnessTable {
         shortageTimer.onStreamEnded(stream);
     }
 
-    /** Returns whether an offer, present or future, depends on the acknowledgements of {@code witness}. */
+    /**
+     * Returns whether an offer, present or future, depends on the acknowledgements of {@code witness}. One that rejoins is not needed,
+     * because its bidders keep it as a witness until it is back.
+     */
     boolean isNeeded(BidderStream witness) {
+        if (shortageTimer.isRejoining(witness)) {
+            return false;
+        }
         return streams.stream()
                 .anyMatch(stream -> stream.chain.openStreams.stream()
                         .anyMatch(offerStream ->
@@ -125,6 +131,7 @@ final class WitnessTable {
             }
             if (shortageTimer.mustRejoin(stream)) {
                 stream.state = BidderStream.State.LEAVING;
+                shortageTimer.onRejoinStarted(stream);
                 continue;
             }
             StreamChain chain = stream.chain;
