@@ -9,7 +9,7 @@ survived. `receipt_missing_backup_hosts` was 0.
 
 **Fix.** A bidder drops an offer only after a committed report, and a commit needs a replica in another zone unless the gateway's zone has a quorum. So the leader has a route that the gateway lacks.
 A gateway without a remote backup now waits for a commit, searches for a store that can forward to another zone, and acknowledges a batch once it has arrived there.
-If the wallet commits and no route works, the other zones are down or cannot store it, and the copies in the zone suffice. A missing zone also counts in the metric.
+[While no route works](bug-full-remote-stores-lose-receipts.md), the bidders keep their copies, within a bound. A missing zone also counts in the metric.
 
 **Attempts that failed.** Counting the zone in the metric, and probing more often, still lost 769 of 1,703 receipts.
 Forwarding without the wait for a commit passed the first case. But when the whole zone was cut off from the other replicas for 6 s, it found no route and acknowledged the batches. The first commit
@@ -22,5 +22,5 @@ With the only other zone cut off for 20 s, a gateway kept its 200 bids/s, and it
 
 **Cost.** A new store message. When the last remote store falls silent, acknowledgements pause for two reports and up to 1 s longer than before.
 
-**Limit.** While every remote store is full or slower than the log grows, new receipts are only in the gateway's zone, because bidding would otherwise stop.
-`BackupForwardingTest.delaysAcknowledgementWhileRemoteStoreRefusesBatches` shows it for refused batches, and is expected to fail.
+**Limit.** Beyond that bound, new receipts are only in the gateway's zone, because bidding would otherwise stop.
+`BackupForwardingTest.delaysAcknowledgementOfLongBacklogWhileRemoteStoreRefusesBatches` shows it, and is expected to fail.

@@ -264,7 +264,7 @@ final class InMemoryCluster implements Caller, ReceiptLog {
     public void assignBackups(NodeInfo gateway, List<NodeInfo> stores, int hostCount) {}
 
     @Override
-    public void onReportCommitted() {
+    public void onReportCommitted(boolean isStreamClosing) {
         committedReportCount++;
     }
 

@@ -149,8 +149,8 @@ final class DiskReceiptLog implements ReceiptLog, AutoCloseable {
     }
 
     @Override
-    public void onReportCommitted() {
-        shipper.onReportCommitted();
+    public void onReportCommitted(boolean isStreamClosing) {
+        shipper.onReportCommitted(isStreamClosing);
     }
 
     @Override

@@ -20,8 +20,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -45,6 +47,9 @@ class BackupForwardingTest {
     private TestNode remote;
     private volatile boolean isBatchRefused;
     private volatile boolean areProxiesDown;
+    private List<NodeInfo> proxies;
+    private volatile String refusingAddress;
+    private boolean isStreamClosing;
     private long nextSequence;
 
     @BeforeEach
@@ -56,15 +61,22 @@ class BackupForwardingTest {
         // The first TLS handshakes of a JVM are slow, and must not count toward the timeout of a route.
         List.of(first, second, remote)
                 .forEach(node -> assertThat(listExtents(node)).isEmpty());
-        ConnectionListener refusingListener = (connection, _, _, _) -> connection.close();
+        proxies = List.of(startProxy(first), startProxy(second));
+        refusingAddress = startServer((connection, _, _, _) -> connection.close());
+        assignStores(createNode("remote", "b", refusingAddress));
+        gateway.log.openLog(LEASE_ID);
+    }
+
+    private void assignStores(NodeInfo... remoteStores) {
         gateway.log.assignBackups(
                 createNode("gateway", "a", gateway.info.peerAddress()),
-                List.of(
-                        startProxy(first),
-                        startProxy(second),
-                        createNode("remote", "b", startServer(refusingListener))),
+                Stream.concat(proxies.stream(), Stream.of(remoteStores)).toList(),
                 CopyPlacement.HOST_COUNT);
-        gateway.log.openLog(LEASE_ID);
+    }
+
+    /** Makes the remote store the wallet's only replica, so that the loss of the gateway's zone leaves a quorum. */
+    private void assignRemoteQuorum() {
+        assignStores(new NodeInfo(NodeInfo.Role.WALLET, "remote", 1, "remote", "b", refusingAddress, ""));
     }
 
     @AfterEach
@@ -139,18 +151,95 @@ class BackupForwardingTest {
 
     /** The route accepts probes and refuses the first batches, as it does while the remote store is full or exceeds the timeout. */
     @Test
-    @ExpectedToFail(value = "journal/bug-backups-in-one-zone.md", withExceptions = AssertionError.class)
     void delaysAcknowledgementWhileRemoteStoreRefusesBatches() {
+        assignRemoteQuorum();
         connectedProxyNames.add("first");
         remainingRefusalCount.set(3);
         long position = backUpBid();
         assertThat(listExtents(remote)).containsExactly(new Extent(LEASE_ID, 1, position));
     }
 
+    @Test
+    void triesAnotherRemoteStoreAfterRefusedBatch() throws Exception {
+        var refusalCount = new AtomicInteger();
+        String fullAddress = startServer((connection, bytes, offset, length) -> {
+            if (StoreMessage.CODEC.read(new WireReader(bytes, offset, length)) instanceof StoreMessage.Blocks blocks
+                    && blocks.bytes().length == 0) {
+                connection.send(StoreMessage.CODEC.encode(new StoreMessage.Done()));
+                return;
+            }
+            // The first batch comes from the gateway as to a backup, and the second on a route.
+            if (refusalCount.incrementAndGet() == 2) {
+                connectedProxyNames.add("first");
+            }
+            connection.close();
+        });
+        assignStores(createNode("remote", "b", refusingAddress), createNode("full", "c", fullAddress));
+        long position = backUpBid();
+        assertThat(listExtents(remote)).containsExactly(new Extent(LEASE_ID, 1, position));
+    }
+
+    @Test
+    void acknowledgesWithoutRouteBeforeBiddersReachTheirLimit() {
+        assignRemoteQuorum();
+        appendLongBacklog();
+        backUpBid();
+        assertThat(listExtents(remote)).isEmpty();
+    }
+
+    @Test
+    void acknowledgesWithoutRouteSoThatStreamCloses() {
+        assignRemoteQuorum();
+        isStreamClosing = true;
+        backUpBid();
+        assertThat(listExtents(remote)).isEmpty();
+    }
+
+    @Test
+    void countsMissingHostWhileRemoteStoreAcceptsOnlyProbes() throws Exception {
+        var isBatchReceived = new AtomicBoolean();
+        var isBatchHeld = new AtomicBoolean();
+        assignStores(createNode("slow", "b", startServer((connection, bytes, offset, length) -> {
+            var blocks = (StoreMessage.Blocks) StoreMessage.CODEC.read(new WireReader(bytes, offset, length));
+            if (blocks.bytes().length == 0) {
+                connection.send(StoreMessage.CODEC.encode(new StoreMessage.Done()));
+            } else if (isBatchHeld.get()) {
+                isBatchReceived.set(true);
+            } else {
+                connection.close();
+            }
+        })));
+        backUpBid();
+        isBatchHeld.set(true);
+        // Without commits no route is searched, so a batch shows that a probe has made the store a backup again.
+        waitUntil(() -> {
+            gateway.appendBids(8, nextSequence, ++nextSequence);
+            return isBatchReceived.get();
+        });
+        assertThat(gateway.readGauge("saltmarsh_receipt_missing_backup_hosts")).isEqualTo(1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-backups-in-one-zone.md", withExceptions = AssertionError.class)
+    void delaysAcknowledgementOfLongBacklogWhileRemoteStoreRefusesBatches() {
+        assignRemoteQuorum();
+        connectedProxyNames.add("first");
+        remainingRefusalCount.set(3);
+        appendLongBacklog();
+        long position = backUpBid();
+        assertThat(listExtents(remote)).containsExactly(new Extent(LEASE_ID, 1, position));
+    }
+
+    private void appendLongBacklog() {
+        for (; nextSequence < 25_000; nextSequence += 1000) {
+            gateway.appendBids(8, nextSequence, nextSequence + 1000);
+        }
+    }
+
     private long backUpBid() {
         long position = gateway.appendBids(8, nextSequence, ++nextSequence);
         waitUntil(() -> {
-            gateway.log.onReportCommitted();
+            gateway.log.onReportCommitted(isStreamClosing);
             return gateway.backedUpPosition == position;
         });
         return position;
@@ -164,6 +253,7 @@ class BackupForwardingTest {
     private NodeInfo startProxy(TestNode node) throws Exception {
         String name = node.info.name();
         UnaryOperator<StoreMessage> translator = request -> request instanceof StoreMessage.ForwardBlocks forward
+                        && forward.targetAddress().equals(refusingAddress)
                         && connectedProxyNames.contains(name)
                         && !(forward.blocks().bytes().length > 0
                                 && (isBatchRefused || remainingRefusalCount.getAndDecrement() > 0))

@@ -16,6 +16,7 @@ import com.saltmarsh.transport.ServerSocket;
 import com.saltmarsh.transport.Transport;
 import io.netty.channel.EventLoop;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +37,7 @@ public final class TestNode implements LogListener, AutoCloseable {
     public volatile LogReport report;
 
     private final EventLoop loop = EventLoops.createLoop("test-peer");
+    private final PrometheusRegistry registry = new PrometheusRegistry();
     private final ServerSocket socket;
 
     public TestNode(Path root, String name, NodeInfo.Role role) throws Exception {
@@ -45,7 +47,7 @@ public final class TestNode implements LogListener, AutoCloseable {
     public TestNode(Path root, String name, NodeInfo.Role role, @Nullable ArchiveConfig archive) throws Exception {
         SecretsDirectory.initialize(root.resolve("secrets"));
         ClusterTls tls = ClusterTls.load(root.resolve("secrets"));
-        node = ReceiptNode.open(root.resolve(name), archive, tls, new PrometheusRegistry());
+        node = ReceiptNode.open(root.resolve(name), archive, tls, registry);
         transport = new Transport(loop, tls);
         socket = transport.listen(
                 new Address("127.0.0.1", 0), Map.of(ReceiptNode.SERVICE, () -> node.createListener(name)));
@@ -72,6 +74,11 @@ public final class TestNode implements LogListener, AutoCloseable {
         long lastPosition = position;
         waitUntil(() -> syncedPosition == lastPosition);
         return lastPosition;
+    }
+
+    public double readGauge(String name) {
+        var gauge = (GaugeSnapshot) registry.scrape(name::equals).get(0);
+        return gauge.getDataPoints().getFirst().getValue();
     }
 
     public static void waitUntil(BooleanSupplier condition) {

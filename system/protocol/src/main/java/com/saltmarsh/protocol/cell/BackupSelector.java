@@ -101,6 +101,14 @@ public final class BackupSelector {
         return store.rankSharedFailure(gateway) == 0;
     }
 
+    /** Returns whether the replicas outside the gateway's zone are a quorum. */
+    public boolean hasRemoteQuorum() {
+        List<NodeInfo> replicas = stores.stream()
+                .filter(store -> store.role() == NodeInfo.Role.WALLET)
+                .toList();
+        return 2 * replicas.stream().filter(this::isRemoteStore).count() > replicas.size();
+    }
+
     public boolean hasRemoteStore(List<NodeInfo> candidates) {
         return candidates.stream().anyMatch(this::isRemoteStore);
     }

@@ -192,7 +192,7 @@ public final class Cell implements ProtocolNode {
         if (!current.reporter.tryAcceptReply(reply)) {
             return;
         }
-        receiptLog.onReportCommitted();
+        receiptLog.onReportCommitted(current.streamTable.hasClosingStream());
         highestCommitIndex = Math.max(highestCommitIndex, reply.commitIndex());
         if (reply.state() == LeaseState.OPEN) {
             current.applyReply(reply);

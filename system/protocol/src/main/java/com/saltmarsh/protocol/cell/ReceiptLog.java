@@ -34,8 +34,12 @@ public interface ReceiptLog {
     /** Sets the nodes that may hold the backups, from which a {@link BackupSelector} selects. */
     void assignBackups(NodeInfo gateway, List<NodeInfo> stores, int hostCount);
 
-    /** Signals that the wallet has a quorum, so that bidders drop the offers that are backed up. */
-    default void onReportCommitted() {}
+    /**
+     * Signals that the wallet has a quorum, so that bidders drop the offers that are backed up.
+     *
+     * @param isStreamClosing a stream has ended, and closes only once its records are backed up
+     */
+    default void onReportCommitted(boolean isStreamClosing) {}
 
     /** Reads the end of an earlier lease's log, and compares its length with its copies. */
     void readLog(LogRequest request);

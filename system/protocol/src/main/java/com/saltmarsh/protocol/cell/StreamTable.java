@@ -141,6 +141,13 @@ final class StreamTable {
         }
     }
 
+    /** Returns whether a stream has ended or been replaced, and its close is not yet committed. */
+    boolean hasClosingStream() {
+        return streams.stream()
+                .anyMatch(stream -> stream.state == BidderStream.State.ENDED
+                        || stream.chain.openStreams.stream().anyMatch(offerStream -> offerStream.replaced));
+    }
+
     void endAllStreams(String cause, long nowNanos) {
         streams.forEach(stream -> endStream(stream, cause, nowNanos));
     }

@@ -6,9 +6,11 @@ import com.saltmarsh.transport.Transport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -23,25 +25,38 @@ import org.slf4j.LoggerFactory;
  * Decides when a batch needs a copy outside the gateway's zone, and sends it through a store in that zone while the gateway reaches
  * no remote store itself. An acknowledged batch releases the bidders' copies, which can be the only ones outside the zone.
  *
- * <p>A release also needs a committed report. Unless the gateway's zone has a quorum, a commit implies a route to a remote replica.
- * So routes are searched after a commit, and the zone's copies suffice only if that search fails.
+ * <p>A release also needs a committed report, and a commit implies a route to a remote replica unless the gateway's zone has a quorum.
+ * So routes are searched after a commit. While none takes the batches, the bidders and their witnesses keep their copies, until that
+ * would stop bidding or a drain.
  */
 final class BackupForwarder {
     private static final Logger LOG = LoggerFactory.getLogger(BackupForwarder.class);
-    private static final Duration RETRY_INTERVAL = Duration.ofSeconds(5);
+    private static final Duration RETRY_INTERVAL = Duration.ofMillis(250);
+    private static final Duration DEGRADED_RETRY_INTERVAL = Duration.ofSeconds(5);
     private static final StoreMessage.Blocks PROBE = new StoreMessage.Blocks(0, new byte[0]);
 
     /** The first commit can have preceded the outage. */
     private static final int REQUIRED_COMMIT_COUNT = 2;
 
+    /** A bid is two records. Each retained offer delays the recovery of a lost gateway, and a bidder stops at 100,000. */
+    private static final long MAX_PENDING_RECORDS = 50_000;
+
+    /** Half of the default timeout of a drain, which waits for its streams to close. */
+    private static final Duration MAX_CLOSE_DELAY = Duration.ofSeconds(5);
+
+    /** No stream closes without a commit either, so a longer gap between commits counts only this much toward {@link #MAX_CLOSE_DELAY}. */
+    private static final Duration MAX_COMMIT_INTERVAL = Duration.ofMillis(250);
+
     /** What a batch needs besides its backups. */
     enum Mode {
-        /** Nothing: a backup is remote, or the wallet commits although no remote store is usable. */
+        /** Nothing: a backup is remote, or no store is. */
         BACKUPS_ONLY,
         /** A successful {@link #forwardBatch}. */
         FORWARDING,
-        /** The result of a search. The batch must not be acknowledged. */
-        PENDING
+        /** A route. The batch must not be acknowledged. */
+        PENDING,
+        /** Nothing, although it has no remote copy. */
+        LOCAL_ONLY
     }
 
     /** {@code proxy} equals {@code target} if the gateway reaches it again. */
@@ -54,17 +69,26 @@ final class BackupForwarder {
 
     private final AtomicLong commitCount = new AtomicLong();
 
-    /** The {@link #commitCount} at which the first search of this outage starts; 0 outside an outage. */
+    /** For how long streams have waited to close without a break, since a remote store last had every record. */
+    private final AtomicLong closeDelayNanos = new AtomicLong();
+
+    private long lastCommitNanos = System.nanoTime();
+
+    /** The {@link #commitCount} at which the next search starts; 0 if none is scheduled. */
     private long searchCommitCount;
 
+    private long nextSearchNanos = System.nanoTime();
     private @Nullable CompletableFuture<Optional<Route>> routeSearch;
     private @Nullable Route route;
     private boolean hasRouteCarriedBatch;
 
-    /** When the last search failed; null until one has. */
-    private @Nullable Long failureNanos;
+    /** Stores that answer probes and fail batches. Searches skip them until one finds no other route. */
+    private final Set<NodeInfo> excludedTargets = new HashSet<>();
 
-    private long suspensionEndNanos = System.nanoTime();
+    /** Whether batches without a route are acknowledged, until a remote store has caught up. */
+    private boolean isDegraded;
+
+    private volatile long skipExpiryNanos = System.nanoTime();
 
     BackupForwarder(
             Transport transport, StoreClients clients, SlowBackupDetector slowBackupDetector, Duration timeout) {
@@ -74,38 +98,84 @@ final class BackupForwarder {
         this.timeout = timeout;
     }
 
-    /** The only method that other threads than the shipper's may call. */
-    void onReportCommitted() {
+    /** Is called on the event loop. */
+    void onReportCommitted(boolean isStreamClosing) {
+        long nowNanos = System.nanoTime();
+        if (isStreamClosing) {
+            closeDelayNanos.addAndGet(Math.min(nowNanos - lastCommitNanos, MAX_COMMIT_INTERVAL.toNanos()));
+        } else {
+            closeDelayNanos.set(0);
+        }
+        lastCommitNanos = nowNanos;
         commitCount.incrementAndGet();
     }
 
+    /** Returns true from a batch in {@link Mode#LOCAL_ONLY} until a remote store has caught up, or for 10 s. Thread-safe. */
+    boolean hasRecentlySkippedRemoteCopy() {
+        return System.nanoTime() - skipExpiryNanos < 0;
+    }
+
     /** Returns the mode of the next batch to the backups of {@code selector}. It does not block. */
-    Mode updateMode(BackupSelector selector) {
-        if (System.nanoTime() - suspensionEndNanos < 0
-                || selector.hasRemoteStore(selector.getBackups())
-                || !selector.hasRemoteStore(selector.getStores())) {
-            resetState();
+    Mode updateMode(BackupSelector selector, long lagRecords) {
+        if (selector.hasRemoteStore(selector.getBackups()) || !selector.hasRemoteStore(selector.getStores())) {
+            route = null;
             return Mode.BACKUPS_ONLY;
-        }
-        if (searchCommitCount == 0) {
-            searchCommitCount = commitCount.get() + REQUIRED_COMMIT_COUNT;
         }
         if (routeSearch != null && routeSearch.isDone()) {
             route = routeSearch.join().orElse(null);
             routeSearch = null;
             hasRouteCarriedBatch = false;
-            failureNanos = route == null ? Long.valueOf(System.nanoTime()) : null;
+            if (route == null) {
+                excludedTargets.clear();
+                // Bidders' copies are of no use after the loss of a zone that leaves no quorum.
+                scheduleRetry(lagRecords >= MAX_PENDING_RECORDS || !selector.hasRemoteQuorum());
+            }
         }
         if (route != null) {
             return Mode.FORWARDING;
         }
-        boolean isSearchDue = failureNanos == null
-                ? commitCount.get() >= searchCommitCount
-                : System.nanoTime() - failureNanos > RETRY_INTERVAL.toNanos();
-        if (routeSearch == null && isSearchDue) {
-            routeSearch = CompletableFuture.supplyAsync(() -> findRoute(selector), Thread::startVirtualThread);
+        startSearchIfDue(selector);
+        if (!isDegraded) {
+            return Mode.PENDING;
         }
-        return failureNanos == null ? Mode.PENDING : Mode.BACKUPS_ONLY;
+        skipExpiryNanos = System.nanoTime() + 2 * DEGRADED_RETRY_INTERVAL.toNanos();
+        return Mode.LOCAL_ONLY;
+    }
+
+    private void startSearchIfDue(BackupSelector selector) {
+        if (routeSearch != null || System.nanoTime() - nextSearchNanos < 0) {
+            return;
+        }
+        if (searchCommitCount == 0) {
+            searchCommitCount = commitCount.get() + REQUIRED_COMMIT_COUNT;
+        }
+        if (commitCount.get() >= searchCommitCount) {
+            searchCommitCount = 0;
+            List<NodeInfo> targets = selector.getStores().stream()
+                    .filter(store -> selector.isRemoteStore(store) && !excludedTargets.contains(store))
+                    .toList();
+            routeSearch = CompletableFuture.supplyAsync(() -> findRoute(selector, targets), Thread::startVirtualThread);
+        }
+    }
+
+    private void scheduleRetry(boolean mustDegrade) {
+        if (!isDegraded && (mustDegrade || closeDelayNanos.get() >= MAX_CLOSE_DELAY.toNanos())) {
+            LOG.warn(
+                    "No store in another zone takes this gateway's receipts, so bidders now drop copies that are backed up only in its zone");
+            isDegraded = true;
+        }
+        nextSearchNanos = System.nanoTime() + (isDegraded ? DEGRADED_RETRY_INTERVAL : RETRY_INTERVAL).toNanos();
+    }
+
+    /** Ends an outage: a remote store has synced the newest batch. */
+    void onRemoteCopyCaughtUp() {
+        isDegraded = false;
+        closeDelayNanos.set(0);
+        excludedTargets.clear();
+        routeSearch = null;
+        searchCommitCount = 0;
+        nextSearchNanos = System.nanoTime();
+        skipExpiryNanos = nextSearchNanos;
     }
 
     /** Returns whether a remote store has synced {@code batch}. Requires {@link Mode#FORWARDING}. */
@@ -123,9 +193,9 @@ final class BackupForwarder {
                     proxyName,
                     exception.getMessage());
             if (hasRouteCarriedBatch) {
-                resetState();
+                route = null;
             } else {
-                suspendForwarding();
+                excludeTarget(current.target());
             }
             return false;
         }
@@ -137,30 +207,23 @@ final class BackupForwarder {
         return true;
     }
 
-    /** A remote store that answers probes and cannot keep up with the batches would otherwise stop bidding. */
-    void suspendForwarding() {
-        resetState();
-        suspensionEndNanos = System.nanoTime() + RETRY_INTERVAL.toNanos();
-    }
-
-    private void resetState() {
-        searchCommitCount = 0;
-        routeSearch = null;
+    /** Ends the route, because the remote store {@code target} refuses batches or cannot keep up with them. */
+    void excludeTarget(NodeInfo target) {
+        excludedTargets.add(target);
         route = null;
-        failureNanos = null;
+        scheduleRetry(/* mustDegrade= */ false);
     }
 
-    /** Probes each remote store in parallel, directly and through each local store, even a failed one, and returns the first route that answers. */
-    private Optional<Route> findRoute(BackupSelector selector) {
+    /** Probes all {@code targets} in parallel, directly and through each local store, even a failed one, and returns the first route that answers. */
+    private Optional<Route> findRoute(BackupSelector selector, List<NodeInfo> targets) {
+        if (targets.isEmpty()) {
+            return Optional.empty();
+        }
         List<Callable<Route>> probes = new ArrayList<>();
-        for (NodeInfo proxy : selector.getStores()) {
-            if (selector.isRemoteStore(proxy)) {
-                probes.add(() -> probeRoute(new Route(proxy, proxy)));
-            } else {
-                selector.getStores().stream()
-                        .filter(selector::isRemoteStore)
-                        .forEach(target -> probes.add(() -> probeRoute(new Route(proxy, target))));
-            }
+        for (NodeInfo target : targets) {
+            selector.getStores().stream()
+                    .filter(proxy -> proxy.equals(target) || !selector.isRemoteStore(proxy))
+                    .forEach(proxy -> probes.add(() -> probeRoute(new Route(proxy, target))));
         }
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
             return Optional.of(executor.invokeAny(probes));

@@ -78,12 +78,12 @@ public final class BackupShipper implements AutoCloseable {
         selector.updateAndGet(current -> current.withStores(gateway, stores, hostCount));
     }
 
-    public void onReportCommitted() {
-        forwarder.onReportCommitted();
+    public void onReportCommitted(boolean isStreamClosing) {
+        forwarder.onReportCommitted(isStreamClosing);
     }
 
     public int countMissingHosts() {
-        return getSelector().countMissingHosts();
+        return Math.max(getSelector().countMissingHosts(), forwarder.hasRecentlySkippedRemoteCopy() ? 1 : 0);
     }
 
     private BackupSelector getSelector() {
@@ -113,7 +113,7 @@ public final class BackupShipper implements AutoCloseable {
                     slowBackupDetector.findSlowStore(countLagRecords()).ifPresent(backup -> {
                         markFailed(backup, "it stores records more slowly than the log grows");
                         if (getSelector().isRemoteStore(backup)) {
-                            forwarder.suspendForwarding();
+                            forwarder.excludeTarget(backup);
                         }
                     });
                 } else {
@@ -132,7 +132,7 @@ public final class BackupShipper implements AutoCloseable {
         if (backedUpPosition >= syncedPosition || backups.isEmpty() || abandonedLeaseIds.contains(leaseId)) {
             return false;
         }
-        BackupForwarder.Mode mode = forwarder.updateMode(currentSelector);
+        BackupForwarder.Mode mode = forwarder.updateMode(currentSelector, countLagRecords());
         long sentPosition = mode == BackupForwarder.Mode.PENDING
                 ? Math.max(backedUpPosition, pendingPositions.getOrDefault(leaseId, 0L))
                 : backedUpPosition;
@@ -169,6 +169,9 @@ public final class BackupShipper implements AutoCloseable {
         } else {
             backedUpPositions.put(leaseId, position);
             listener.onBackedUp(leaseId, position);
+            if (mode != BackupForwarder.Mode.LOCAL_ONLY && position >= syncedPosition) {
+                forwarder.onRemoteCopyCaughtUp();
+            }
         }
         return position < syncedPosition;
     }
