@@ -31,6 +31,26 @@ suite had hidden this, because it counted from the first answer of `/healthz`. I
 **Cost.** After an outage, and after a full stop of a cluster with campaigns, nodes serve with less compiled code, and a gateway may not have
 filled its heap. A replica that starts without a quorum begins its warm-up up to 5 s later. The wallet protocol has one more message.
 
-**Still open.** In a run of the whole suite, 8 scenarios at a time, `money_ms` was 5,621 in `kill-all` and 5,080 in `quorum-kill-all`.
+## Gateways delayed the election
+
+In a run of the whole suite, 8 scenarios at a time, `money_ms` was 5,621 in `kill-all` and 5,080 in `quorum-kill-all`.
+
+**Cause.** In a trace, the gateways warmed up until the notice came, 1.4 s after the election. They took 1.3 of the four CPUs while the replicas started, and completed no round.
+
+**Fix.** A gateway whose predecessor crashed ends its warm-up after 2 s while it has no lease. It keeps the same incarnation file as a bidder.
+
+Three alternating runs of `kill-all` on a busy machine with 3 to 8% steal time, in seconds after the last node listened:
+
+| variant | a leader is elected | the old leases are closed | `money_ms`, in s |
+|---|---|---|---|
+| Before | 2.3; 2.4; 2.1 | 4.7; 5.4; 5.9 | 8.3; 8.8; 11.0 |
+| **With the gateway's rule** | 1.2; 0.8; 1.5 | 3.5; 3.2; 4.4 | 9.4; 6.4; 8.3 |
+
+**Test.** `StartupIT.crashedGatewayEndsWarmUpIfThereIsNoLeader`.
+
+**Cost.** A crashed gateway that gets no lease within 2 s serves with less compiled code, also if other cells bid.
+
+**Still open.** All six runs exceed 5 s, and `money_ms` varies more than the fix gains. After the leases close, the bidders index the catalog and cold code times out requests.
+In three of the runs the cells had unequal numbers of bidders, and four bidders moved 2 to 3 s later. That placement was not changed.
 `MissedDeadlineTest.recoversFromRestartOfEveryNodeWithLongRunQueues` is expected to fail. It models the shortage of CPUs as 500 ms for each iteration
 of an event loop. With 200 ms the simulator still recovers within 5 s, so the protocol's own waits are not the limit. A test of real processes would pass or fail with the machine's load.

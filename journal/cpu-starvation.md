@@ -71,7 +71,7 @@ every thread's CPU time sampled, while their CPUs had up to 45% steal time. So t
 
 | scenario | timeouts |
 |---|---|
-| `rolling-restart` | At the gateways that kept serving, while another gateway's or a bidder's JVM started. A starting gateway took 0.5 to 1.1 CPUs, and a serving event loop waited for a CPU 70% of the time. No request timed out in the 4 s after the first restarted gateway became ready, so the warm-up is not too short. The script outlasted the load. |
+| `rolling-restart` | At the gateways that kept serving, while another gateway's or a bidder's JVM started. A starting gateway took 0.5 to 1.1 CPUs, and a serving event loop waited for a CPU 70% of the time. No request timed out in the 4 s after the first restarted gateway became ready. The script outlasted the load. |
 | `quorum-pause-leader` | At all three gateways, in most seconds up to second 19. Then none until the old leader resumed, and 182 in the 2 s in which it took 0.6 to 0.9 CPUs to catch up. |
 
 Nothing was changed. A start at a lower priority [failed earlier](start.md#the-low-priorities-made-a-restart-of-everything-slow), and

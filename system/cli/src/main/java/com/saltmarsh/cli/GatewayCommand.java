@@ -9,6 +9,7 @@ import com.saltmarsh.node.NodeProcess;
 import com.saltmarsh.node.StreamConnection;
 import com.saltmarsh.node.TimeoutOptions;
 import com.saltmarsh.node.WitnessOptions;
+import com.saltmarsh.node.bidder.IncarnationFile;
 import com.saltmarsh.node.gateway.CellNode;
 import com.saltmarsh.node.gateway.GatewayNode;
 import com.saltmarsh.node.warmup.WarmUp;
@@ -136,15 +137,21 @@ final class GatewayCommand implements NodeStartCommand {
                                 () -> receipts.createListener(nodeOptions.getName()),
                                 TokenService.SERVICE,
                                 () -> tokenService));
+        var incarnationFile = new IncarnationFile(nodeOptions.getDataDirectory());
+        boolean hasCrashed = incarnationFile.exists();
+        incarnationFile.writeIncarnation(config.terms().gateway().incarnation());
         cell.setWarmingUp(true);
         var gateway = new GatewayNode(context, cell, process.getHttpBinding(), process.getTokens());
         process.drainOnSigterm(() -> {
             try (receipts) {
                 gateway.drain(drainGrace, drainTimeout);
             }
+            incarnationFile.deleteFile();
         });
         cell.joinCluster();
-        warmUp.warmGateway(context, process, durability, cell::hasOutageNotice);
+        // After a restart of everything, the replicas need the CPUs to elect the leader that sends the notice.
+        warmUp.warmGateway(
+                context, process, durability, () -> cell.hasOutageNotice() || (hasCrashed && !cell.hasLease()));
         process.finishStart();
         receipts.awaitAdmission(config.terms().gateway());
         cell.setWarmingUp(false);

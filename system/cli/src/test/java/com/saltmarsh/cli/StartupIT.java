@@ -79,6 +79,17 @@ class StartupIT {
         assertThat(readStartLog(command)).anyMatch(line -> line.contains("Ending the warm-up early"));
     }
 
+    @Test
+    void crashedGatewayEndsWarmUpIfThereIsNoLeader() throws Exception {
+        List<String> command = createCommand("gateway", "-XX:TieredStopAtLevel=1");
+        command.add("--warm-up-ms=4000");
+        assertThat(readStartLog(command)).noneMatch(line -> line.contains("Ending the warm-up early"));
+
+        // The first process was killed.
+        command.set(command.size() - 1, "--warm-up-ms=20000");
+        assertThat(readStartLog(command)).anyMatch(line -> line.contains("Ending the warm-up early"));
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"wallet", "gateway", "bidder"})
     void namesANoexecTemporaryDirectoryInOneLine(String role) throws IOException {

@@ -13,8 +13,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Names the bidder incarnation that uses a data directory, from its start until it has drained. The file only speeds up
- * recovery, so a bidder runs without it, and a damaged one is ignored.
+ * Names the bidder or gateway incarnation that uses a data directory, from its start until it has drained. The file only
+ * speeds up recovery, so a node runs without it, and a damaged one is ignored.
  */
 public record IncarnationFile(Path dataDirectory) {
     private static final Logger LOG = LoggerFactory.getLogger(IncarnationFile.class);
@@ -33,8 +33,12 @@ public record IncarnationFile(Path dataDirectory) {
         return Files.exists(dataDirectory.resolve(FILE_NAME));
     }
 
-    public void deleteFile() throws IOException {
-        Files.deleteIfExists(dataDirectory.resolve(FILE_NAME));
+    public void deleteFile() {
+        try {
+            Files.deleteIfExists(dataDirectory.resolve(FILE_NAME));
+        } catch (IOException exception) {
+            LOG.warn("Cannot delete file={} in dataDirectory={}: {}", FILE_NAME, dataDirectory, exception.toString());
+        }
     }
 
     /** Returns the incarnation if its process has ended without draining. */

@@ -74,6 +74,10 @@ public final class CellNode implements AutoCloseable {
         return driver.readState(cell::hasOutageNotice);
     }
 
+    public boolean hasLease() {
+        return driver.readState(() -> cell.getStatus().leaseId() != 0);
+    }
+
     public boolean isReady() {
         return driver.readState(cell::isReady);
     }
