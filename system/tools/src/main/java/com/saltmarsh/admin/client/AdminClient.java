@@ -119,20 +119,22 @@ public final class AdminClient implements AutoCloseable {
      */
     public HttpResponse<InputStream> sendRequest(
             String method, String target, Map<String, String> headers, BodyPublisher body) throws IOException {
+        // All attempts use one replica: a probe of a silent one takes longer than other writes wait for a retry.
+        String url = selectUrl();
         // These calls on replicas write nothing to the ledger, and must work while it cannot be read.
         if (!ordersWrites
                 || method.equals("GET")
                 || target.startsWith("/v1/replicas:override-vote-filter")
                 || target.startsWith("/v1/replicas:transfer-leadership")) {
-            return sendOnce(method, target, headers, body);
+            return sendOnce(url, method, target, headers, body);
         }
         Map<String, String> orderedHeaders = new HashMap<>(headers);
         for (int attempt = 1; ; attempt++) {
-            orderedHeaders.put(
-                    "X-Write-Count",
-                    getJson("/v1/cluster/write-count").path("write_count").asText());
+            JsonNode count =
+                    readJson(sendOnce(url, "GET", "/v1/cluster/write-count", Map.of(), BodyPublishers.noBody()));
+            orderedHeaders.put("X-Write-Count", count.path("write_count").asText());
             try {
-                return sendOnce(method, target, orderedHeaders, body);
+                return sendOnce(url, method, target, orderedHeaders, body);
             } catch (AdminApiException exception) {
                 if (!exception.getProblem().path("superseded").asBoolean() || attempt == MAX_WRITE_ATTEMPTS) {
                     throw exception;
@@ -145,8 +147,8 @@ public final class AdminClient implements AutoCloseable {
     }
 
     private HttpResponse<InputStream> sendOnce(
-            String method, String target, Map<String, String> headers, BodyPublisher body) throws IOException {
-        String url = selectUrl();
+            String url, String method, String target, Map<String, String> headers, BodyPublisher body)
+            throws IOException {
         HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(url + target))
                 .method(method, body)
                 .timeout(RESPONSE_TIMEOUT)

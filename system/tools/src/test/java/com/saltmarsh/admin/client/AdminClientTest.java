@@ -19,6 +19,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AdminClientTest {
     private HttpServer server;
@@ -59,6 +61,39 @@ class AdminClientTest {
                     .hasMessageContaining("no quorum");
         }
         assertThat(sentCounts).containsExactly("1 null", "2 7");
+    }
+
+    /** A probe of a silent replica takes longer than other writes wait for the retry. */
+    @ParameterizedTest
+    @ValueSource(ints = {200, 503})
+    void repeatsSupersededWriteWithoutProbingReplicas(int readinessStatus) throws IOException {
+        List<String> paths = new CopyOnWriteArrayList<>();
+        var attemptCount = new AtomicInteger();
+        server.createContext("/", exchange -> {
+            String path = exchange.getRequestURI().getPath();
+            paths.add(path);
+            switch (path) {
+                case "/first/readyz" -> sendJson(exchange, 503, "{}");
+                case "/second/readyz" -> sendJson(exchange, readinessStatus, "{}");
+                case "/second/write" -> {
+                    // Only a first attempt's response has a retry_id.
+                    switch (attemptCount.incrementAndGet()) {
+                        case 1 -> sendJson(exchange, 503, "{\"superseded\": true, \"retry_id\": \"7\"}");
+                        case 2 -> sendJson(exchange, 503, "{\"superseded\": true}");
+                        default -> sendJson(exchange, 200, "{}");
+                    }
+                }
+                default -> sendJson(exchange, 200, "{\"write_count\": 1}");
+            }
+        });
+
+        List<String> replicaUrls = List.of(urls.getFirst() + "/first", urls.getFirst() + "/second");
+        try (var client = new AdminClient(replicaUrls, "token").enableWriteOrder()) {
+            client.sendJson("POST", "/write", Map.of());
+        }
+
+        assertThat(attemptCount).hasValue(3);
+        assertThat(paths).containsOnlyOnce("/first/readyz", "/second/readyz");
     }
 
     @Test
