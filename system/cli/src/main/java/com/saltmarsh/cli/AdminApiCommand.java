@@ -84,7 +84,7 @@ abstract class AdminApiCommand implements Callable<Integer> {
     void downloadResource(AdminClient client, String target, String file) throws IOException {
         try (var _ = new ElapsedTimePrinter("Downloading");
                 InputStream input = client.openStream(target)) {
-            if (file.equals(STANDARD_STREAM)) {
+            if (file.equals(STANDARD_STREAM) || OutputPaths.isStandardOutput(Path.of(file))) {
                 // System.out would hide a closed pipe, and the download would run to its end.
                 var standardOutput = new FileOutputStream(FileDescriptor.out);
                 FileDownload.copyStream(

@@ -16,8 +16,13 @@ import org.apache.commons.io.function.Uncheck;
 final class FileDownload {
     private FileDownload() {}
 
-    /** Returns the size of the file, which only its owner can read. */
+    /** Returns the number of bytes written. Only its owner can read the file, unless {@code file} names a descriptor. */
     static long saveStream(InputStream input, Path file) throws IOException {
+        if (OutputPaths.isDescriptor(file)) {
+            try (OutputStream output = OutputPaths.openStream(file)) {
+                return copyStream(input, output);
+            }
+        }
         boolean isPresent = Files.exists(file);
         if (isPresent && !Files.isRegularFile(file)) {
             throw new IOException(file + ": not a regular file");

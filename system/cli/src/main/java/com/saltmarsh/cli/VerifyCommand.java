@@ -5,9 +5,11 @@ import com.saltmarsh.verify.FaultEvent;
 import com.saltmarsh.verify.VerificationReport;
 import com.saltmarsh.verify.Verifier;
 import com.saltmarsh.verify.VerifyOptions;
+import java.io.BufferedWriter;
 import java.io.IOException;
+import java.io.OutputStreamWriter;
 import java.io.Writer;
-import java.nio.file.Files;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -105,15 +107,19 @@ final class VerifyCommand implements Callable<Integer> {
                 witnessCount);
         System.err.println("Judging " + recordFiles);
         VerificationReport report;
-        try (Writer writer = failuresFile == null ? null : Files.newBufferedWriter(failuresFile)) {
+        try (Writer writer = failuresFile == null ? null : openWriter(failuresFile)) {
             report = Verifier.verifyRecords(recordFiles, options, writer);
         }
         System.out.println(isJson ? ApiJson.MAPPER.writeValueAsString(report) : report.formatText());
         if (timelineFile != null) {
-            try (Writer writer = Files.newBufferedWriter(timelineFile)) {
+            try (Writer writer = openWriter(timelineFile)) {
                 report.timeline().writeCsv(writer);
             }
         }
         return report.isValid() ? 0 : VIOLATION_STATUS;
+    }
+
+    private static Writer openWriter(Path file) throws IOException {
+        return new BufferedWriter(new OutputStreamWriter(OutputPaths.openStream(file), StandardCharsets.UTF_8));
     }
 }

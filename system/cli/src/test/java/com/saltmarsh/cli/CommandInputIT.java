@@ -105,6 +105,24 @@ class CommandInputIT {
         assertThat(process.getInputStream().readAllBytes()).contains(0);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"/dev/stdout >>", "/proc/thread-self/fd/1 >>", "/dev/fd/3 3>>"})
+    void appendsDownloadToFileOfDescriptor(String redirection) throws IOException {
+        Path file = Files.writeString(directory.resolve("exports.csv"), "earlier\n");
+
+        exportCampaigns(redirection, file).expectSuccess();
+
+        assertThat(file).hasContent("earlier\n" + runCommand("campaign export").expectSuccess());
+    }
+
+    @Test
+    void refusesDownloadToReadOnlyDescriptor() throws IOException {
+        Path file = Files.writeString(directory.resolve("input.csv"), "earlier\n");
+
+        assertThat(exportCampaigns("/dev/stdin <", file).expectFailure()).contains("not open for writing");
+        assertThat(file).hasContent("earlier\n");
+    }
+
     @Test
     void prefersFormatOptionToJsonOption() throws IOException {
         assertThat(runCommand("campaign export --format csv --json").expectSuccess())
@@ -118,6 +136,13 @@ class CommandInputIT {
         assertThat(runCommand("campaign update sale --file", file).expectFailure())
                 .contains("targeting")
                 .doesNotContain("Exception");
+    }
+
+    private static CommandRun exportCampaigns(String redirection, Path file) throws IOException {
+        List<String> command =
+                new ArrayList<>(List.of("sh", "-c", "exec \"$@\" " + redirection + "\"$0\"", file.toString()));
+        command.addAll(CommandRun.createCommand("campaign export"));
+        return CommandRun.runProcess(Map.of("SALTMARSH_DATA_DIR", directory.toString()), command.toArray());
     }
 
     private static CommandRun runCommand(String words, Object... arguments) throws IOException {
