@@ -11,6 +11,10 @@ was later than the headers, and otherwise trusted the time for 300 ms.
 **Fix.** `TCP_INFO` also counts the received segments. The time is exact if exactly one has arrived since all input was read. Otherwise a write that may have waited over 40 ms
 overwrites only what its replica knew when the socket was last empty. Both guesses and the limit of 300 ms are gone. On processes the raise got 503 in 8 of 8 rounds.
 
+**What failed.** With this alone, 19 to 28 of 640 writes by 16 closed loops that sent headers and body apart got 503. A request that was read just before reading resumed
+left its socket unpolled while it was served, so the next seemed to have waited that long. The socket is now polled unless another request is queued
+(`ArrivalClockTest.advancesWhileTheConnectionAwaitsAResponse`), and none of 2,560 got 503.
+
 **Not chosen.** The limit of 40 ms for every write, which would also refuse those whose time is exact.
 
 **Tests.** `AbandonedWriteTest.refusesWriteWhoseArrivalTimeWasMovedByLaterData` and `ArrivalClockTest.reportsLaterDataOnlyForSeveralUnreadSegments`.

@@ -94,12 +94,21 @@ public final class ArrivalClock {
         }
 
         /** Must follow each activation of auto-read, which a pipelined request may have turned off again. */
-        void recordResumption(boolean isAutoRead) {
+        void recordResumption(Channel connection, boolean hasQueuedRequest) {
+            boolean isAutoRead = connection.config().isAutoRead();
             if (polling == Polling.OFF || !isAutoRead) {
                 emptyNanos = getEarliestArrivalNanos();
                 lastInputNanos = System.nanoTime();
             }
-            polling = isAutoRead ? Polling.ON : Polling.OFF;
+            ChannelHandlerContext context = connection.pipeline().context(this);
+            if (isAutoRead) {
+                polling = Polling.ON;
+            } else if (hasQueuedRequest || context == null) {
+                polling = Polling.OFF;
+            } else {
+                polling = Polling.UNTIL_INPUT;
+                context.read();
+            }
         }
 
         private void recordInput() {

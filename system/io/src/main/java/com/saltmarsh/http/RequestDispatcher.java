@@ -222,7 +222,7 @@ final class RequestDispatcher extends SimpleChannelInboundHandler<HttpObject> {
         response.addListener(_ -> context.executor().execute(() -> {
             context.channel().config().setAutoRead(true);
             if (inputTracker != null) {
-                inputTracker.recordResumption(context.channel().config().isAutoRead());
+                inputTracker.recordResumption(context.channel(), !preparedRequests.isEmpty());
             }
         }));
     }

@@ -32,6 +32,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ArrivalClockTest {
     private static final int CONNECTION_COUNT = 120;
@@ -151,13 +153,18 @@ class ArrivalClockTest {
         }
     }
 
-    @Test
-    void advancesWhileTheConnectionAwaitsAResponse(@TempDir Path directory) throws Exception {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void advancesWhileTheConnectionAwaitsAResponse(int earlierRequestCount, @TempDir Path directory) throws Exception {
         EventLoop loop = EventLoops.createLoop("arrival-test");
         responsePermits.drainPermits();
         try (var server = startServer(loop, directory);
                 var client = new RawHttpClient(server.getPort())) {
-            client.write(request);
+            client.write(request.repeat(earlierRequestCount + 1));
+            for (int count = 0; count < earlierRequestCount; count++) {
+                responsePermits.release();
+                client.readResponse();
+            }
             while (!responsePermits.hasQueuedThreads()) {
                 awaitProbe(loop);
             }
