@@ -6,12 +6,12 @@ import com.saltmarsh.protocol.ledger.CellLease;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.SpendReport;
 import com.saltmarsh.protocol.message.CellMessage.CellProgress;
-import com.saltmarsh.receipt.finance.ExportGaps;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 
@@ -30,17 +30,21 @@ final class ReportWaiter {
      */
     record Result(long startMillis, Map<Long, Long> laggingLeases) {}
 
-    /** How often the timestamp of a lease has changed since the export started. */
-    private record Observation(long gatewayMillis, int changeCount) {}
+    /**
+     * @param changeCount how often the gateway's time has increased since the export started
+     * @param provenMillis a timestamp that a later report has confirmed, whatever the gateway's clock says; 0 if there is none
+     */
+    private record Observation(CellProgress progress, int changeCount, long provenMillis) {}
 
     private record LaggingLease(long leaseId, boolean isOpen, long endMillis) {}
+
+    private record Sample(List<LaggingLease> leases, boolean isEndPending) {}
 
     private final LedgerClient ledgerClient;
     private final Clock clock;
     private final Duration leaseTtl;
     private final long toMillis;
-    /** The leases that had streams at the start, until they have reported every bid before it. */
-    private final Map<Long, Observation> pendingLeases = new HashMap<>();
+    private final Map<Long, Observation> observations = new HashMap<>();
 
     private long startMillis;
 
@@ -58,19 +62,20 @@ final class ReportWaiter {
     Result awaitReports(boolean allowIncomplete) {
         long nowMillis = clock.getEpochMillis();
         startMillis = ledgerClient.readLedger(ledger -> {
-            ledger.getLeaseTable().getLeases().stream()
-                    .filter(lease -> !lease.getStreams().isEmpty())
-                    .forEach(lease -> pendingLeases.put(
-                            lease.getId(), new Observation(lease.getProgress().gatewayMillis(), 0)));
+            ledger.getLeaseTable().getLeases().forEach(lease -> observeLease(lease, false));
             return computeStartMillis(ledger, nowMillis);
         });
         boolean isPastPeriod = toMillis <= startMillis;
         boolean isRequired = isPastPeriod && !allowIncomplete;
         long deadlineNanos = clock.getNanos() + REPORT_TIMEOUT.toNanos();
         while (true) {
-            List<LaggingLease> leases = ledgerClient.readLedger(ledger -> findLaggingLeases(ledger, isPastPeriod));
+            Sample sample = ledgerClient.readLedger(ledger ->
+                    new Sample(findLaggingLeases(ledger, isPastPeriod), isPastPeriod && isEndPending(ledger)));
+            List<LaggingLease> leases = sample.leases();
             boolean isTimedOut = clock.getNanos() - deadlineNanos > 0;
-            if (leases.stream().noneMatch(lease -> isRequired || lease.isOpen()) || (isTimedOut && !isRequired)) {
+            boolean isWaiting =
+                    sample.isEndPending() || leases.stream().anyMatch(lease -> isRequired || lease.isOpen());
+            if (!isWaiting || (isTimedOut && (!isRequired || leases.isEmpty()))) {
                 return new Result(
                         startMillis,
                         leases.stream().collect(Collectors.toMap(LaggingLease::leaseId, LaggingLease::endMillis)));
@@ -100,30 +105,42 @@ final class ReportWaiter {
         return toMillis <= leaderMillis + SpendReport.MAX_AGE_MILLIS ? Math.max(toMillis, nowMillis) : leaderMillis;
     }
 
-    private List<LaggingLease> findLaggingLeases(Ledger ledger, boolean isPastPeriod) {
-        ledger.getLeaseTable().getLeases().forEach(lease -> observeLease(lease, isPastPeriod));
-        long endMillis = Math.min(toMillis, startMillis);
+    /** Returns whether a stream that opens later could still get a receipt before {@link #toMillis}. */
+    private boolean isEndPending(Ledger ledger) {
         return ledger.getLeaseTable().getLeases().stream()
-                .filter(lease -> ExportGaps.isLagging(lease, endMillis)
-                        || (pendingLeases.containsKey(lease.getId())
-                                && !lease.getStreams().isEmpty()
-                                && (!isPastPeriod || lease.getProgress().getEarliestAsOfMillis() < endMillis)))
+                        .filter(CellLease::isOpen)
+                        .mapToLong(lease -> lease.getProgress().asOfMillis())
+                        .min()
+                        .orElseGet(clock::getEpochMillis)
+                < toMillis;
+    }
+
+    private List<LaggingLease> findLaggingLeases(Ledger ledger, boolean isPastPeriod) {
+        ledger.getLeaseTable().getLeases().forEach(lease -> observeLease(lease, !isPastPeriod));
+        return ledger.getLeaseTable().getLeases().stream()
+                .filter(lease -> !lease.getStreams().isEmpty() && isLagging(lease, isPastPeriod))
                 .map(lease -> new LaggingLease(lease.getId(), lease.isOpen(), computeEndMillis(lease)))
                 .toList();
     }
 
-    private void observeLease(CellLease lease, boolean isPastPeriod) {
-        Observation previous = pendingLeases.get(lease.getId());
+    private boolean isLagging(CellLease lease, boolean isPastPeriod) {
+        Observation observation = Objects.requireNonNull(observations.get(lease.getId()));
+        long reportedMillis = Math.max(lease.getProgress().getEarliestAsOfMillis(), observation.provenMillis());
+        return reportedMillis < Math.min(toMillis, startMillis)
+                || (!isPastPeriod && observation.changeCount() < REQUIRED_CHANGE_COUNT);
+    }
+
+    private void observeLease(CellLease lease, boolean canRaiseStart) {
         CellProgress progress = lease.getProgress();
-        if (previous == null || previous.gatewayMillis() == progress.gatewayMillis()) {
-            return;
-        }
-        if (previous.changeCount() + 1 < REQUIRED_CHANGE_COUNT) {
-            pendingLeases.put(lease.getId(), new Observation(progress.gatewayMillis(), previous.changeCount() + 1));
-            return;
-        }
-        pendingLeases.remove(lease.getId());
-        if (!isPastPeriod) {
+        Observation previous = observations.getOrDefault(lease.getId(), new Observation(progress, 0, 0));
+        boolean hasIncreased = progress.gatewayMillis() > previous.progress().gatewayMillis();
+        int changeCount = previous.changeCount() + (hasIncreased ? 1 : 0);
+        // After an increase, no offer with a receipt before the previous timestamp is in flight.
+        long provenMillis = hasIncreased && changeCount >= REQUIRED_CHANGE_COUNT
+                ? previous.progress().asOfMillis()
+                : previous.provenMillis();
+        observations.put(lease.getId(), new Observation(progress, changeCount, provenMillis));
+        if (canRaiseStart && hasIncreased && changeCount == REQUIRED_CHANGE_COUNT) {
             // An offer that is still in flight can have an earlier receipt. The second term limits the wait for a
             // gateway that is ahead.
             startMillis = Math.max(

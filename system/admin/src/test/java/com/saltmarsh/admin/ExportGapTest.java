@@ -140,6 +140,43 @@ class ExportGapTest extends ReceiptApiFixture {
         assertThat(listGaps()).isEmpty();
     }
 
+    /** The gateway's time decreases to that of the offer's receipt, and stays there while the lease reports. */
+    @Test
+    void refusesExportWhileOfferOfItsPeriodIsInFlight() {
+        wallet.ledgerListener = _ -> {
+            wallet.advanceClock(300);
+            gatewayClockOffsetMillis = getBidTime(900).toEpochMilli() - wallet.epochMillis;
+            reportRange(reportedSequence + 1, 0);
+        };
+        wallet.clockStep = Duration.ZERO;
+        admin.sendGet("/v1/receipts?" + PERIOD).expectStatus(503);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void waitsForEndOfPeriodWhileNoStreamIsOpen(boolean hasLease) throws Exception {
+        recoverStream(List.of());
+        if (hasLease) {
+            openLease();
+        }
+        wallet.clockStep = Duration.ZERO;
+        wallet.ledgerListener = _ -> wallet.advanceClock(100);
+        assertThat(exportBids("to=" + getBidTime(2900))).hasSize(10);
+        assertThat(wallet.epochMillis).isGreaterThanOrEqualTo(getBidTime(2900).toEpochMilli());
+    }
+
+    @Test
+    void datesWriteOffByLeaseAfterItsTimeBecameUnproven() throws Exception {
+        reportWithLeaderAhead(11);
+        wallet.applyCommand(
+                new LeaderCommand.LowerAsOf(LEASE_ID, getBidTime(5000).toEpochMilli()));
+        wallet.applyCommand(new LeaderCommand.MarkAsOfUnproven(LEASE_ID));
+        writeOffLease();
+        assertThat(wallet.readLedger(Ledger::getRecoveredReceipts).join())
+                .extracting(recovered -> recovered.receipt().timeMillis())
+                .containsExactly(getBidTime(15_500).toEpochMilli());
+    }
+
     private void reportWithLeaderAhead(long toSequence) {
         gatewayClockOffsetMillis = -15_000;
         wallet.advanceClock(15_000);

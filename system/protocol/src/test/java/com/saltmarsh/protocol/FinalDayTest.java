@@ -2,6 +2,7 @@ package com.saltmarsh.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.saltmarsh.protocol.ledger.CellLease;
 import com.saltmarsh.protocol.ledger.CommandResult.Opened;
 import com.saltmarsh.protocol.ledger.LeaderCommand;
 import com.saltmarsh.protocol.ledger.Ledger;
@@ -115,6 +116,27 @@ class FinalDayTest {
         assertThat(ledger.getRecoveredReceipts())
                 .extracting(recovered -> MIDNIGHT_MILLIS - recovered.receipt().timeMillis())
                 .containsExactly(expectedAgeMillis, expectedAgeMillis);
+    }
+
+    @Test
+    void keepsExportTimeAtReceiptOfOfferThatReportTimeHasPassed() {
+        cluster.deadline = Duration.ofSeconds(2);
+        runClusterUntil(MIDNIGHT_MILLIS / 2);
+        cluster.isDiskStalled = true;
+        cluster.startRequest("sale");
+        cluster.runMillis(1700);
+        long receiptMillis = cluster.loggedReceipts.getFirst().timeMillis();
+        CellLease lease = cluster.wallet
+                .getLedger()
+                .getLeaseTable()
+                .getLeases()
+                .iterator()
+                .next();
+        assertThat(getAsOfMillis()).isGreaterThan(receiptMillis);
+        assertThat(lease.getProgress().getEarliestAsOfMillis()).isEqualTo(receiptMillis);
+
+        cluster.runMillis(700);
+        assertThat(lease.getProgress().getEarliestAsOfMillis()).isGreaterThan(receiptMillis + 2000);
     }
 
     @Test

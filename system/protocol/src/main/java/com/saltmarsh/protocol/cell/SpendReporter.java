@@ -53,7 +53,7 @@ final class SpendReporter {
     private long grantTerm;
     /** A leader timestamp that can be echoed once every stream's barrier is reported; 0 if there is none. */
     private long barrierMillis;
-    /** When the barrier was set, on this node's wall clock. */
+    /** The {@link CellProgress#gatewayMillis} of that barrier. */
     private long barrierGatewayMillis;
 
     SpendReporter(
@@ -154,15 +154,14 @@ final class SpendReporter {
         forEachStream(UnreportedOffers::onReportCommitted);
         if (barrierMillis == 0) {
             log.onLeaderTime(reply.leaderMillis(), reply.maxAsOfMillis());
-            barrierMillis = computeBarrierMillis(reply.leaderMillis());
-            barrierGatewayMillis = clock.getEpochMillis();
+            updateBarrierTimes(reply.leaderMillis());
             forEachStream(UnreportedOffers::setBarrier);
         }
         return true;
     }
 
-    /** A report's time does not pass the receipt of an offer in flight, for a limited delay, and never passes its day. */
-    private long computeBarrierMillis(long leaderMillis) {
+    /** A report's time does not pass the receipt of an offer in flight, for a limited delay, and never passes its day. Exports have no such limit. */
+    private void updateBarrierTimes(long leaderMillis) {
         long oldestMillis = leaderMillis;
         for (BidderStream bidder : streams) {
             for (OfferStream stream : bidder.chain.openStreams) {
@@ -170,7 +169,9 @@ final class SpendReporter {
             }
         }
         long dayEndMillis = (DailyRow.toEpochDay(oldestMillis) + 1L) * DailyRow.DAY_MILLIS - 1;
-        return Math.clamp(leaderMillis - CellProgress.MAX_BARRIER_DELAY_MILLIS, oldestMillis, dayEndMillis);
+        barrierMillis = Math.clamp(leaderMillis - CellProgress.MAX_BARRIER_DELAY_MILLIS, oldestMillis, dayEndMillis);
+        barrierGatewayMillis =
+                barrierMillis > oldestMillis ? Math.min(barrierGatewayMillis, oldestMillis) : clock.getEpochMillis();
     }
 
     private void forEachStream(Consumer<UnreportedOffers> action) {

@@ -62,7 +62,7 @@ public final class ExportGaps {
     }
 
     /** Returns whether {@code lease} can have bids before {@code toMillis} that are not charged yet. */
-    public static boolean isLagging(CellLease lease, long toMillis) {
+    private static boolean isLagging(CellLease lease, long toMillis) {
         return !lease.getStreams().isEmpty() && lease.getProgress().asOfMillis() < toMillis;
     }
 
