@@ -14,6 +14,7 @@ overwrites only what its replica knew when the socket was last empty. Both guess
 **What failed.** With this alone, 19 to 28 of 640 writes by 16 closed loops that sent headers and body apart got 503. A request that was read just before reading resumed
 left its socket unpolled while it was served, so the next seemed to have waited that long. The socket is now polled unless another request is queued
 (`ArrivalClockTest.advancesWhileTheConnectionAwaitsAResponse`), and none of 2,560 got 503.
+An independent test, by a model, found the same with Python's `http.client` over HTTPS. Its four threads got 503 for 25 of 2,906 writes without that change, and for none of 2,097 with it.
 
 **Not chosen.** The limit of 40 ms for every write, which would also refuse those whose time is exact.
 
