@@ -10,7 +10,7 @@
 
 **Test.** `WriteOrderTest.appliesEveryOpenWriteOfDeepPipeline`.
 
-**Cost.** The open writes of replicas that crashed stay in the ledger for longer.
+**Cost.** The open writes of replicas that crashed stay in the ledger for longer, which at first [slowed later edits](bug-expired-open-writes-slow-edits.md).
 
 **Still open.** A write waits at most 5 s for earlier ones of other connections, and then supersedes them. With 15 connections that pipelined 100 writes each, 1,280 got 503, against 1,364
 with the old limit. Release 0.2.0, which did not order them, applied all in 23 s. With 1,500 connections, 1,411 got 503, and 1,470 in that release.

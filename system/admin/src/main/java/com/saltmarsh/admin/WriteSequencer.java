@@ -54,15 +54,23 @@ final class WriteSequencer {
     }
 
     private List<WriteRequest> listEarlierWrites(WriteRequest request, long writeNumber) {
-        return ledgerClient.readLedger(ledger -> ledger.getWriteOrder().listOpenWrites()).stream()
-                .filter(open -> open.writeNumber() < writeNumber
-                        && open.request().mayShareTarget(request)
-                        && isRecent(open.timeMillis(), open.request().isImport() ? IMPORT_TIMEOUT : MAX_DELAY))
+        return ledgerClient
+                .readLedger(ledger -> {
+                    long nowMillis = clock.getEpochMillis();
+                    return ledger.getWriteOrder()
+                            .listOpenWrites(open -> isRecent(open, nowMillis)
+                                    && open.writeNumber() < writeNumber
+                                    && open.request().mayShareTarget(request));
+                })
+                .stream()
                 .map(WriteOrder.OpenWrite::request)
                 .toList();
     }
 
-    private boolean isRecent(long timeMillis, Duration maxAge) {
-        return Math.abs(clock.getEpochMillis() - timeMillis) < maxAge.toMillis();
+    private static boolean isRecent(WriteOrder.OpenWrite open, long nowMillis) {
+        long ageMillis = Math.abs(nowMillis - open.timeMillis());
+        // The first comparison excludes an expired write without loading its request.
+        return ageMillis < MAX_DELAY.toMillis()
+                && (!open.request().isImport() || ageMillis < IMPORT_TIMEOUT.toMillis());
     }
 }

@@ -191,6 +191,25 @@ class AbandonedWriteTest extends AdminApiFixture {
     }
 
     @Test
+    void pollsNoOpenWritesThatAreExpiredOrOfAnotherTarget() throws InterruptedException {
+        var expired = new WriteRequest(1, TargetKind.CAMPAIGN, "sale", 0);
+        var unrelated = new WriteRequest(2, TargetKind.CAMPAIGN, "other", 0);
+        wallet.applyCommand(new AdminCommand.OpenWrites(List.of(expired), List.of(), wallet.epochMillis - 60_000));
+        wallet.applyCommand(new AdminCommand.OpenWrites(List.of(unrelated), List.of(), wallet.epochMillis));
+        Queue<Object> polledWrites = new ConcurrentLinkedQueue<>();
+        Thread testThread = Thread.currentThread();
+        wallet.readListener = result -> {
+            if (Thread.currentThread().equals(testThread)) {
+                polledWrites.add(result);
+            }
+        };
+
+        new WriteSequencer(new LedgerClient(wallet), wallet).awaitEarlierWrites(OTHER_REQUEST, Long.MAX_VALUE);
+
+        assertThat(polledWrites).containsExactly(List.of());
+    }
+
+    @Test
     void numbersEarlierWriteOfAnotherReplicaFirst() {
         PendingWrites follower = wallet.addReplica();
         wallet.peers.put("follower", follower::requestReport);
@@ -821,8 +840,8 @@ class AbandonedWriteTest extends AdminApiFixture {
             if (Thread.holdsLock(wallet)) {
                 return;
             }
-            while (wallet.readLedger(
-                            ledger -> ledger.getWriteOrder().listOpenWrites().isEmpty())
+            while (wallet.readLedger(ledger ->
+                            ledger.getWriteOrder().listOpenWrites(_ -> true).isEmpty())
                     .join()) {
                 LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
             }

@@ -38,6 +38,8 @@ final class InMemoryWallet implements WalletAccess, Clock {
     volatile Duration writeDelay = Duration.ofHours(-1);
     /** Runs at each read barrier and after each admin command. */
     volatile Consumer<Ledger> ledgerListener = _ -> {};
+    /** Receives the result of each read of the ledger. */
+    volatile Consumer<Object> readListener = _ -> {};
     /** Runs once, after the next admin command that neither opens nor drops a write. */
     volatile Runnable afterNextProposal = () -> {};
 
@@ -189,7 +191,9 @@ final class InMemoryWallet implements WalletAccess, Clock {
 
     @Override
     public synchronized <T> CompletableFuture<T> readLedger(Function<Ledger, T> reader) {
-        return CompletableFuture.completedFuture(reader.apply(ledger));
+        T result = reader.apply(ledger);
+        readListener.accept(result);
+        return CompletableFuture.completedFuture(result);
     }
 
     @Override

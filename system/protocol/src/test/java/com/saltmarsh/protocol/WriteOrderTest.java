@@ -53,7 +53,7 @@ class WriteOrderTest {
 
         assertSuperseded(writes.get(1));
         assertSuperseded(writes.get(2));
-        assertThat(ledger.getWriteOrder().listOpenWrites())
+        assertThat(ledger.getWriteOrder().listOpenWrites(_ -> true))
                 .extracting(WriteOrder.OpenWrite::writeNumber)
                 .containsExactly(4L);
     }
@@ -70,7 +70,7 @@ class WriteOrderTest {
             assertThat(applyCommand(new Conditional(id - 1, put, Long.MAX_VALUE, id)))
                     .isInstanceOf(CommandResult.CampaignsPut.class);
         }
-        assertThat(ledger.getWriteOrder().listOpenWrites()).hasSize(2998);
+        assertThat(ledger.getWriteOrder().listOpenWrites(_ -> true)).hasSize(2998);
     }
 
     @Test
@@ -81,7 +81,7 @@ class WriteOrderTest {
 
         openWrites(List.of(createRequest(2, 0), createRequest(3, 0)));
 
-        assertThat(ledger.getWriteOrder().listOpenWrites())
+        assertThat(ledger.getWriteOrder().listOpenWrites(_ -> true))
                 .containsExactly(new WriteOrder.OpenWrite(createRequest(3, 0), 2, 0));
     }
 
@@ -91,7 +91,7 @@ class WriteOrderTest {
 
         openWrites(List.of(createRequest(3, 1), createRequest(4, 1)));
 
-        assertThat(ledger.getWriteOrder().listOpenWrites())
+        assertThat(ledger.getWriteOrder().listOpenWrites(_ -> true))
                 .extracting(open -> open.request().writeId() + "=" + open.writeNumber())
                 .containsExactly("3=1", "2=2", "4=3");
     }

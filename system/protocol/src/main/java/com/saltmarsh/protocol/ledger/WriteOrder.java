@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -80,9 +81,11 @@ public final class WriteOrder {
         return writeCount;
     }
 
-    /** Returns the open writes, oldest first, except those that are known to be superseded. */
-    public List<OpenWrite> listOpenWrites() {
+    /** Returns the open writes that match {@code filter}, oldest first, except those that are known to be superseded. */
+    public List<OpenWrite> listOpenWrites(Predicate<OpenWrite> filter) {
+        // A crashed replica can leave thousands, so the filter precedes the costlier lookup of each target.
         return openWrites.stream()
+                .filter(filter)
                 .filter(open -> open.request().campaignId().isEmpty()
                         || findSlot(TargetKind.CAMPAIGN, open.request().campaignId(), LedgerSnapshot.FORMAT_VERSION)
                                         .getWriteNumber()
