@@ -5,9 +5,18 @@ import com.saltmarsh.load.workload.Workload;
 import com.saltmarsh.load.workload.WorkloadSpec;
 import java.time.Duration;
 
-/** A script of faults and repairs, which starts at {@link #FAULT_SECOND} of a run of {@code durationSeconds}. */
+/**
+ * A script of faults and repairs, which starts at {@link #FAULT_SECOND} of a run of {@code durationSeconds}. Campaign
+ * edits are spread over the first {@code editDurationSeconds}.
+ */
 record Scenario(
-        String name, Setup setup, Requirement requirement, RecoveryLimits limits, int durationSeconds, Script script) {
+        String name,
+        Setup setup,
+        Requirement requirement,
+        RecoveryLimits limits,
+        int durationSeconds,
+        int editDurationSeconds,
+        Script script) {
     static final int FAULT_SECOND = 8;
 
     private static final int REQUESTS_PER_SECOND = 2_000;
@@ -15,6 +24,16 @@ record Scenario(
     private static final double PROBE_SHARE = 0.4;
     /** 200 requests at a price of 2,500 micros. */
     private static final long PROBE_MICROS_PER_SECOND = 500_000;
+
+    Scenario(
+            String name,
+            Setup setup,
+            Requirement requirement,
+            RecoveryLimits limits,
+            int durationSeconds,
+            Script script) {
+        this(name, setup, requirement, limits, durationSeconds, durationSeconds, script);
+    }
 
     /** What a scenario needs of the machine. */
     enum Requirement {
@@ -45,12 +64,15 @@ record Scenario(
                                 PROBE_CAMPAIGN_COUNT,
                                 faultProbeMicros),
                         new Phase(Phase.Kind.PARALLEL, durationSeconds - 4, durationSeconds, PROBE_SHARE, 1, 2_000_000),
-                        Phase.createEdits(0, durationSeconds, 4)));
+                        Phase.createEdits(0, editDurationSeconds, 4)));
     }
 
-    /** Returns this scenario with 1.5 times its duration, so that slow restarts also end under load. */
+    /**
+     * Returns this scenario with 1.5 times its duration, so that slow restarts also end under load. The edits keep
+     * their times, so that the same ones race the fault.
+     */
     Scenario extendLoad() {
-        return new Scenario(name, setup, requirement, limits, durationSeconds * 3 / 2, script);
+        return new Scenario(name, setup, requirement, limits, durationSeconds * 3 / 2, editDurationSeconds, script);
     }
 
     /** Throws unless a script that ended {@code elapsedTime} after the start of the load ran under it. */
