@@ -9,7 +9,7 @@
 
 **Fix.** `ReportWaiter` waits for two new timestamps of each open lease. The second covers every bid before the request, whatever the clocks say. It then waits for
 the offers that were in flight. A lease that does not report leaves a gap until one lease TTL and 2 s after its last report, by when it has stopped bidding.
-On processes no bid was lost in those two cases, nor when the slow replica led.
+On processes no bid was lost in those two cases, nor when the slow replica led. Offers that stay in flight for over 1 s needed [a third timestamp](bug-open-export-passes-offer-on-slow-leader.md).
 
 **Not chosen.** A gap without an end. It would stay in the ledger, and refuse every later prune that no export precedes.
 

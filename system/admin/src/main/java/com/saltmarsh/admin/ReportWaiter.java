@@ -18,11 +18,13 @@ import java.util.stream.Collectors;
 /**
  * Waits for the reports that one export needs, and relies on no single wall clock. A cell takes each timestamp after the
  * commit of the previous one, so the second new timestamp of a lease covers every bid that preceded the export.
+ * The third also covers the offers that were in flight: see {@link CellProgress#gatewayMillis}.
  */
 final class ReportWaiter {
     private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
     private static final int REQUIRED_CHANGE_COUNT = 2;
+    private static final int DECIDED_CHANGE_COUNT = REQUIRED_CHANGE_COUNT + 1;
 
     /**
      * @param startMillis the time up to which the export has the bids of all other leases
@@ -33,8 +35,9 @@ final class ReportWaiter {
     /**
      * @param changeCount how often the gateway's time has increased since the export started
      * @param provenMillis a timestamp that a later report has confirmed, whatever the gateway's clock says; 0 if there is none
+     * @param candidateMillis the last timestamp before the latest increase, which the next increase confirms; 0 if there is none
      */
-    private record Observation(CellProgress progress, int changeCount, long provenMillis) {}
+    private record Observation(CellProgress progress, int changeCount, long provenMillis, long candidateMillis) {}
 
     private record LaggingLease(long leaseId, boolean isOpen, long endMillis) {}
 
@@ -56,8 +59,8 @@ final class ReportWaiter {
     }
 
     /**
-     * Waits until the leases have reported their bids before {@link #toMillis}, or before this call if that is earlier. In the latter
-     * case, or with {@code allowIncomplete}, it waits only for open leases, and a timeout is no error.
+     * Waits until the leases have reported their bids before {@link #toMillis}, or before this call if that is earlier. If
+     * {@link #toMillis} is too far ahead for a clock error, or with {@code allowIncomplete}, it waits only for open leases, and a timeout is no error.
      */
     Result awaitReports(boolean allowIncomplete) {
         long nowMillis = clock.getEpochMillis();
@@ -66,7 +69,8 @@ final class ReportWaiter {
             return computeStartMillis(ledger, nowMillis);
         });
         boolean isPastPeriod = toMillis <= startMillis;
-        boolean isRequired = isPastPeriod && !allowIncomplete;
+        // Silent leases do not show how far this replica's clock is behind.
+        boolean isRequired = toMillis <= startMillis + Ledger.MAX_LEADER_SKEW_MILLIS && !allowIncomplete;
         long deadlineNanos = clock.getNanos() + REPORT_TIMEOUT.toNanos();
         while (true) {
             Sample sample = ledgerClient.readLedger(ledger ->
@@ -127,19 +131,20 @@ final class ReportWaiter {
         Observation observation = Objects.requireNonNull(observations.get(lease.getId()));
         long reportedMillis = Math.max(lease.getProgress().getEarliestAsOfMillis(), observation.provenMillis());
         return reportedMillis < Math.min(toMillis, startMillis)
-                || (!isPastPeriod && observation.changeCount() < REQUIRED_CHANGE_COUNT);
+                || (!isPastPeriod && observation.changeCount() < DECIDED_CHANGE_COUNT);
     }
 
     private void observeLease(CellLease lease, boolean canRaiseStart) {
         CellProgress progress = lease.getProgress();
-        Observation previous = observations.getOrDefault(lease.getId(), new Observation(progress, 0, 0));
+        Observation previous = observations.getOrDefault(lease.getId(), new Observation(progress, 0, 0, 0));
         boolean hasIncreased = progress.gatewayMillis() > previous.progress().gatewayMillis();
         int changeCount = previous.changeCount() + (hasIncreased ? 1 : 0);
-        // After an increase, no offer with a receipt before the previous timestamp is in flight.
+        // After an increase, no offer with a receipt before the previous increase is in flight.
         long provenMillis = hasIncreased && changeCount >= REQUIRED_CHANGE_COUNT
-                ? previous.progress().asOfMillis()
+                ? Math.min(previous.candidateMillis(), previous.progress().asOfMillis())
                 : previous.provenMillis();
-        observations.put(lease.getId(), new Observation(progress, changeCount, provenMillis));
+        long candidateMillis = hasIncreased ? previous.progress().asOfMillis() : previous.candidateMillis();
+        observations.put(lease.getId(), new Observation(progress, changeCount, provenMillis, candidateMillis));
         if (canRaiseStart && hasIncreased && changeCount == REQUIRED_CHANGE_COUNT) {
             // An offer that is still in flight can have an earlier receipt. The second term limits the wait for a
             // gateway that is ahead.

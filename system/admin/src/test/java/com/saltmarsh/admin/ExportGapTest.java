@@ -88,9 +88,9 @@ class ExportGapTest extends ReceiptApiFixture {
             if (readCount.incrementAndGet() == 5) {
                 wallet.advanceClock(1000);
                 reportRange(601, 1000);
-            } else if (readCount.get() == 6) {
+            } else if (readCount.get() == 6 || readCount.get() == 7) {
                 wallet.advanceClock(100);
-                reportRange(602, 0);
+                reportRange(reportedSequence + 1, 0);
             }
         };
         assertThat(exportBids(query)).contains("bid-2-600 confirmed");
@@ -112,10 +112,67 @@ class ExportGapTest extends ReceiptApiFixture {
                 wallet.advanceClock(offsetMillis);
                 reportRange(count == 3 ? 550 : 601, count == 3 ? 0 : 1000);
                 wallet.advanceClock(-offsetMillis);
+            } else if (count == 9) {
+                wallet.advanceClock(60_600);
+                reportRange(602, 0);
+                wallet.advanceClock(-60_600);
             }
         };
         assertThat(exportBids("")).contains("bid-2-600 confirmed");
         assertThat(listGaps()).isEmpty();
+    }
+
+    /** The offer of bid 600 is undecided at the first two timestamps. */
+    @Test
+    void waitsForOfferInFlightAtExportStartIfReplicaClockIsBehind() throws Exception {
+        gateway.appendBids(STREAM_ID, 600, 601);
+        wallet.advanceClock(-60_000);
+        wallet.clockStep = Duration.ZERO;
+        var readCount = new AtomicInteger();
+        wallet.ledgerListener = _ -> {
+            int count = readCount.incrementAndGet();
+            if (count == 3 || count == 6 || count == 20) {
+                long offsetMillis = count == 20 ? 60_500 : 60_050 + count;
+                wallet.advanceClock(offsetMillis);
+                reportRange(count == 20 ? 601 : 550 + count, count == 20 ? 1000 : 0);
+                wallet.advanceClock(-offsetMillis);
+            }
+        };
+        assertThat(exportBids("")).contains("bid-2-600 confirmed");
+    }
+
+    /** The second increase covers only the offers before the first, which precedes the end of the period. */
+    @Test
+    void refusesExportOfTimeThatSlowGatewayPassedBetweenTwoIncreases() {
+        gatewayClockOffsetMillis = -3_600_000;
+        reportRange(11, 0);
+        long gatewayMillis = wallet.epochMillis + gatewayClockOffsetMillis;
+        wallet.clockStep = Duration.ZERO;
+        var readCount = new AtomicInteger();
+        wallet.ledgerListener = _ -> {
+            int count = readCount.incrementAndGet();
+            wallet.advanceClock(100);
+            gatewayClockOffsetMillis = gatewayMillis + (count < 3 ? 0 : count < 15 ? 1 : 2) - wallet.epochMillis;
+            reportRange(reportedSequence + 1, 0);
+        };
+        admin.sendGet("/v1/receipts?" + PERIOD).expectStatus(503);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesExportThatEndsSecondsAfterSilentLeaseAndSlowReplica(boolean isInDoubt) throws Exception {
+        if (isInDoubt) {
+            markLeaseInDoubt();
+        }
+        String period = "to=" + getBidTime(6000);
+        admin.sendGet("/v1/receipts?" + period).expectStatus(503);
+        assertThat(exportBids(period + "&allow_incomplete=true")).hasSize(10);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-past-export-on-slow-replica.md", withExceptions = AssertionError.class)
+    void refusesExportThatEndsMinutesAfterSilentLeaseAndSlowReplica() {
+        admin.sendGet("/v1/receipts?to=" + getBidTime(120_000)).expectStatus(503);
     }
 
     @Test

@@ -140,6 +140,41 @@ class FinalDayTest {
     }
 
     @Test
+    void keepsGatewayTimeAtReceiptOfOfferInFlightIfLeaderClockIsBehind() {
+        cluster.deadline = Duration.ofSeconds(2);
+        cluster.gatewayClockOffsetMillis = 5000;
+        runClusterUntil(MIDNIGHT_MILLIS / 2);
+        cluster.isDiskStalled = true;
+        cluster.startRequest("sale");
+        cluster.runMillis(1700);
+        assertThat(getGatewayMillis())
+                .isEqualTo(cluster.loggedReceipts.getFirst().timeMillis());
+    }
+
+    @Test
+    void advancesGatewayTimeWhileSlowOffersOverlap() {
+        cluster.deadline = Duration.ofSeconds(2);
+        runClusterUntil(MIDNIGHT_MILLIS / 2);
+        cluster.isDiskStalled = true;
+        for (int index = 0; index < 16; index++) {
+            // A sync of the opening record ends the stall, so the gateway accepts the request, and decides no offer.
+            cluster.cell.onLogSynced(getLease().getId(), 1);
+            cluster.startRequest("sale");
+            cluster.runMillis(500);
+        }
+        assertThat(cluster.loggedReceipts).hasSize(16);
+        assertThat(cluster.clock.getEpochMillis() - getGatewayMillis()).isBetween(1500L, 5000L);
+    }
+
+    private long getGatewayMillis() {
+        return getLease().getProgress().gatewayMillis();
+    }
+
+    private CellLease getLease() {
+        return cluster.wallet.getLedger().getLeaseTable().getLeases().iterator().next();
+    }
+
+    @Test
     void keepsReportTimeAtReceiptOfOfferInFlight() {
         cluster.deadline = Duration.ofSeconds(1);
         runClusterUntil(MIDNIGHT_MILLIS / 2);

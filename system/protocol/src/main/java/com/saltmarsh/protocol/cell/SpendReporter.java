@@ -55,6 +55,8 @@ final class SpendReporter {
     private long barrierMillis;
     /** The {@link CellProgress#gatewayMillis} of that barrier. */
     private long barrierGatewayMillis;
+    /** {@link #barrierGatewayMillis} does not increase again until every offer with a receipt before this time is decided. */
+    private long checkpointMillis;
 
     SpendReporter(
             long leaseId,
@@ -162,16 +164,30 @@ final class SpendReporter {
 
     /** A report's time does not pass the receipt of an offer in flight, for a limited delay, and never passes its day. Exports have no such limit. */
     private void updateBarrierTimes(long leaderMillis) {
-        long oldestMillis = leaderMillis;
+        long undecidedMillis = Long.MAX_VALUE;
         for (BidderStream bidder : streams) {
             for (OfferStream stream : bidder.chain.openStreams) {
-                oldestMillis = Math.min(oldestMillis, stream.unreported.findOldestUndecidedMillis());
+                undecidedMillis = Math.min(undecidedMillis, stream.unreported.findOldestUndecidedMillis());
             }
         }
+        long oldestMillis = Math.min(leaderMillis, undecidedMillis);
         long dayEndMillis = (DailyRow.toEpochDay(oldestMillis) + 1L) * DailyRow.DAY_MILLIS - 1;
         barrierMillis = Math.clamp(leaderMillis - CellProgress.MAX_BARRIER_DELAY_MILLIS, oldestMillis, dayEndMillis);
-        barrierGatewayMillis =
-                barrierMillis > oldestMillis ? Math.min(barrierGatewayMillis, oldestMillis) : clock.getEpochMillis();
+        updateGatewayTime(undecidedMillis);
+    }
+
+    private void updateGatewayTime(long undecidedMillis) {
+        long nowMillis = clock.getEpochMillis();
+        long nextReceiptMillis = Math.max(nowMillis, log.getMinReceiptMillis());
+        long limitMillis = Math.min(nowMillis, undecidedMillis);
+        // A clock can step back.
+        checkpointMillis = Math.min(checkpointMillis, nextReceiptMillis);
+        if (undecidedMillis >= checkpointMillis) {
+            barrierGatewayMillis = limitMillis;
+            checkpointMillis = nextReceiptMillis;
+        } else {
+            barrierGatewayMillis = Math.min(barrierGatewayMillis, limitMillis);
+        }
     }
 
     private void forEachStream(Consumer<UnreportedOffers> action) {

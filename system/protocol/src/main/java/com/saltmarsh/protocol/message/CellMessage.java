@@ -75,8 +75,8 @@ public sealed interface CellMessage extends Message {
      * @param logPosition the synced position of the receipt log
      * @param replayPosition every unreported receipt is after this log position
      * @param backupPosition the log is on every backup up to this position
-     * @param gatewayMillis the gateway's own time when it received {@code asOfMillis}, or the lease; 0 if it is unknown. While {@code asOfMillis}
-     *     has passed the receipt of an offer in flight, it does not increase, and is at most that receipt's time
+     * @param gatewayMillis the gateway's own time when it received {@code asOfMillis}, or the lease; 0 if it is unknown. It never passes
+     *     the receipt of an offer in flight, and increases only when the offers that were in flight at its previous increase are decided
      */
     record CellProgress(
             long reportSequence,
