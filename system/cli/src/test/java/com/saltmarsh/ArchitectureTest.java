@@ -90,7 +90,7 @@ class ArchitectureTest {
             protocol.wallet,  protocol.model protocol.message protocol protocol.ledger
             protocol.cell,    protocol.model protocol.message protocol
             protocol.bidder,  protocol.model protocol.message protocol campaign openrtb auction
-            security,         security
+            security,         os
             os,               os
             process,          security
             transport,        wire security os

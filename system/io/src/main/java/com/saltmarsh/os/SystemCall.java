@@ -7,16 +7,18 @@ import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
 import java.util.Arrays;
 
-/** The Linux system calls that the JDK does not offer. They only tune latency, so elsewhere they just fail. */
+/** The Linux system calls that the JDK does not offer. On other platforms they return {@link #FAILURE}. */
 enum SystemCall {
     CLOSE(3, 57),
+    LSEEK(8, 62),
     MADVISE(28, 233),
     FCNTL(72, 25),
     SETPRIORITY(141, 140),
     SCHED_SETAFFINITY(203, 122),
     SCHED_GETAFFINITY(204, 123),
     SCHED_SETATTR(314, 274),
-    SCHED_GETATTR(315, 275);
+    SCHED_GETATTR(315, 275),
+    RENAMEAT2(316, 276);
 
     static final long FAILURE = -1;
 
@@ -28,7 +30,7 @@ enum SystemCall {
         this.aarch64Number = aarch64Number;
     }
 
-    /** Takes up to four arguments, and returns the call's result or {@link #FAILURE}. */
+    /** Takes up to five arguments, and returns the call's result or {@link #FAILURE}. */
     long invoke(long... arguments) {
         return switch (System.getProperty("os.name") + " " + System.getProperty("os.arch")) {
             case "Linux amd64" -> invokeNumber(amd64Number, arguments);
@@ -42,11 +44,11 @@ enum SystemCall {
         Linker linker = Linker.nativeLinker();
         MethodHandle syscall = linker.downcallHandle(
                 linker.defaultLookup().findOrThrow("syscall"),
-                FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
+                FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
                 Linker.Option.firstVariadicArg(1));
-        long[] values = Arrays.copyOf(arguments, 4);
+        long[] values = Arrays.copyOf(arguments, 5);
         try {
-            return (long) syscall.invokeExact(number, values[0], values[1], values[2], values[3]);
+            return (long) syscall.invokeExact(number, values[0], values[1], values[2], values[3], values[4]);
         } catch (Throwable exception) {
             throw new IllegalStateException("cannot invoke systemCall=" + this, exception);
         }

@@ -1,5 +1,6 @@
 package com.saltmarsh.security;
 
+import com.saltmarsh.os.FileExchange;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -39,21 +40,32 @@ public final class PrivateFiles {
 
     /** Replaces a file atomically and durably. */
     public static void writeFile(Path directory, String fileName, String content) throws IOException {
-        writeAtomically(directory, fileName, content, null);
+        writeAtomically(directory, fileName, content, null, null);
     }
 
-    /** Like {@link #writeFile}, but keeps the file's owner, group and permissions, so that its readers keep their access. */
-    static void rewriteFile(Path directory, String fileName, String content) throws IOException {
-        writeAtomically(
+    /**
+     * Like {@link #writeFile}, but keeps the file's owner, group and permissions, so that its readers keep their access.
+     * Returns false, and keeps the file, if it no longer has {@code expectedContent}.
+     */
+    static boolean rewriteFile(Path directory, String fileName, String expectedContent, String content)
+            throws IOException {
+        return writeAtomically(
                 directory,
                 fileName,
                 content,
+                expectedContent,
                 Files.readAttributes(directory.resolve(fileName), PosixFileAttributes.class));
     }
 
-    private static void writeAtomically(
-            Path directory, String fileName, String content, @Nullable PosixFileAttributes attributes)
+    private static boolean writeAtomically(
+            Path directory,
+            String fileName,
+            String content,
+            @Nullable String expectedContent,
+            @Nullable PosixFileAttributes attributes)
             throws IOException {
+        Path file = directory.resolve(fileName);
+        boolean isReplaced = true;
         Path temporaryFile = Files.createTempFile(
                 directory,
                 fileName,
@@ -66,11 +78,35 @@ public final class PrivateFiles {
                 copyAttributes(attributes, temporaryFile);
             }
             channel.force(true);
-            Files.move(temporaryFile, directory.resolve(fileName), StandardCopyOption.ATOMIC_MOVE);
+            if (expectedContent == null) {
+                Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+            } else {
+                // The first comparison hides an outdated copy from readers, and is the only one without an exchange.
+                isReplaced = Files.readString(file).equals(expectedContent)
+                        && replaceIfUnchanged(temporaryFile, file, expectedContent);
+            }
         } finally {
             Files.deleteIfExists(temporaryFile);
         }
         syncDirectory(directory);
+        return isReplaced;
+    }
+
+    /** Exchanges the files, and moves the old {@code file} back unless it has {@code expectedContent}. */
+    static boolean replaceIfUnchanged(Path temporaryFile, Path file, String expectedContent) throws IOException {
+        if (!FileExchange.tryExchangeFiles(temporaryFile, file)) {
+            Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+            return true;
+        }
+        boolean isUnchanged = false;
+        try {
+            isUnchanged = Files.readString(temporaryFile).equals(expectedContent);
+        } finally {
+            if (!isUnchanged) {
+                Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+            }
+        }
+        return isUnchanged;
     }
 
     private static void copyAttributes(PosixFileAttributes attributes, Path file) throws IOException {

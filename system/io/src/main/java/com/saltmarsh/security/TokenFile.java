@@ -103,7 +103,11 @@ public final class TokenFile {
 
     public Content readContent() throws IOException {
         Path file = SecretsDirectory.requireFile(secretsDirectory, SecretsDirectory.TOKENS);
-        List<String> lines = Files.readAllLines(file);
+        return parseContent(file, Files.readString(file));
+    }
+
+    private static Content parseContent(Path file, String text) throws IOException {
+        List<String> lines = text.lines().toList();
         String firstLine = lines.isEmpty() ? "" : lines.getFirst().strip();
         String revisionId = firstLine.startsWith(REVISION_PREFIX) ? firstLine.substring(REVISION_PREFIX.length()) : "";
         if (revisionId.isEmpty() && !firstLine.equals(VERSION_LINE)) {
@@ -192,15 +196,24 @@ public final class TokenFile {
         return lines.toString();
     }
 
-    /** Concurrent updates lock a file that is never replaced, so that an addition cannot undo a revocation. */
+    /**
+     * Concurrent updates lock a file that is never replaced, so that an addition cannot undo a revocation. An editor takes
+     * no lock, so {@code update} runs again if the file changes between the read and the replacement.
+     */
     public synchronized void updateContent(Consumer<Content> update) throws IOException {
         Path lockFile = SecretsDirectory.requireFile(secretsDirectory, SecretsDirectory.AUTHORITY_CERTIFICATE);
         try (FileChannel channel = FileChannel.open(lockFile, StandardOpenOption.WRITE);
                 FileLock _ = channel.lock()) {
-            Content oldContent = readContent();
-            Content content = oldContent.applyUpdate(update);
-            if (!content.equals(oldContent)) {
-                PrivateFiles.rewriteFile(secretsDirectory, SecretsDirectory.TOKENS, formatContent(content));
+            while (true) {
+                Path file = SecretsDirectory.requireFile(secretsDirectory, SecretsDirectory.TOKENS);
+                String oldText = Files.readString(file);
+                Content oldContent = parseContent(file, oldText);
+                Content content = oldContent.applyUpdate(update);
+                if (content.equals(oldContent)
+                        || PrivateFiles.rewriteFile(
+                                secretsDirectory, SecretsDirectory.TOKENS, oldText, formatContent(content))) {
+                    return;
+                }
             }
         }
     }

@@ -3,12 +3,16 @@ package com.saltmarsh.security;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SecretsTest {
     @TempDir
@@ -44,6 +48,47 @@ class SecretsTest {
 
         assertThat(Files.readAttributes(file, "unix:uid,gid,mode")).isEqualTo(expectedAttributes);
         assertThat(new TokenFile(directory).readTokens()).map(Token::name).containsExactly("read-only", "admin");
+    }
+
+    @Test
+    void keepsHandEditMadeDuringUpdate() throws Exception {
+        var file = new TokenFile(directory);
+        Token newToken = TokenFile.generateToken("exchange", Scope.BID);
+
+        file.updateContent(content -> {
+            try {
+                Path path = directory.resolve("tokens");
+                Files.writeString(path, Files.readString(path).replaceAll("(?m)^admin .*\n", ""));
+            } catch (IOException exception) {
+                throw new UncheckedIOException(exception);
+            }
+            content.tokens().add(newToken);
+        });
+
+        assertThat(file.readTokens()).map(Token::name).containsExactly("bid", "read-only", "exchange");
+    }
+
+    @Test
+    void restoresHandEditMadeAfterFirstComparison() throws Exception {
+        Path file = Files.writeString(directory.resolve("tokens"), "edited");
+        Path temporaryFile = Files.writeString(directory.resolve("tokens.tmp"), "updated");
+
+        assertThat(PrivateFiles.replaceIfUnchanged(temporaryFile, file, "original"))
+                .isFalse();
+
+        assertThat(file).hasContent("edited");
+    }
+
+    @Test
+    @ExpectedToFail("An editor takes no lock, and its descriptor refers to the replaced file")
+    void keepsHandEditThroughDescriptorOpenedBeforeUpdate() throws Exception {
+        var file = new TokenFile(directory);
+        try (var writer = Files.newBufferedWriter(directory.resolve("tokens"), StandardOpenOption.APPEND)) {
+            file.revokeToken("bid");
+            writer.write("exchange bid 0123456789abcdef\n");
+        }
+
+        assertThat(file.readTokens()).map(Token::name).contains("exchange");
     }
 
     @Test
