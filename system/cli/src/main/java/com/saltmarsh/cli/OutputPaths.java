@@ -1,5 +1,6 @@
 package com.saltmarsh.cli;
 
+import com.saltmarsh.os.FileDescriptors;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -10,6 +11,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermission;
 import org.apache.commons.io.output.CloseShieldOutputStream;
+import org.apache.commons.io.output.ProxyOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +44,19 @@ final class OutputPaths {
         if (!Files.getPosixFilePermissions(link, LinkOption.NOFOLLOW_LINKS).contains(PosixFilePermission.OWNER_WRITE)) {
             throw new IOException(path + ": the file descriptor is not open for writing");
         }
-        return Files.newOutputStream(link, StandardOpenOption.APPEND);
+        int descriptor = Integer.parseInt(link.getFileName().toString());
+        Path ownLink = STANDARD_OUTPUT.resolveSibling(link.getFileName());
+        boolean isOwnDescriptor = Files.exists(ownLink) && Files.isSameFile(link, ownLink);
+        return new ProxyOutputStream(Files.newOutputStream(link, StandardOpenOption.APPEND)) {
+            @Override
+            public void close() throws IOException {
+                super.close();
+                // The reopened file has its own offset, so the shell's next write would overwrite the output.
+                if (isOwnDescriptor) {
+                    FileDescriptors.seekToEnd(descriptor);
+                }
+            }
+        };
     }
 
     /** Returns the entry of {@code /proc/PID/fd} that {@code path} resolves through, or null. */

@@ -13,6 +13,7 @@ public final class FileDescriptors {
     private static final long MAX_RESERVED_COUNT = 65_536;
     private static final long STANDARD_ERROR = 2;
     private static final long F_DUPFD_CLOEXEC = 1030;
+    private static final long SEEK_END = 2;
 
     private FileDescriptors() {}
 
@@ -20,6 +21,11 @@ public final class FileDescriptors {
         return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
                 ? system.getMaxFileDescriptorCount()
                 : Long.MAX_VALUE;
+    }
+
+    /** Moves the offset of {@code descriptor} to the end of its file. Has no effect on a pipe or a terminal. */
+    public static void seekToEnd(int descriptor) {
+        SystemCall.LSEEK.invoke(descriptor, 0, SEEK_END);
     }
 
     /** Grows the table now. Otherwise each doubling blocks the thread that accepts a connection for 15 to 35 ms. */
