@@ -17,7 +17,7 @@ The gateway gives up only at a backlog of 50,000 records, after streams have wai
 - Storing the receipts in the ledger makes every replica's memory grow with the bids, and writes them to the disks that are full.
 
 **Test.** In `BackupForwardingTest`: `delaysAcknowledgementWhileRemoteStoreRefusesBatches`, `triesAnotherRemoteStoreAfterRefusedBatch` and `countsMissingHostWhileRemoteStoreAcceptsOnlyProbes`.
-`delaysAcknowledgementOfLongBacklogWhileRemoteStoreRefusesBatches` is expected to fail. On real processes the case above lost 0 of 2,818 receipts, and 0 of 25,810 with ten impressions per request.
+`delaysAcknowledgementOfLongBacklogWhileRemoteStoreRefusesBatches` and `delaysAcknowledgementWithoutRemoteQuorumWhileRemoteStoreRefusesBatches` are expected to fail. On real processes the case above lost 0 of 2,818 receipts, and 0 of 25,810 with ten impressions per request.
 The half-open connection lost 0 of 7,280. With the stores full for 18 s, the backlog passed the bound, and 33,540 of 42,490 were lost.
 
 **Cost.** One drain or change of witnesses in such an outage takes 5 s longer; a gateway's drain took 6.5 s. A lost gateway's bidders report up to 25,000 more offers, which the ledger stores;

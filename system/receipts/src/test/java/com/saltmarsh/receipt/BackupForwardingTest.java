@@ -160,6 +160,15 @@ class BackupForwardingTest {
     }
 
     @Test
+    @ExpectedToFail(value = "journal/bug-full-remote-stores-lose-receipts.md", withExceptions = AssertionError.class)
+    void delaysAcknowledgementWithoutRemoteQuorumWhileRemoteStoreRefusesBatches() {
+        connectedProxyNames.add("first");
+        remainingRefusalCount.set(3);
+        long position = backUpBid();
+        assertThat(listExtents(remote)).containsExactly(new Extent(LEASE_ID, 1, position));
+    }
+
+    @Test
     void triesAnotherRemoteStoreAfterRefusedBatch() throws Exception {
         var refusalCount = new AtomicInteger();
         String fullAddress = startServer((connection, bytes, offset, length) -> {
@@ -193,6 +202,50 @@ class BackupForwardingTest {
         isStreamClosing = true;
         backUpBid();
         assertThat(listExtents(remote)).isEmpty();
+    }
+
+    /** Each batch to a slow store would delay the rest of a drain by its timeout. */
+    @Test
+    void skipsRemoteStoreThatAcceptsOnlyProbesAfterCloseDelay() throws Exception {
+        // The close delay of 5 s and the 5 s without remote stores cannot end before this.
+        long earliestRetryNanos = System.nanoTime() + Duration.ofSeconds(9).toNanos();
+        var batchCount = new AtomicInteger();
+        String address = startServer((connection, bytes, offset, length) -> {
+            var blocks = (StoreMessage.Blocks) StoreMessage.CODEC.read(new WireReader(bytes, offset, length));
+            if (blocks.bytes().length == 0) {
+                connection.send(StoreMessage.CODEC.encode(new StoreMessage.Done()));
+                return;
+            }
+            if (System.nanoTime() - earliestRetryNanos < 0) {
+                batchCount.incrementAndGet();
+            }
+            connection.close();
+        });
+        assignStores(new NodeInfo(NodeInfo.Role.WALLET, "slow", 1, "slow", "b", address, ""));
+        isStreamClosing = true;
+        backUpBid();
+        assertThat(batchCount.getAndSet(0)).isPositive();
+        isStreamClosing = false;
+        waitUntil(() -> {
+            backUpBid();
+            return System.nanoTime() - earliestRetryNanos >= 0;
+        });
+        assertThat(batchCount).hasValue(0);
+        assertThat(gateway.readGauge("saltmarsh_receipt_missing_backup_hosts")).isEqualTo(1);
+    }
+
+    @Test
+    void keepsRemoteStoreWhileStreamClosesWithoutBacklog() {
+        assignStores(createNode("remote", "b", remote.info.peerAddress()));
+        isStreamClosing = true;
+        backUpBid();
+        long endNanos = System.nanoTime() + Duration.ofSeconds(6).toNanos();
+        waitUntil(() -> {
+            gateway.log.onReportCommitted(isStreamClosing);
+            return System.nanoTime() - endNanos >= 0;
+        });
+        long position = backUpBid();
+        assertThat(listExtents(remote)).containsExactly(new Extent(LEASE_ID, 1, position));
     }
 
     @Test

@@ -59,6 +59,11 @@ public final class BackupSelector {
         return new BackupSelector(gateway, hostCount, reordered, failed);
     }
 
+    public BackupSelector withoutRemoteStores() {
+        return withStores(
+                gateway, stores.stream().filter(store -> !isRemoteStore(store)).toList(), hostCount);
+    }
+
     public BackupSelector withWorkingStore(NodeInfo store) {
         Set<NodeInfo> failed = new HashSet<>(failedStores);
         return failed.remove(store) ? new BackupSelector(gateway, hostCount, stores, failed) : this;

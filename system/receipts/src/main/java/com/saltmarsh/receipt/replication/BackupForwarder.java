@@ -55,7 +55,7 @@ final class BackupForwarder {
         FORWARDING,
         /** A route. The batch must not be acknowledged. */
         PENDING,
-        /** Nothing, although it has no remote copy. */
+        /** Nothing, although it has no remote copy. Its backups must be in the gateway's zone. */
         LOCAL_ONLY
     }
 
@@ -69,7 +69,7 @@ final class BackupForwarder {
 
     private final AtomicLong commitCount = new AtomicLong();
 
-    /** For how long streams have waited to close without a break, since a remote store last had every record. */
+    /** For how long streams have waited for a backlog to close, since a remote store last had every record. */
     private final AtomicLong closeDelayNanos = new AtomicLong();
 
     private long lastCommitNanos = System.nanoTime();
@@ -88,6 +88,9 @@ final class BackupForwarder {
     /** Whether batches without a route are acknowledged, until a remote store has caught up. */
     private boolean isDegraded;
 
+    /** Until then no batch goes to a remote store, because streams have waited for {@link #MAX_CLOSE_DELAY}. */
+    private long suspensionEndNanos = System.nanoTime();
+
     private volatile long skipExpiryNanos = System.nanoTime();
 
     BackupForwarder(
@@ -99,12 +102,12 @@ final class BackupForwarder {
     }
 
     /** Is called on the event loop. */
-    void onReportCommitted(boolean isStreamClosing) {
+    void onReportCommitted(boolean isStreamClosing, boolean hasBacklog) {
         long nowNanos = System.nanoTime();
-        if (isStreamClosing) {
-            closeDelayNanos.addAndGet(Math.min(nowNanos - lastCommitNanos, MAX_COMMIT_INTERVAL.toNanos()));
-        } else {
+        if (!isStreamClosing) {
             closeDelayNanos.set(0);
+        } else if (hasBacklog) {
+            closeDelayNanos.addAndGet(Math.min(nowNanos - lastCommitNanos, MAX_COMMIT_INTERVAL.toNanos()));
         }
         lastCommitNanos = nowNanos;
         commitCount.incrementAndGet();
@@ -117,6 +120,9 @@ final class BackupForwarder {
 
     /** Returns the mode of the next batch to the backups of {@code selector}. It does not block. */
     Mode updateMode(BackupSelector selector, long lagRecords) {
+        if (updateSuspension(selector)) {
+            return skipRemoteCopy();
+        }
         if (selector.hasRemoteStore(selector.getBackups()) || !selector.hasRemoteStore(selector.getStores())) {
             route = null;
             return Mode.BACKUPS_ONLY;
@@ -135,9 +141,34 @@ final class BackupForwarder {
             return Mode.FORWARDING;
         }
         startSearchIfDue(selector);
-        if (!isDegraded) {
-            return Mode.PENDING;
+        return isDegraded ? skipRemoteCopy() : Mode.PENDING;
+    }
+
+    /**
+     * Returns whether the next batch must skip the remote stores. A slow one answers probes and so becomes a backup or a target again,
+     * and each batch to it would delay the rest of a drain by {@code timeout}.
+     */
+    private boolean updateSuspension(BackupSelector selector) {
+        boolean isSuspended = System.nanoTime() - suspensionEndNanos < 0;
+        if (!isSuspended && closeDelayNanos.get() < MAX_CLOSE_DELAY.toNanos()) {
+            return false;
         }
+        BackupSelector localSelector = selector.withoutRemoteStores();
+        if (!selector.hasRemoteStore(selector.getStores())
+                || !localSelector.hasWorkingStore()
+                || localSelector.getBackups().isEmpty()) {
+            return false;
+        }
+        if (!isSuspended) {
+            route = null;
+            scheduleRetry(/* mustDegrade= */ true);
+            suspensionEndNanos = nextSearchNanos;
+        }
+        closeDelayNanos.set(0);
+        return true;
+    }
+
+    private Mode skipRemoteCopy() {
         skipExpiryNanos = System.nanoTime() + 2 * DEGRADED_RETRY_INTERVAL.toNanos();
         return Mode.LOCAL_ONLY;
     }
@@ -159,7 +190,7 @@ final class BackupForwarder {
     }
 
     private void scheduleRetry(boolean mustDegrade) {
-        if (!isDegraded && (mustDegrade || closeDelayNanos.get() >= MAX_CLOSE_DELAY.toNanos())) {
+        if (!isDegraded && mustDegrade) {
             LOG.warn(
                     "No store in another zone takes this gateway's receipts, so bidders now drop copies that are backed up only in its zone");
             isDegraded = true;

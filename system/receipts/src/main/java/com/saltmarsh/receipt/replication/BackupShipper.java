@@ -79,7 +79,7 @@ public final class BackupShipper implements AutoCloseable {
     }
 
     public void onReportCommitted(boolean isStreamClosing) {
-        forwarder.onReportCommitted(isStreamClosing);
+        forwarder.onReportCommitted(isStreamClosing, countLagRecords() > 0);
     }
 
     public int countMissingHosts() {
@@ -133,6 +133,9 @@ public final class BackupShipper implements AutoCloseable {
             return false;
         }
         BackupForwarder.Mode mode = forwarder.updateMode(currentSelector, countLagRecords());
+        if (mode == BackupForwarder.Mode.LOCAL_ONLY && currentSelector.hasRemoteStore(backups)) {
+            backups = currentSelector.withoutRemoteStores().getBackups();
+        }
         long sentPosition = mode == BackupForwarder.Mode.PENDING
                 ? Math.max(backedUpPosition, pendingPositions.getOrDefault(leaseId, 0L))
                 : backedUpPosition;
