@@ -118,15 +118,19 @@ class CommandInputIT {
     @ParameterizedTest
     @ValueSource(ints = {1, 3})
     void advancesOffsetOfDescriptorWithoutAppendMode(int descriptor) throws IOException {
-        Path file = directory.resolve("offset.csv");
-        String script = "{ \"$@\" /dev/fd/%1$d && echo END >&%1$d; } %1$d>\"$0\"".formatted(descriptor);
+        Path file = directory.resolve("offset-" + descriptor + ".csv");
+        String script = ("\"$@\" /dev/fd/%1$d %1$d>>\"$0.expected\""
+                        + " && { \"$@\" /dev/fd/%1$d && echo END >&%1$d; } %1$d>\"$0\"")
+                .formatted(descriptor);
         List<String> command = new ArrayList<>(List.of("sh", "-c", script, file.toString()));
         command.addAll(CommandRun.createCommand("campaign export"));
 
         CommandRun.runProcess(Map.of("SALTMARSH_DATA_DIR", directory.toString()), command.toArray())
                 .expectSuccess();
 
-        assertThat(file).hasContent(runCommand("campaign export").expectSuccess() + "END\n");
+        String expectedExport = Files.readString(Path.of(file + ".expected"));
+        assertThat(expectedExport).contains("budget");
+        assertThat(file).hasContent(expectedExport + "END\n");
     }
 
     @Test
