@@ -11,6 +11,7 @@
 **Test.** `ExportGapTest.refusesExportThatEndsSecondsAfterSilentLeaseAndSlowReplica`.
 
 **Cost.** While a lease is silent or in doubt, an export that ends within the next minute needs `allow_incomplete`.
+So does one while a gateway's syncs take 800 ms (3 of 3 exports), because three increases of its time do not fit in 3 s.
 
 **Still open.** If `to` follows both the replica's clock and the last report by over a minute, the symptom remains
 (`refusesExportThatEndsMinutesAfterSilentLeaseAndSlowReplica`, expected to fail). The replica cannot tell that from an unfinished period.

@@ -31,3 +31,13 @@ With ff9318bd, also valid in every run:
 | CPU microseconds per request | 64.2; 65.4; 65.3 | 69.0; 72.1; 65.8 |
 
 These medians differ by -0.4%, +0.7 ms and +6%, and no range overlaps that of 0.2.0.
+
+With d2fdb4e6, also valid in every run:
+
+| figure | 0.2.0 | d2fdb4e6 |
+|---|---|---|
+| Goodput per second | 59,031; 59,477; 59,660 | 58,871; 58,188; 59,462 |
+| p99 in ms | 9.62; 8.14; 7.71 | 9.58; 9.87; 8.38 |
+| CPU microseconds per request | 68.4; 65.8; 67.8 | 71.9; 73.5; 70.2 |
+
+These medians differ by -1.0%, +1.4 ms and +6%. Only the ranges of CPU time do not overlap.
