@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Saltmarsh
-  version: 0.3.0
+  version: 0.4.0
   description: >-
     Gateways serve /openrtb2/bid, wallet replicas serve /v1, and every node serves the health endpoints.
     Amounts are integers in micros: 1 USD is 1,000,000 micros.

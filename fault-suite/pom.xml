@@ -5,7 +5,7 @@
   <parent>
     <groupId>com.saltmarsh</groupId>
     <artifactId>saltmarsh-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>saltmarsh-fault-suite</artifactId>
 

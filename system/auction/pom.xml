@@ -5,7 +5,7 @@
   <parent>
     <groupId>com.saltmarsh</groupId>
     <artifactId>saltmarsh-system</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>saltmarsh-auction</artifactId>
   <description>The campaign model, the OpenRTB parser and writer, the bidding rules and the campaign index.</description>

@@ -5,7 +5,7 @@
   <parent>
     <groupId>com.saltmarsh</groupId>
     <artifactId>saltmarsh-system</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>saltmarsh-cli</artifactId>
   <description>The commands, and the tests that start real processes. It merges all modules into system/target/saltmarsh.jar.</description>

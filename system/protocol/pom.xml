@@ -5,7 +5,7 @@
   <parent>
     <groupId>com.saltmarsh</groupId>
     <artifactId>saltmarsh-system</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>saltmarsh-protocol</artifactId>
   <description>The state machines of the wallet, the cell and the bidder.</description>

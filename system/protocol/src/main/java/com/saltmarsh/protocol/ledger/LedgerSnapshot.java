@@ -34,7 +34,7 @@ public record LedgerSnapshot(
         @Since(3) long leaderEpochDay,
         @Since(3) long maxAsOfMillis) {
     /** The version of the stored forms of the ledger: its snapshots, commands and backups. */
-    public static final int FORMAT_VERSION = 3;
+    public static final int FORMAT_VERSION = 4;
 
     public static final Codec<LedgerSnapshot> CODEC = Codecs.deriveCodec(LedgerSnapshot.class);
 
