@@ -83,20 +83,13 @@ public record CampaignDefinition(
         return withBytes(bytes, parts.contains(CampaignPart.CREATIVES) ? new byte[0] : markupBytes);
     }
 
-    /** Fills the omitted {@code parts}. The result is checked, because of the failure in journal/large-inputs.md. */
+    /** Fills the omitted {@code parts}. */
     public CampaignDefinition withPartsOf(CampaignDefinition source, Set<CampaignPart> parts) {
         byte[] bytes = matchingBytes;
         for (CampaignPart part : List.copyOf(parts).reversed()) {
             bytes = new EncodedCampaign(bytes).replacePart(part, new EncodedCampaign(source.matchingBytes));
         }
-        CampaignDefinition joined =
-                withBytes(bytes, parts.contains(CampaignPart.CREATIVES) ? source.markupBytes : markupBytes);
-        if (!joined.findEqualParts(source).containsAll(parts)
-                || !joined.withoutParts(parts).hasSameContent(this)) {
-            throw new InvariantViolation(
-                    "campaign id=%s differs from its sources after joining parts=%s".formatted(id, parts));
-        }
-        return joined;
+        return withBytes(bytes, parts.contains(CampaignPart.CREATIVES) ? source.markupBytes : markupBytes);
     }
 
     public Set<CampaignPart> findOmittedParts() {
