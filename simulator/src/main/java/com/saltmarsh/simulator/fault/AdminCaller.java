@@ -75,7 +75,7 @@ final class AdminCaller implements ClusterObserver {
             checkOrder("campaign " + put.changes().getFirst().definition().id(), put.importId());
         } else if (command instanceof AddToken(var token) && result instanceof CommandResult.Applied) {
             checkOrder("token " + token.name(), Long.parseLong(token.digest()));
-        } else if (command instanceof RemoveNode(String name, boolean _)
+        } else if (command instanceof RemoveNode(String name, boolean _, long _)
                 && result instanceof CommandResult.Applied
                 && hasLease(name)) {
             throw new CheckFailure("node removal: gateway %s has a lease", name);

@@ -87,7 +87,7 @@ final class ClusterEndpoints {
                 exchange,
                 write,
                 new AdminCommand.RemoveNode(
-                        exchange.getPathParameter("name"), !Exchanges.getBoolean(exchange, "confirm_erased")));
+                        exchange.getPathParameter("name"), !Exchanges.getBoolean(exchange, "confirm_erased"), 0));
     }
 
     private void applyCommand(HttpExchange exchange, OrderedWrite write, AdminCommand command)

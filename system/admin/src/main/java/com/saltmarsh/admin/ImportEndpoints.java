@@ -169,8 +169,13 @@ final class ImportEndpoints {
                     ? getVersion(campaigns, entry.definition().id())
                     : CampaignChange.ANY_VERSION;
             int keptFieldMask = expectedVersion > 0 ? batch.getKeptFieldMask() : 0;
-            var change =
-                    new CampaignChange(entry.definition(), entry.budgetMicros(), expectedVersion, 0, keptFieldMask);
+            var change = new CampaignChange(
+                    entry.definition(),
+                    entry.budgetMicros(),
+                    expectedVersion,
+                    0,
+                    keptFieldMask,
+                    CampaignChange.ANY_VERSION);
             changes.add(change);
             Refused refusal = campaigns.checkChange(change);
             if (refusal != null) {

@@ -59,6 +59,12 @@ public final class LedgerClient {
         return wallet.readLedger(reader).join();
     }
 
+    /** Commits {@code command}, unless the caller's token was revoked. The command must carry its own preconditions. */
+    CommandResult commitCommand(AdminCommand command) {
+        awaitReadBarrier(TIMEOUT);
+        return awaitProposal(startProposal(command));
+    }
+
     CompletableFuture<CommandResult> startProposal(AdminCommand command) {
         return wallet.proposeCommand(command, TIMEOUT);
     }

@@ -24,17 +24,25 @@ public sealed interface AdminCommand extends Command {
      * @param expectedVersion the version that the campaign must have (0 if it must not exist), or {@link #ANY_VERSION}
      * @param keptRevision if not 0, the catalog revision that the campaign must have and keeps; {@code definition} then has only an id
      * @param keptFieldMask the {@link CampaignField}s that the change does not set. With an {@code expectedVersion}, {@code definition} must have their values at that version
+     * @param expectedTouchNumber the {@link WriteVersion#touchNumber} that the campaign must have, or {@link #ANY_VERSION}
      */
     record CampaignChange(
             CampaignDefinition definition,
             long budgetMicros,
             long expectedVersion,
             @Since(2) long keptRevision,
-            @Since(3) int keptFieldMask) {
+            @Since(3) int keptFieldMask,
+            @Since(4) long expectedTouchNumber) {
         public static final long ANY_VERSION = -1;
 
         public CampaignChange(CampaignDefinition definition, long budgetMicros, long expectedVersion) {
-            this(definition, budgetMicros, expectedVersion, 0, 0);
+            this(definition, budgetMicros, expectedVersion, 0, 0, ANY_VERSION);
+        }
+
+        /** Returns this change on the condition that no write, not even a touch, has followed {@code version}. */
+        public CampaignChange withExpectedVersion(WriteVersion version) {
+            return new CampaignChange(
+                    definition, budgetMicros, version.number(), keptRevision, keptFieldMask, version.touchNumber());
         }
 
         public static CampaignChange of(Campaign campaign, long expectedVersion) {
@@ -54,7 +62,8 @@ public sealed interface AdminCommand extends Command {
                     0,
                     expectedVersion,
                     0,
-                    CampaignField.computeMaskWithout(List.of(CampaignField.STATUS)));
+                    CampaignField.computeMaskWithout(List.of(CampaignField.STATUS)),
+                    ANY_VERSION);
         }
 
         public boolean setsBudget() {
@@ -144,8 +153,16 @@ public sealed interface AdminCommand extends Command {
     /** States that a copied or restored log of a fenced lease is complete, and that its writer has stopped. */
     record ConfirmLog(long leaseId) implements AdminCommand {}
 
-    /** Publishes the addresses of a wallet replica. */
-    record RegisterNode(NodeInfo node) implements AdminCommand {}
+    /**
+     * Publishes the addresses of a wallet replica.
+     *
+     * @param expectedIncarnation that of the name's holder, that of {@code node} if the name must be free, or 0 for any
+     */
+    record RegisterNode(NodeInfo node, @Since(4) long expectedIncarnation) implements AdminCommand {
+        public RegisterNode(NodeInfo node) {
+            this(node, 0);
+        }
+    }
 
     /** Sets the tokens of a ledger that never had any, and otherwise has no effect. */
     record InitializeTokens(TokenTable tokens) implements AdminCommand {}
@@ -159,10 +176,18 @@ public sealed interface AdminCommand extends Command {
     /** Lets the named gateways bid, and sets the {@link ClusterHistory#clusterId} if there is none. */
     record AdmitGateways(long clusterId, long expectedRevision, List<String> names) implements AdminCommand {}
 
-    /** Forgets a wallet replica or gateway that will not return. With {@code keepsLastGateway}, it is refused if no other gateway could then store the name of a successor. */
-    record RemoveNode(String name, @Since(3) boolean keepsLastGateway) implements AdminCommand {
+    /**
+     * Forgets a wallet replica or gateway that will not return.
+     *
+     * @param keepsLastGateway refuses the removal if no other gateway could then store the name of a successor
+     * @param expectedIncarnation the one that the node must have registered last, or 0 for any
+     */
+    record RemoveNode(
+            String name,
+            @Since(3) boolean keepsLastGateway,
+            @Since(4) long expectedIncarnation) implements AdminCommand {
         public RemoveNode(String name) {
-            this(name, false);
+            this(name, false, 0);
         }
     }
 

@@ -34,6 +34,7 @@ public final class CampaignTable {
     private final Accounts accounts;
     private final BudgetChanges budgetChanges;
     private final AuditLog auditLog;
+    private final TouchTable touches;
     private final LinkedHashMap<Long, PagedList<CampaignChange>> stagedImports = new LinkedHashMap<>();
     private final Map<String, Integer> indexById = new HashMap<>();
     private final IntConsumer changeListener;
@@ -54,6 +55,7 @@ public final class CampaignTable {
         this.accounts = snapshot.accounts().copy();
         this.budgetChanges = new BudgetChanges(this, snapshot.budgetDecreases(), snapshot.decreaseLogs());
         this.auditLog = snapshot.auditLog().copy();
+        this.touches = new TouchTable(snapshot.touches());
         this.changeListener = changeListener;
         snapshot.stagedImports()
                 .forEach(staged -> stagedImports.put(staged.importId(), PagedList.copyOf(staged.changes())));
@@ -102,6 +104,21 @@ public final class CampaignTable {
                 accounts.get(campaignIndex, Field.REQUESTED_BUDGET));
     }
 
+    /** Returns the version that a conditional write of {@code campaignId} must name, also if it does not exist. */
+    public WriteVersion getWriteVersion(String campaignId) {
+        int index = findIndex(campaignId);
+        return index < 0 ? new WriteVersion(0, touches.getAbsentTouchNumber(campaignId)) : getWriteVersion(index);
+    }
+
+    public WriteVersion getWriteVersion(int campaignIndex) {
+        return new WriteVersion(accounts.get(campaignIndex, Field.VERSION), touches.getTouchNumber(campaignIndex));
+    }
+
+    /** Returns a version that every later write {@linkplain WriteVersion#isAfter is after}, and no earlier one. */
+    public WriteVersion getListVersion() {
+        return new WriteVersion(auditLog.getLastVersion(), touches.getLastNumber());
+    }
+
     /** Returns what became of the budget that the campaign had at {@code version}. */
     public DecreaseLog.Outcome getBudgetOutcome(int campaignIndex, long version) {
         return budgetChanges.getOutcome(campaignIndex, version);
@@ -123,12 +140,13 @@ public final class CampaignTable {
         if (index < 0 && change.keptFieldMask() != 0) {
             return new Refused(Reason.NOT_FOUND, "no campaign has id=" + campaignId);
         }
-        long version = index < 0 ? 0 : accounts.get(index, Field.VERSION);
-        if (change.expectedVersion() != CampaignChange.ANY_VERSION && change.expectedVersion() != version) {
+        WriteVersion version = getWriteVersion(campaignId);
+        if (!matchesNumber(change.expectedVersion(), version.number())
+                || !matchesNumber(change.expectedTouchNumber(), version.touchNumber())) {
             return new Refused(
                     Reason.VERSION_MISMATCH,
-                    "campaign %s has version=%d, not expected version=%d"
-                            .formatted(campaignId, version, change.expectedVersion()));
+                    "campaign %s has %s, not expectedVersion=%d with expectedTouchNumber=%d"
+                            .formatted(campaignId, version, change.expectedVersion(), change.expectedTouchNumber()));
         }
         if (change.keptRevision() != 0 && (index < 0 || catalog.getEntry(index).revision() != change.keptRevision())) {
             return new Refused(
@@ -150,6 +168,10 @@ public final class CampaignTable {
         return null;
     }
 
+    private static boolean matchesNumber(long expectedNumber, long number) {
+        return expectedNumber == CampaignChange.ANY_VERSION || expectedNumber == number;
+    }
+
     /** Returns an equivalent of {@code change} that omits the definition if the campaign has it already. */
     public CampaignChange compactChange(CampaignChange change) {
         int index = findIndex(change.definition().id());
@@ -162,7 +184,8 @@ public final class CampaignTable {
                 change.budgetMicros(),
                 change.expectedVersion(),
                 catalog.getEntry(index).revision(),
-                change.keptFieldMask());
+                change.keptFieldMask(),
+                change.expectedTouchNumber());
     }
 
     private long getMinimumBudgetMicros(int campaignIndex) {
@@ -217,6 +240,12 @@ public final class CampaignTable {
                     || findIndex(change.definition().id()) >= 0;
             Refused refusal = isAllowed ? checkChange(change) : PendingRestore.REFUSAL;
             if (refusal != null) {
+                if (formatVersion >= 4
+                        && refusal.reason() == Reason.NOT_FOUND
+                        && change.definition().isPaused()) {
+                    // The campaign's creation may be in flight, and must not start bidding after this answer.
+                    touches.touchAbsentCampaign(change.definition().id());
+                }
                 return refusal;
             }
         }
@@ -231,7 +260,7 @@ public final class CampaignTable {
         List<AuditEntry> entries = LongStream.rangeClosed(firstVersion, auditLog.getLastVersion())
                 .mapToObj(auditLog::getEntry)
                 .toList();
-        return new CommandResult.CampaignsPut(entries, states);
+        return new CommandResult.CampaignsPut(entries, states, touches.getLastNumber());
     }
 
     private boolean exceedsCampaignLimit(List<CampaignChange> changes) {
@@ -265,6 +294,8 @@ public final class CampaignTable {
                         new DecreaseLog.UndoRecord(
                                 version, command.tokenName(), previous.definition(), previous.budgetMicros()));
             }
+        } else if (formatVersion >= 4) {
+            touches.touchCampaign(index);
         }
         return index;
     }
@@ -308,6 +339,7 @@ public final class CampaignTable {
                         getDefinition(index),
                         budgetMicros));
         accounts.set(index, Field.VERSION, version);
+        touches.clearTouch(index);
         changeListener.accept(index);
         return version;
     }
@@ -342,6 +374,7 @@ public final class CampaignTable {
                 auditLog.copy(),
                 staged,
                 budgetChanges.copyLogs(),
-                earlierEndTimes.copy());
+                earlierEndTimes.copy(),
+                touches.captureSnapshot());
     }
 }

@@ -22,7 +22,7 @@ public sealed interface CommandResult {
     /** The command took effect. */
     record Applied() implements CommandResult {}
 
-    /** The command had no effect. */
+    /** The command had no effect, except that a pause of an absent campaign is a {@linkplain TouchTable touch}. */
     record Refused(Reason reason, String detail) implements CommandResult {}
 
     /** A lease or stream was created. */
@@ -34,6 +34,11 @@ public sealed interface CommandResult {
     /** The on-demand grants that were accepted. */
     record Granted(List<Grant> grants) implements CommandResult {}
 
-    /** One audit entry for each campaign that changed, and the state that each change of the command left. */
-    record CampaignsPut(List<AuditEntry> changes, List<CampaignState> states) implements CommandResult {}
+    /**
+     * One audit entry for each campaign that changed, and the state that each change of the command left.
+     *
+     * @param lastTouchNumber the latest {@link WriteVersion#touchNumber} of any campaign after the command
+     */
+    record CampaignsPut(List<AuditEntry> changes, List<CampaignState> states, long lastTouchNumber)
+            implements CommandResult {}
 }

@@ -198,17 +198,9 @@ public final class Ledger {
             case AdminCommand.InitializeTokens(var tokens) -> tokenRules.initializeTokens(tokens);
             case AdminCommand.AddToken(var token) -> tokenRules.addToken(token);
             case AdminCommand.MergeTokens(var changes) -> tokenRules.mergeTokens(changes, formatVersion);
-            case AdminCommand.RegisterNode(var node) -> {
-                Refused duplicate = formatVersion >= 3 ? checkName(node) : null;
-                if (duplicate != null) {
-                    yield duplicate;
-                }
-                nodes.putNode(node, /* needsAdmission= */ false);
-                yield new Applied();
-            }
+            case AdminCommand.RegisterNode register -> nodes.registerReplica(register, formatVersion);
             case AdminCommand.AdmitGateways admit -> nodes.admitGateways(admit);
-            case AdminCommand.RemoveNode(var name, boolean keepsLastGateway) ->
-                removeNode(name, keepsLastGateway, formatVersion);
+            case AdminCommand.RemoveNode remove -> removeNode(remove, formatVersion);
         };
     }
 
@@ -333,7 +325,12 @@ public final class Ledger {
         return validator;
     }
 
-    private CommandResult removeNode(String name, boolean keepsLastGateway, int formatVersion) {
+    private CommandResult removeNode(AdminCommand.RemoveNode command, int formatVersion) {
+        String name = command.name();
+        Refused mismatch = nodes.checkRemoval(command);
+        if (mismatch != null) {
+            return mismatch;
+        }
         // Before version 3 a replica could take the name of a gateway, which gets it back only through this removal.
         NodeInfo node = nodes.findNode(name);
         boolean isReplica = formatVersion >= 3 && node != null && node.role() == NodeInfo.Role.WALLET;
@@ -345,7 +342,7 @@ public final class Ledger {
                     Reason.WRONG_STATE,
                     "gateway %s still has a lease; drain the gateway, or settle the lease".formatted(name));
         }
-        if (keepsLastGateway && !getPendingRestore().isPending() && nodes.isLastOfSeveralGateways(name)) {
+        if (command.keepsLastGateway() && !getPendingRestore().isPending() && nodes.isLastOfSeveralGateways(name)) {
             return new Refused(
                     Reason.WRONG_STATE,
                     "%s is the last gateway, and its disk would tell a restore that no later one has bid. Start it and its successor first, or erase its data directory and set confirm_erased (--confirm-erased)"

@@ -46,7 +46,8 @@ public record LedgerSnapshot(
             AuditLog auditLog,
             List<AdminCommand.StageCampaigns> stagedImports,
             @Since(3) List<DecreaseLog> decreaseLogs,
-            @Since(3) LongColumn earlierEndTimes) {}
+            @Since(3) LongColumn earlierEndTimes,
+            @Since(4) TouchTable.Snapshot touches) {}
 
     /** The state of a {@link WriteOrder}. */
     public record Writes(
@@ -110,7 +111,8 @@ public record LedgerSnapshot(
                         new AuditLog(new LongColumn(), 0, List.of()),
                         List.of(),
                         List.of(),
-                        new LongColumn()),
+                        new LongColumn(),
+                        TouchTable.Snapshot.createEmpty()),
                 new Writes(
                         0,
                         new LongColumn(),

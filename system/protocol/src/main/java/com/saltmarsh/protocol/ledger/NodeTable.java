@@ -47,6 +47,35 @@ final class NodeTable {
                                 .formatted(node.name(), node.peerAddress(), holder.role(), holder.peerAddress()));
     }
 
+    CommandResult registerReplica(AdminCommand.RegisterNode command, int formatVersion) {
+        NodeInfo node = command.node();
+        Refused refusal = formatVersion >= 3 ? checkName(node) : null;
+        if (refusal == null) {
+            refusal = checkIncarnation(nodes.getOrDefault(node.name(), node), command.expectedIncarnation());
+        }
+        if (refusal != null) {
+            return refusal;
+        }
+        putNode(node, /* needsAdmission= */ false);
+        return new CommandResult.Applied();
+    }
+
+    /** Refuses a removal that a restart of its node has overtaken. */
+    @Nullable
+    Refused checkRemoval(AdminCommand.RemoveNode command) {
+        NodeInfo node = nodes.get(command.name());
+        return node == null ? null : checkIncarnation(node, command.expectedIncarnation());
+    }
+
+    private static @Nullable Refused checkIncarnation(NodeInfo node, long expectedIncarnation) {
+        return expectedIncarnation == 0 || expectedIncarnation == node.incarnation()
+                ? null
+                : new Refused(
+                        CommandResult.Reason.VERSION_MISMATCH,
+                        "node %s has registered again since its version was read, so nothing was changed"
+                                .formatted(node.name()));
+    }
+
     ClusterHistory getHistory() {
         return new ClusterHistory(
                 clusterId, revision, List.copyOf(unadmittedNames), hasRemovedGateway, restores, isComplete);

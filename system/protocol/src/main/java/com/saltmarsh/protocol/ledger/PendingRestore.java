@@ -57,7 +57,8 @@ public record PendingRestore(
                         campaigns.auditLog(),
                         List.of(),
                         List.of(),
-                        new LongColumn()),
+                        new LongColumn(),
+                        campaigns.touches()),
                 backup.writes(),
                 new LedgerSnapshot.Leases(
                         leases.lastId(), List.of(), leases.closedStreams(), restoreId, leases.streamArchive()),
