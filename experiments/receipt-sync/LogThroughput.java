@@ -35,7 +35,7 @@ void main(String[] arguments) throws Exception {
         String name = "backup-" + index;
         ReceiptNode backup = ReceiptNode.open(root.resolve(name), tls, new PrometheusRegistry());
         int port = new Transport(EventLoops.createLoop("peer"), tls)
-                .listen(new Address("127.0.0.1", 0), Map.of(ReceiptNode.SERVICE, () -> backup.createListener("backup")))
+                .listen(new Address("127.0.0.1", 0), name, Map.of(ReceiptNode.SERVICE, backup::createListener))
                 .getPort();
         stores.add(new NodeInfo(NodeInfo.Role.GATEWAY, name, 1, name, "", "127.0.0.1:" + port, ""));
     }

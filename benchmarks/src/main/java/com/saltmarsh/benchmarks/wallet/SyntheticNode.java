@@ -5,6 +5,7 @@ import com.saltmarsh.protocol.message.Message;
 import com.saltmarsh.protocol.message.Message.LeaderAnnouncement;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.transport.Address;
+import com.saltmarsh.transport.Addressee;
 import com.saltmarsh.transport.Transport;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -29,8 +30,8 @@ abstract class SyntheticNode implements WalletConnection.Handler {
     abstract void handleLeaderMessage(Message message);
 
     final void connectToWallets(Transport transport, List<Address> wallets) {
-        wallets.forEach(address ->
-                transport.connect(address, WalletConnection.SERVICE, new WalletConnection(Runnable::run, this)));
+        wallets.forEach(address -> transport.connect(
+                Addressee.ofSeed(address), WalletConnection.SERVICE, new WalletConnection(Runnable::run, this)));
     }
 
     final void sendToLeader(Message message) {

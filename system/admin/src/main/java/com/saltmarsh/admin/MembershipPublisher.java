@@ -35,9 +35,9 @@ final class MembershipPublisher {
         var request = new StoreMessage.StoreMembership(Membership.of(ledger));
         return clients
                 .sendRequests(ledger.getNodes(), _ -> request, StoreMessage.MembershipStored.class, REQUEST_TIMEOUT)
-                .values()
+                .keySet()
                 .stream()
-                .map(StoreMessage.MembershipStored::nodeName)
+                .map(NodeInfo::name)
                 .collect(Collectors.toSet());
     }
 

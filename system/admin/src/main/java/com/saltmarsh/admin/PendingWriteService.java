@@ -1,6 +1,7 @@
 package com.saltmarsh.admin;
 
 import com.saltmarsh.admin.PendingWrites.Report;
+import com.saltmarsh.transport.Addressee;
 import com.saltmarsh.transport.ConnectionListener;
 import com.saltmarsh.transport.FramedConnection;
 import com.saltmarsh.transport.Service;
@@ -60,7 +61,7 @@ public final class PendingWriteService {
         private final FramedConnection connection;
 
         PeerConnection(String address) {
-            connection = transport.connect(address, SERVICE, this);
+            connection = transport.connect(Addressee.ofAdvertisedAddress(address), SERVICE, this);
         }
 
         CompletableFuture<Report> sendRequest(long requestId) {

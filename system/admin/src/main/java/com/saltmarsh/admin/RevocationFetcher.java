@@ -1,6 +1,7 @@
 package com.saltmarsh.admin;
 
 import com.saltmarsh.protocol.model.NodeInfo;
+import com.saltmarsh.transport.Addressee;
 import com.saltmarsh.transport.Transport;
 import java.time.Duration;
 import java.util.HashSet;
@@ -64,7 +65,7 @@ public final class RevocationFetcher {
     private Set<NodeInfo> queryNodes(List<NodeInfo> nodes) {
         Set<NodeInfo> answeredNodes = ConcurrentHashMap.newKeySet();
         nodes.stream()
-                .map(node -> TokenService.requestTokens(transport, node.peerAddress())
+                .map(node -> TokenService.requestTokens(transport, Addressee.ofNode(node.name(), node.peerAddress()))
                         .thenAccept(reply -> {
                             if (reply.error().isEmpty()) {
                                 tokens.addRevocations(reply.tokens().revokedDigests());

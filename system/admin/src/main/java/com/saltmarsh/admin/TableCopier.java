@@ -98,7 +98,7 @@ final class TableCopier {
                     return Result.FAILED;
                 }
                 try {
-                    long version = table.copyTable(clients.getClient(gateway.peerAddress()), REQUEST_TIMEOUT)
+                    long version = table.copyTable(clients.getClient(gateway), REQUEST_TIMEOUT)
                             .completeVersion();
                     hasFailed = false;
                     return version >= table.version() ? Result.STORED : Result.OUTDATED;

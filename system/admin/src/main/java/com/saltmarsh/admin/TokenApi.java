@@ -17,6 +17,7 @@ import com.saltmarsh.protocol.model.TokenTable;
 import com.saltmarsh.security.Scope;
 import com.saltmarsh.security.Token;
 import com.saltmarsh.security.TokenFile;
+import com.saltmarsh.transport.Addressee;
 import com.saltmarsh.transport.Transport;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -141,7 +142,9 @@ public final class TokenApi {
     private Map<String, Reply> queryNodes(List<NodeInfo> nodes) {
         Map<String, CompletableFuture<Reply>> futures = new TreeMap<>();
         for (NodeInfo node : nodes) {
-            futures.put(node.name(), TokenService.requestTokens(transport, node.peerAddress()));
+            futures.put(
+                    node.name(),
+                    TokenService.requestTokens(transport, Addressee.ofNode(node.name(), node.peerAddress())));
         }
         Map<String, Reply> replies = new TreeMap<>();
         futures.forEach((nodeName, future) -> replies.put(nodeName, future.join()));

@@ -1,6 +1,7 @@
 package com.saltmarsh.admin;
 
 import com.saltmarsh.protocol.model.TokenTable;
+import com.saltmarsh.transport.Addressee;
 import com.saltmarsh.transport.ConnectionListener;
 import com.saltmarsh.transport.FramedConnection;
 import com.saltmarsh.transport.Service;
@@ -46,15 +47,17 @@ public final class TokenService implements ConnectionListener {
 
     /** Returns the revoked digests of the node at {@code peerAddress}, if it answers and has received the tokens. Blocks. */
     public static Optional<List<String>> fetchRevocations(Transport transport, String peerAddress) {
-        return Optional.of(requestTokens(transport, peerAddress).join().tokens())
+        return Optional.of(requestTokens(transport, Addressee.ofAdvertisedAddress(peerAddress))
+                        .join()
+                        .tokens())
                 .filter(table -> !table.entries().isEmpty())
                 .map(TokenTable::revokedDigests);
     }
 
-    /** Asks the node at {@code peerAddress}. A failure completes the result with an error reply. */
-    static CompletableFuture<Reply> requestTokens(Transport transport, String peerAddress) {
+    /** Asks {@code addressee}. A failure completes the result with an error reply. */
+    static CompletableFuture<Reply> requestTokens(Transport transport, Addressee addressee) {
         var reply = new CompletableFuture<Reply>();
-        FramedConnection connection = transport.connect(peerAddress, SERVICE, new ConnectionListener() {
+        FramedConnection connection = transport.connect(addressee, SERVICE, new ConnectionListener() {
             @Override
             public void onFrame(FramedConnection source, byte[] bytes, int offset, int length) {
                 Report report = CODEC.read(new WireReader(bytes, offset, length));
@@ -63,7 +66,7 @@ public final class TokenService implements ConnectionListener {
 
             @Override
             public void onClose(FramedConnection source) {
-                reply.complete(Reply.createFailure("no connection to " + peerAddress));
+                reply.complete(Reply.createFailure("no connection to " + addressee.address()));
             }
         });
         return reply.completeOnTimeout(

@@ -317,12 +317,12 @@ class RestoreEvidenceTest extends RestoreFixture {
         publishMembership();
         assertStoreRefusesLedger(replaced, "has replaced this one");
         try (StoreClients clients = backup.node.createClients()) {
-            StoreMessage blocks = clients.getClient(backup.info.peerAddress())
+            StoreMessage blocks = clients.getClient(backup.info)
                     .sendRequest(
                             new StoreMessage.ReadBlocks(LEASE_ID, 1),
                             StoreMessage.Blocks.class,
                             Duration.ofSeconds(30));
-            assertThat(clients.getClient(gateway.info.peerAddress())
+            assertThat(clients.getClient(gateway.info)
                             .sendRequest(blocks, StoreMessage.Done.class, Duration.ofSeconds(30)))
                     .isEqualTo(new StoreMessage.Done());
         }
@@ -344,7 +344,7 @@ class RestoreEvidenceTest extends RestoreFixture {
                 StoreClients clients = backup.node.createClients()) {
             assertThat(exportBids("")).isEqualTo(listConfirmedBids(0, 10));
             assertReconciled(10_000, 0);
-            assertThatThrownBy(() -> clients.getClient(foreign.info.peerAddress())
+            assertThatThrownBy(() -> clients.getClient(foreign.info)
                             .sendRequest(
                                     new StoreMessage.Blocks(9, new byte[0]),
                                     StoreMessage.Done.class,
@@ -357,7 +357,7 @@ class RestoreEvidenceTest extends RestoreFixture {
     void storeOfAnotherClusterRefusesBackupsBeforeFirstRequestOfWallet() throws Exception {
         try (TestNode foreign = startForeignNode(NodeInfo.Role.GATEWAY);
                 StoreClients clients = backup.node.createClients()) {
-            assertThatThrownBy(() -> clients.getClient(foreign.info.peerAddress())
+            assertThatThrownBy(() -> clients.getClient(foreign.info)
                             .sendRequest(
                                     new StoreMessage.Blocks(9, new byte[0]),
                                     StoreMessage.Done.class,
@@ -385,7 +385,7 @@ class RestoreEvidenceTest extends RestoreFixture {
                 StoreClients clients = backup.node.createClients()) {
             previous.log.openLog(LEASE_ID);
             previous.appendBids(STREAM_ID, 100, 120);
-            clients.getClient(previous.info.peerAddress())
+            clients.getClient(previous.info)
                     .sendRequest(
                             new StoreMessage.StoreMembership(Membership.of(ledger)),
                             StoreMessage.MembershipStored.class,
@@ -402,7 +402,7 @@ class RestoreEvidenceTest extends RestoreFixture {
                     new StoreMessage.StoreMembership(Membership.of(ledger)),
                     new StoreMessage.DeleteExtents(
                             LedgerIdentity.of(ledger), List.of(new Extent(LEASE_ID, 1, 1000))))) {
-                assertThatThrownBy(() -> clients.getClient(gateway.info.peerAddress())
+                assertThatThrownBy(() -> clients.getClient(gateway.info)
                                 .sendRequest(request, StoreMessage.Done.class, Duration.ofSeconds(30)))
                         .hasMessageContaining(expectedMessage);
             }

@@ -532,7 +532,7 @@ class TokenApiTest {
                 : new TokenService(RevocationFile.open(
                         Files.createDirectories(directory.resolve("data-" + name)), tokens)::flushTokens);
         ServerSocket socket =
-                transport.listen(new Address("127.0.0.1", 0), Map.of(TokenService.SERVICE, () -> service));
+                transport.listen(new Address("127.0.0.1", 0), name, Map.of(TokenService.SERVICE, () -> service));
         NodeInfo.Role role = name.startsWith("wallet") ? NodeInfo.Role.WALLET : NodeInfo.Role.GATEWAY;
         wallet.applyCommand(new AdminCommand.RegisterNode(
                 new NodeInfo(role, name, 1, name, "", "127.0.0.1:" + socket.getPort(), "")));

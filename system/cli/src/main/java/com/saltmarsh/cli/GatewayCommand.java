@@ -21,6 +21,7 @@ import com.saltmarsh.protocol.model.LeaseTerms.GrantMode;
 import com.saltmarsh.protocol.model.NodeInfo.Role;
 import com.saltmarsh.receipt.ReceiptNode;
 import com.saltmarsh.receipt.archive.ArchiveConfig;
+import com.saltmarsh.transport.ServerIdentity;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -127,14 +128,17 @@ final class GatewayCommand implements NodeStartCommand {
         var revocations = RevocationFile.open(nodeOptions.getDataDirectory(), process.getNodeTokens());
         revocations.startWriting();
         var tokenService = new TokenService(revocations::flushTokens);
+        var serverIdentity = new ServerIdentity(
+                nodeOptions.getName(), config.terms().gateway().peerAddress());
         context.transport()
                 .listen(
                         nodeOptions.getPeerListenAddress(),
+                        _ -> serverIdentity,
                         Map.of(
                                 StreamConnection.SERVICE,
                                 cell::createStreamListener,
                                 ReceiptNode.SERVICE,
-                                () -> receipts.createListener(nodeOptions.getName()),
+                                receipts::createListener,
                                 TokenService.SERVICE,
                                 () -> tokenService));
         var incarnationFile = new IncarnationFile(nodeOptions.getDataDirectory());

@@ -20,6 +20,7 @@ import org.slf4j.LoggerFactory;
 /** Turns a channel's events into calls of a {@link ConnectionListener}. The first frame is the handshake. */
 final class ConnectionHandler extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(ConnectionHandler.class);
+    private static final WarningLimiter WARNING_LIMITER = new WarningLimiter(System::nanoTime);
 
     /**
      * Covers name resolution, TCP, TLS and the first frame. It is long, because a server that a whole fleet dials at
@@ -94,18 +95,28 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
         switch (cause) {
             case DecoderException _
             when cause.getCause() instanceof SSLHandshakeException ->
-                LOG.warn(
-                        "The TLS handshake with peer={} failed; both ends need the certificates of one 'saltmarsh init': {}",
-                        connection,
-                        cause.getMessage());
-            case WireFormatException _, DecoderException _ ->
-                LOG.warn("Closing connection to peer={}: {}", connection, cause.getMessage());
+                logWarning("the TLS handshake failed; both ends need the certificates of one 'saltmarsh init': "
+                        + cause.getMessage());
+            case WireFormatException _, DecoderException _ -> logWarning(String.valueOf(cause.getMessage()));
             // Netty reports ENOTCONN as a NotYetConnectedException.
             case IOException _, NotYetConnectedException _ ->
                 LOG.debug("Lost connection to peer={}: {}", connection, cause.getMessage());
             default -> reportUncaughtException(cause);
         }
         connection.close();
+    }
+
+    private void logWarning(String cause) {
+        WARNING_LIMITER
+                .tryAdmitWarning(cause)
+                .ifPresent(suppressedCount -> LOG.warn(
+                        "Closing connection to peer={}: {}{}",
+                        connection,
+                        cause,
+                        suppressedCount == 0
+                                ? ""
+                                : " (suppressedCount=%d connection warnings since the previous one)"
+                                        .formatted(suppressedCount)));
     }
 
     private void deliverFrame(byte[] bytes, int length) {

@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.EpollChannelOption;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,6 +33,7 @@ public final class FramedConnection {
 
     private volatile EventLoop loop;
     private volatile boolean isClosed;
+    private volatile @Nullable ServerIdentity serverIdentity;
 
     FramedConnection(Channel channel, EventLoop loop, String peerDescription) {
         this.channel = channel;
@@ -109,6 +111,11 @@ public final class FramedConnection {
         return isClosed;
     }
 
+    /** On the client, returns the node that answered the handshake, even if it refused the connection. */
+    public Optional<ServerIdentity> findServerIdentity() {
+        return Optional.ofNullable(serverIdentity);
+    }
+
     public EventLoop getEventLoop() {
         return loop;
     }
@@ -142,6 +149,10 @@ public final class FramedConnection {
             channel.config().setOption(EpollChannelOption.TCP_KEEPIDLE, seconds);
             channel.config().setOption(EpollChannelOption.TCP_KEEPINTVL, seconds);
         }
+    }
+
+    void setServerIdentity(ServerIdentity identity) {
+        serverIdentity = identity;
     }
 
     void markClosed() {

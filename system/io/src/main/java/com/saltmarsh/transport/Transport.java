@@ -1,9 +1,6 @@
 package com.saltmarsh.transport;
 
 import com.saltmarsh.security.ClusterTls;
-import com.saltmarsh.wire.WireFormatException;
-import com.saltmarsh.wire.WireReader;
-import com.saltmarsh.wire.WireWriter;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.EventLoop;
@@ -12,16 +9,15 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 
-/**
- * Opens and accepts framed mutual TLS connections. The client's first frame is a service name and version. The
- * server's first frame is the reason for a refusal, or an empty string.
- */
+/** Opens and accepts framed mutual TLS connections. Each starts with a {@link Handshake}, which verifies its addressee. */
 public final class Transport {
     private static final int CONNECT_TIMEOUT_MILLIS = 1000;
     private static final int CLOSE_TIMEOUT_MILLIS = 100;
@@ -37,7 +33,7 @@ public final class Transport {
 
     private final EventLoopGroup group;
     private final ClusterTls tls;
-    private final String servicePrefix;
+    private final Handshake handshake;
 
     public Transport(EventLoopGroup group, ClusterTls tls) {
         this(group, tls, "");
@@ -46,7 +42,7 @@ public final class Transport {
     private Transport(EventLoopGroup group, ClusterTls tls, String servicePrefix) {
         this.group = group;
         this.tls = tls;
-        this.servicePrefix = servicePrefix;
+        this.handshake = new Handshake(servicePrefix);
     }
 
     /** Returns a transport on the same event loops whose handshake succeeds only with itself. */
@@ -55,79 +51,59 @@ public final class Transport {
     }
 
     public boolean isIsolated() {
-        return !servicePrefix.isEmpty();
+        return handshake.hasServicePrefix();
     }
 
-    /** Blocks until {@code address} is bound. Each accepted connection gets a listener from its service's supplier. */
-    public ServerSocket listen(Address address, Map<Service, Supplier<ConnectionListener>> services)
+    /** Listens as the node {@code name}, which advertises the address that it binds. */
+    public ServerSocket listen(Address address, String name, Map<Service, Supplier<ConnectionListener>> services)
+            throws IOException {
+        return listen(
+                address, port -> new ServerIdentity(name, new Address(address.host(), port).toString()), services);
+    }
+
+    /**
+     * Blocks until {@code address} is bound. Each accepted connection gets a listener from its service's supplier.
+     *
+     * @param identityFactory gets the bound port, for each connection
+     */
+    public ServerSocket listen(
+            Address address,
+            IntFunction<ServerIdentity> identityFactory,
+            Map<Service, Supplier<ConnectionListener>> services)
             throws IOException {
         return ServerSocket.bind(group, address, channel -> {
+            int port = ((InetSocketAddress) channel.parent().localAddress()).getPort();
             var connection =
                     new FramedConnection(channel, channel.eventLoop(), String.valueOf(channel.remoteAddress()));
-            channel.pipeline()
-                    .addLast(
-                            createTlsHandler(tls.serverContext(), channel),
-                            new ConnectionHandler(
-                                    connection, null, hello -> acceptService(connection, hello, services)));
+            var handler = new ConnectionHandler(
+                    connection,
+                    null,
+                    hello -> handshake.acceptHello(connection, hello, identityFactory.apply(port), services));
+            channel.pipeline().addLast(createTlsHandler(tls.serverContext(), channel), handler);
         });
     }
 
-    /** Starts to connect. Frames may be sent at once, and a failure is reported as {@code onClose}. */
-    public FramedConnection connect(Address address, Service service, ConnectionListener listener) {
-        return connect(address.toString(), service, listener);
-    }
-
-    /** Connects to an address that another node sent. An invalid one fails like any other connection. */
-    public FramedConnection connect(String address, Service service, ConnectionListener listener) {
+    /**
+     * Resolves the address and starts to connect. Frames may be sent at once, and no node but {@code addressee} receives
+     * them. A failure or refusal is reported as {@code onClose}.
+     */
+    public FramedConnection connect(Addressee addressee, Service service, ConnectionListener listener) {
         EventLoop loop = group.next();
         SocketChannel channel = EventLoops.createClientChannel();
         channel.config().setKeepAlive(true).setConnectTimeoutMillis(CONNECT_TIMEOUT_MILLIS);
-        var connection = new FramedConnection(channel, loop, address);
+        var connection = new FramedConnection(channel, loop, addressee.address());
         connection.setService(service);
         var handler = new ConnectionHandler(connection, listener, reply -> {
-            String refusal = reply.readString();
-            if (!refusal.isEmpty()) {
-                throw new WireFormatException(refusal);
-            }
+            Handshake.readReply(connection, reply);
             return listener;
         });
         channel.pipeline().addLast(createTlsHandler(tls.clientContext(), channel), handler);
-        connection.registerChannel(() -> SETUP_EXECUTOR.execute(() -> Address.tryParse(address)
+        connection.registerChannel(() -> SETUP_EXECUTOR.execute(() -> Address.tryParse(addressee.address())
                 .ifPresentOrElse(
                         parsed -> channel.connect(parsed.resolve()).addListener(ChannelFutureListener.CLOSE_ON_FAILURE),
                         connection::close)));
-
-        var hello = new WireWriter();
-        hello.writeString(servicePrefix + service.name());
-        hello.writeInt(service.version());
-        connection.send(hello);
+        connection.send(handshake.encodeHello(service, addressee));
         return connection;
-    }
-
-    private ConnectionListener acceptService(
-            FramedConnection connection, WireReader hello, Map<Service, Supplier<ConnectionListener>> services) {
-        String name = hello.readString();
-        int version = hello.readInt();
-        var reply = new WireWriter();
-        for (var entry : services.entrySet()) {
-            Service service = entry.getKey();
-            if (name.equals(servicePrefix + service.name()) && service.version() == version) {
-                connection.setService(service);
-                reply.writeString("");
-                connection.send(reply);
-                return entry.getValue().get();
-            }
-        }
-        String refusal = "the client requested service=%s version=%d, but the server supports %s"
-                .formatted(
-                        name,
-                        version,
-                        services.keySet().stream()
-                                .map(service -> service.name() + " version=" + service.version())
-                                .toList());
-        reply.writeString(refusal);
-        connection.send(reply);
-        throw new WireFormatException(refusal);
     }
 
     private static SslHandler createTlsHandler(SslContext context, Channel channel) {

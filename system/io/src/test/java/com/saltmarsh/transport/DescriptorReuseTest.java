@@ -42,8 +42,8 @@ class DescriptorReuseTest {
     void newConnectionGetsNoEventOfASocketThatClosedInTheSameIteration(@TempDir Path directory) throws Exception {
         SecretsDirectory.initialize(directory);
         var transport = new Transport(loop, ClusterTls.load(directory));
-        try (ServerSocket server =
-                        transport.listen(new Address("127.0.0.1", 0), Map.of(ECHO, () -> FramedConnection::send));
+        try (ServerSocket server = transport.listen(
+                        new Address("127.0.0.1", 0), "server", Map.of(ECHO, () -> FramedConnection::send));
                 var plainServer = new java.net.ServerSocket(0, 2, InetAddress.getLoopbackAddress())) {
             List<Channel> channels = new CopyOnWriteArrayList<>();
             for (int count = 0; count < 2; count++) {
@@ -87,7 +87,7 @@ class DescriptorReuseTest {
 
     private void openConnections(Transport transport, Address address) {
         for (int count = 0; count < CONNECTION_COUNT; count++) {
-            FramedConnection connection = transport.connect(address, ECHO, new ConnectionListener() {
+            FramedConnection connection = transport.connect(Addressee.ofSeed(address), ECHO, new ConnectionListener() {
                 @Override
                 public void onFrame(FramedConnection source, byte[] bytes, int offset, int length) {
                     events.add("frame");

@@ -33,14 +33,14 @@ class TransportTest {
     private final RecordingListener client = new RecordingListener();
     private Transport transport;
     private ServerSocket server;
-    private Address address;
+    private Addressee addressee;
 
     @BeforeEach
     void startServer() throws Exception {
         SecretsDirectory.initialize(directory);
         transport = new Transport(group, ClusterTls.load(directory));
-        server = transport.listen(new Address("127.0.0.1", 0), Map.of(ECHO, () -> FramedConnection::send));
-        address = new Address("127.0.0.1", server.getPort());
+        server = transport.listen(new Address("127.0.0.1", 0), "server", Map.of(ECHO, () -> FramedConnection::send));
+        addressee = Addressee.ofNode("server", "127.0.0.1:" + server.getPort());
     }
 
     @AfterEach
@@ -56,7 +56,7 @@ class TransportTest {
                 .mapToObj(byte[]::new)
                 .toList();
         frames.forEach(random::nextBytes);
-        FramedConnection connection = transport.connect(address, ECHO, client);
+        FramedConnection connection = transport.connect(addressee, ECHO, client);
         frames.forEach(connection::send);
         for (byte[] frame : frames) {
             assertThat(client.frames.take()).isEqualTo(frame);
@@ -67,7 +67,7 @@ class TransportTest {
 
     @Test
     void refusesAnotherVersion() throws Exception {
-        transport.connect(address, new Service("echo", 2), client).send(new byte[1]);
+        transport.connect(addressee, new Service("echo", 2), client).send(new byte[1]);
         assertNeverOpened();
     }
 
@@ -81,27 +81,27 @@ class TransportTest {
                 Files.readAllBytes(directory.resolve("ca.pem")),
                 StandardOpenOption.APPEND);
         new Transport(group, ClusterTls.load(otherDirectory))
-                .connect(address, ECHO, client)
+                .connect(addressee, ECHO, client)
                 .send(new byte[1]);
         assertNeverOpened();
     }
 
     @Test
     void refusesIsolatedTransport() throws Exception {
-        transport.createIsolatedTransport().connect(address, ECHO, client).send(new byte[1]);
+        transport.createIsolatedTransport().connect(addressee, ECHO, client).send(new byte[1]);
         assertNeverOpened();
     }
 
     @Test
     void reportsFailedConnectAsClose() throws Exception {
         server.close();
-        transport.connect(address, ECHO, client);
+        transport.connect(addressee, ECHO, client);
         assertNeverOpened();
     }
 
     @Test
     void reportsInvalidAddressAsClose() throws Exception {
-        transport.connect("[[::1]]:7411", ECHO, client);
+        transport.connect(Addressee.ofAdvertisedAddress("[[::1]]:7411"), ECHO, client);
         assertNeverOpened();
     }
 
@@ -112,14 +112,14 @@ class TransportTest {
                 group,
                 new Address("127.0.0.1", 0),
                 channel -> channel.pipeline().addLast(context.newHandler(channel.alloc())))) {
-            transport.connect(new Address("127.0.0.1", silentServer.getPort()), ECHO, client);
+            transport.connect(Addressee.ofSeed(new Address("127.0.0.1", silentServer.getPort())), ECHO, client);
             assertNeverOpened();
         }
     }
 
     @Test
     void closesWhenPendingBytesExceedLimit() throws Exception {
-        FramedConnection connection = transport.connect(address, new Service("echo", 1, 1000), client);
+        FramedConnection connection = transport.connect(addressee, new Service("echo", 1, 1000), client);
         connection.getEventLoop().execute(() -> IntStream.range(0, 3).forEach(_ -> connection.send(new byte[600])));
         assertThat(client.closed.get().isClosed()).isTrue();
     }

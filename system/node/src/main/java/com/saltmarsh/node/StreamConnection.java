@@ -5,6 +5,7 @@ import com.saltmarsh.protocol.message.Message;
 import com.saltmarsh.protocol.message.MessageCodec;
 import com.saltmarsh.protocol.message.WitnessMessage.CopyAck;
 import com.saltmarsh.protocol.message.WitnessMessage.OfferCopy;
+import com.saltmarsh.transport.Addressee;
 import com.saltmarsh.transport.ConnectionListener;
 import com.saltmarsh.transport.FramedConnection;
 import com.saltmarsh.transport.Service;
@@ -26,9 +27,10 @@ public final class StreamConnection implements Connection, ConnectionListener {
         this.driver = driver;
     }
 
+    /** Dials the node that advertises {@code peer}. The first message names the lease or incarnation that must answer. */
     public static StreamConnection dial(Transport transport, String peer, ProtocolDriver driver) {
         var connection = new StreamConnection(driver);
-        connection.socket = transport.connect(peer, SERVICE, connection);
+        connection.socket = transport.connect(Addressee.ofAdvertisedAddress(peer), SERVICE, connection);
         return connection;
     }
 

@@ -6,6 +6,7 @@ import com.saltmarsh.protocol.message.Message;
 import com.saltmarsh.protocol.message.MessageCodec;
 import com.saltmarsh.transport.ConnectionListener;
 import com.saltmarsh.transport.FramedConnection;
+import com.saltmarsh.transport.ServerIdentity;
 import com.saltmarsh.transport.Service;
 import com.saltmarsh.wire.WireReader;
 import com.saltmarsh.wire.WireWriter;
@@ -99,6 +100,11 @@ public final class WalletConnection implements Connection, ConnectionListener {
         } else {
             openSocket.getEventLoop().execute(Halt.guardTask(() -> writeMessage(openSocket, message)));
         }
+    }
+
+    /** On the client, returns the replica that accepted this connection. */
+    ServerIdentity getServerIdentity() {
+        return Objects.requireNonNull(socket).findServerIdentity().orElseThrow();
     }
 
     @Override

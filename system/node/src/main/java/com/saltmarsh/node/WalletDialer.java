@@ -5,17 +5,20 @@ import com.saltmarsh.protocol.message.Message;
 import com.saltmarsh.protocol.message.Message.ReplicaIdentity;
 import com.saltmarsh.protocol.model.TokenTable;
 import com.saltmarsh.transport.Address;
+import com.saltmarsh.transport.Addressee;
 import com.saltmarsh.transport.FramedConnection;
 import com.saltmarsh.transport.Transport;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,6 +27,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Several addresses can reach one replica. A connection is used only if no other one to its replica has been in use since
  * it was dialed, so the node gets each replica's messages in the order of their sending.
+ *
+ * <p>A configured address is a seed, at which any replica may answer. Once a connected replica announces an address, only the
+ * replica that advertises it may answer there. Otherwise an outdated name lookup would hide that replica behind another one.
  */
 public final class WalletDialer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(WalletDialer.class);
@@ -89,8 +95,21 @@ public final class WalletDialer implements AutoCloseable {
             unidentifiedHandlers.add(handler);
             sockets.put(
                     address,
-                    transport.connect(address, WalletConnection.SERVICE, new WalletConnection(Runnable::run, handler)));
+                    transport.connect(
+                            selectAddressee(address),
+                            WalletConnection.SERVICE,
+                            new WalletConnection(Runnable::run, handler)));
         }
+    }
+
+    private Addressee selectAddressee(Address address) {
+        boolean isAnnounced = handlersByReplica.values().stream()
+                .anyMatch(handler -> announcementsBySender
+                        .getOrDefault(handler.address, List.of())
+                        .contains(address));
+        return isAnnounced || !configuredAddresses.contains(address)
+                ? Addressee.ofAdvertisedAddress(address.toString())
+                : Addressee.ofSeed(address);
     }
 
     private void scheduleRedial(Address address) {
@@ -114,12 +133,32 @@ public final class WalletDialer implements AutoCloseable {
         /** The replicas whose connection has closed since this one was dialed. */
         private final Set<ReplicaIdentity> overlappingReplicas = new HashSet<>();
 
+        private @Nullable WalletConnection identifiedLink;
+
         ReplicaHandler(Address address) {
             this.address = address;
         }
 
+        private boolean isAddressee(Address dialedAddress) {
+            return selectAddressee(dialedAddress)
+                    .matchesServer(Objects.requireNonNull(identifiedLink).getServerIdentity());
+        }
+
+        /** Releases the seeds that reached this replica, and have since been announced as the address of another one. */
+        private void releaseMisdirectedSeeds() {
+            aliases.removeIf(alias -> !isAddressee(alias));
+            if (!isAddressee(address)) {
+                Objects.requireNonNull(identifiedLink).close();
+            }
+        }
+
         private void onIdentity(WalletConnection link, ReplicaIdentity identity) {
             unidentifiedHandlers.remove(this);
+            identifiedLink = link;
+            if (!isAddressee(address)) {
+                link.close();
+                return;
+            }
             ReplicaHandler current = handlersByReplica.get(identity);
             if (current != null) {
                 LOG.info("Wallet address={} reaches the same replica as address={}", address, current.address);
@@ -159,6 +198,7 @@ public final class WalletDialer implements AutoCloseable {
                         .flatMap(Optional::stream)
                         .toList();
                 announcementsBySender.put(address, addresses);
+                handlersByReplica.values().forEach(ReplicaHandler::releaseMisdirectedSeeds);
                 addresses.forEach(WalletDialer.this::dialReplica);
             }
             driver.deliverMessage(link, message);

@@ -9,6 +9,7 @@ import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.security.ClusterTls;
 import com.saltmarsh.security.SecretsDirectory;
 import com.saltmarsh.transport.Address;
+import com.saltmarsh.transport.Addressee;
 import com.saltmarsh.transport.EventLoops;
 import com.saltmarsh.transport.Transport;
 import java.nio.file.Path;
@@ -49,9 +50,10 @@ class WalletConnectionTest {
         var bidder = new RecordingHandler();
         try (var socket = transport.listen(
                 new Address("127.0.0.1", 0),
+                "wallet",
                 Map.of(WalletConnection.SERVICE, () -> new WalletConnection(loop, wallet, () -> 8000)))) {
             transport.connect(
-                    new Address("127.0.0.1", socket.getPort()),
+                    Addressee.ofSeed(new Address("127.0.0.1", socket.getPort())),
                     WalletConnection.SERVICE,
                     new WalletConnection(Runnable::run, bidder));
             WalletConnection connection = bidder.connected.get(30, TimeUnit.SECONDS);
@@ -75,9 +77,10 @@ class WalletConnectionTest {
 
         try (var socket = transport.listen(
                 new Address("127.0.0.1", 0),
+                "wallet",
                 Map.of(WalletConnection.SERVICE, () -> new WalletConnection(slowExecutor, wallet)))) {
             transport.connect(
-                    new Address("127.0.0.1", socket.getPort()),
+                    Addressee.ofSeed(new Address("127.0.0.1", socket.getPort())),
                     WalletConnection.SERVICE,
                     new WalletConnection(Runnable::run, cell));
             WalletConnection connection = cell.connected.get(30, TimeUnit.SECONDS);

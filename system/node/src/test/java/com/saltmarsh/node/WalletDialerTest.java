@@ -147,6 +147,7 @@ class WalletDialerTest {
                 transport
                         .listen(
                                 new Address("127.0.0.1", 0),
+                                "wallet",
                                 Map.of(WalletConnection.SERVICE, () -> new WalletConnection(Runnable::run, handler)))
                         .getPort());
     }

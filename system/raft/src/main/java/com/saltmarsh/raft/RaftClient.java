@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** Probes and administers a Raft group through its Raft ports. Every method blocks. */
 public final class RaftClient {
@@ -29,17 +30,28 @@ public final class RaftClient {
         this.timeoutMillis = timeoutMillis;
     }
 
-    /** Returns the status of each replica that answers, among the given ones and the members that they list. */
+    /**
+     * Returns the status of each replica that answers, among the given ones and the members that they list. An address that
+     * leads to another replica, as an operator's alias does, adds that replica's own address. So each replica answers once.
+     */
     public List<ReplicaStatus> probeReplicas(Collection<String> addresses) {
-        Set<String> probed = new HashSet<>(RaftAddresses.normalizeAll(addresses));
-        List<ReplicaStatus> statuses = new ArrayList<>(requestStatuses(probed));
-        List<String> remaining;
-        do {
-            remaining = ClusterSelector.listMembers(statuses).stream()
-                    .filter(member -> !probed.contains(member))
-                    .toList();
-            statuses.addAll(requestStatuses(remaining));
-        } while (probed.addAll(remaining));
+        Set<String> probed = new HashSet<>();
+        List<ReplicaStatus> statuses = new ArrayList<>();
+        List<String> remaining = RaftAddresses.normalizeAll(addresses);
+        while (probed.addAll(remaining)) {
+            Set<String> discovered = new HashSet<>();
+            for (CompletableFuture<ReplicaStatus> reply :
+                    remaining.stream().map(this::requestStatus).toList()) {
+                try {
+                    statuses.add(joinResponse(reply));
+                } catch (RaftRequestException exception) {
+                    exception.findReachedAddress().ifPresent(discovered::add);
+                }
+            }
+            discovered.addAll(ClusterSelector.listMembers(statuses));
+            discovered.removeAll(probed);
+            remaining = List.copyOf(discovered);
+        }
         statuses.sort(Comparator.comparing(ReplicaStatus::address));
         return List.copyOf(statuses);
     }
@@ -114,7 +126,7 @@ public final class RaftClient {
 
     /** Lets a replica participate without the peers that it waits for. See {@link VoteFilter#override}. */
     public void overrideVoteFilter(String address) {
-        ReplicaStatus status = joinResponse(requestStatus(RaftAddresses.normalize(address)));
+        ReplicaStatus status = fetchNamedStatus(RaftAddresses.normalize(address));
         sendCommand(status, RequestType.OVERRIDE_VOTE_FILTER, new byte[0], 2 * timeoutMillis);
     }
 
@@ -131,7 +143,7 @@ public final class RaftClient {
     private ReplicaStatus awaitOpenFilter(String address, ReplicaStatus leader) throws InterruptedException {
         long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
         while (true) {
-            ReplicaStatus status = joinResponse(requestStatus(address));
+            ReplicaStatus status = joinResponse(requestReachedStatus(address));
             // The leader refuses an invalid replica, in order with other changes.
             boolean isInvalid =
                     !status.address().equals(address) || (status.identity() != null && !status.hasIdentityOf(leader));
@@ -149,8 +161,25 @@ public final class RaftClient {
 
     /** Returns the statuses of those {@code addresses} that answer, in the same order. */
     List<ReplicaStatus> requestStatuses(Collection<String> addresses) {
-        List<CompletableFuture<Optional<ReplicaStatus>>> replies = addresses.stream()
-                .map(address -> requestStatus(address).handle((status, _) -> Optional.ofNullable(status)))
+        return joinStatuses(addresses.stream().map(this::requestStatus));
+    }
+
+    /** Like {@link #requestStatuses}, but an address that leads to another replica gives the status of that one. */
+    List<ReplicaStatus> requestReachedStatuses(Collection<String> addresses) {
+        return joinStatuses(addresses.stream().map(this::requestReachedStatus));
+    }
+
+    private CompletableFuture<ReplicaStatus> requestReachedStatus(String address) {
+        return requestStatus(address)
+                .exceptionallyCompose(failure -> RaftRequestException.from(failure)
+                        .findReachedAddress()
+                        .map(this::requestStatus)
+                        .orElseGet(() -> CompletableFuture.failedFuture(failure)));
+    }
+
+    private static List<ReplicaStatus> joinStatuses(Stream<CompletableFuture<ReplicaStatus>> requests) {
+        List<CompletableFuture<Optional<ReplicaStatus>>> replies = requests.map(
+                        request -> request.handle((status, _) -> Optional.ofNullable(status)))
                 .toList();
         return replies.stream().flatMap(reply -> reply.join().stream()).toList();
     }
@@ -169,6 +198,18 @@ public final class RaftClient {
                         .handle((_, failure) -> Optional.of(address).filter(_ -> failure == null)))
                 .toList();
         return replies.stream().flatMap(reply -> reply.join().stream()).toList();
+    }
+
+    /** Returns the status of a replica that an operator named, which must be the one that advertises {@code address}. */
+    private ReplicaStatus fetchNamedStatus(String address) {
+        try {
+            return joinResponse(requestStatus(address));
+        } catch (RaftRequestException exception) {
+            throw exception.findReachedAddress().isPresent()
+                    ? new RaftRequestException(
+                            RaftError.EINVAL, exception.getMessage() + "; name a replica by its advertised address")
+                    : exception;
+        }
     }
 
     private CompletableFuture<ReplicaStatus> requestStatus(String address) {

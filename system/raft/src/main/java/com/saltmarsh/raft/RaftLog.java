@@ -3,6 +3,7 @@ package com.saltmarsh.raft;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.saltmarsh.raft.RaftTransport.TrafficClass;
 import com.saltmarsh.transport.Address;
+import com.saltmarsh.transport.ServerIdentity;
 import com.saltmarsh.wire.WireReader;
 import com.saltmarsh.wire.WireWriter;
 import java.io.IOException;
@@ -101,7 +102,7 @@ public final class RaftLog implements AutoCloseable {
     /** Opens the storage and the Raft port. The replica joins its group in the background. */
     public void start(Address bindAddress) throws IOException {
         replica.openStorage();
-        transport.listen(bindAddress, this::handleRequest);
+        transport.listen(bindAddress, new ServerIdentity(config.name(), config.address()), this::handleRequest);
         probeThread.start();
     }
 

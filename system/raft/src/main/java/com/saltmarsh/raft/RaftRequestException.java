@@ -2,16 +2,25 @@ package com.saltmarsh.raft;
 
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.error.RaftError;
+import com.saltmarsh.transport.ServerIdentity;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 
 /** A request to the Raft group was refused, or ended without an answer and may still take effect. */
 public final class RaftRequestException extends RuntimeException {
     private final RaftError error;
+    private final @Nullable String reachedAddress;
 
     RaftRequestException(RaftError error, String message) {
+        this(error, message, null);
+    }
+
+    private RaftRequestException(RaftError error, String message, @Nullable String reachedAddress) {
         super(message, null, false, false);
         this.error = error;
+        this.reachedAddress = reachedAddress;
     }
 
     RaftRequestException(Status status) {
@@ -30,6 +39,17 @@ public final class RaftRequestException extends RuntimeException {
     /** The receiver is not the leader and did nothing, so the request can be repeated. */
     static RaftRequestException createNotLeader() {
         return new RaftRequestException(RaftError.EAGAIN, "the wallet has no reachable leader");
+    }
+
+    /** The replica at {@code address} counts as down, because another one refused the connection. */
+    static RaftRequestException createWrongAddressee(String address, ServerIdentity server) {
+        return new RaftRequestException(
+                RaftError.EHOSTDOWN, "replica=%s leads to %s".formatted(address, server), server.advertisedAddress());
+    }
+
+    /** Returns the address of the replica that answered instead of the addressee. */
+    Optional<String> findReachedAddress() {
+        return Optional.ofNullable(reachedAddress);
     }
 
     public static RaftRequestException createEntryTooLarge(int entryBytes) {

@@ -3,9 +3,11 @@ package com.saltmarsh.raft;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.saltmarsh.security.ClusterTls;
 import com.saltmarsh.transport.Address;
+import com.saltmarsh.transport.Addressee;
 import com.saltmarsh.transport.ConnectionListener;
 import com.saltmarsh.transport.EventLoops;
 import com.saltmarsh.transport.FramedConnection;
+import com.saltmarsh.transport.ServerIdentity;
 import com.saltmarsh.transport.Service;
 import com.saltmarsh.transport.Transport;
 import com.saltmarsh.wire.WireReader;
@@ -25,7 +27,8 @@ import java.util.function.UnaryOperator;
 
 /**
  * Requests and responses between Raft ports, over mutual TLS. It has its own event loop, so that heartbeats do not
- * wait for the application.
+ * wait for the application. A member's identity is its Raft address, so only the replica that advertises an address
+ * gets the requests for it.
  *
  * <p>A request frame is id, type, cluster id and body. A response frame is id, error code, and body or error message.
  */
@@ -68,10 +71,10 @@ public final class RaftTransport implements AutoCloseable {
         return new RaftTransport(tls, Transport::createIsolatedTransport);
     }
 
-    void listen(Address address, RequestHandler handler) throws IOException {
+    void listen(Address address, ServerIdentity identity, RequestHandler handler) throws IOException {
         ConnectionListener listener = (connection, bytes, offset, length) ->
                 serveRequest(connection, new WireReader(bytes, offset, length), handler);
-        transport.listen(address, Map.of(SERVICE, () -> listener));
+        transport.listen(address, _ -> identity, Map.of(SERVICE, () -> listener));
     }
 
     /** Sends a request, in order with this thread's earlier requests of {@code trafficClass} to {@code address}. */
@@ -146,7 +149,7 @@ public final class RaftTransport implements AutoCloseable {
 
         PeerConnection(Route route) {
             this.address = route.address();
-            this.connection = transport.connect(Address.parse(address), SERVICE, this);
+            this.connection = transport.connect(Addressee.ofAdvertisedAddress(address), SERVICE, this);
         }
 
         void sendRequest(
@@ -202,8 +205,16 @@ public final class RaftTransport implements AutoCloseable {
             discardConnections();
             var failure = isOpen
                     ? new RaftRequestException(RaftError.ECANCELED, "lost the connection to replica=" + address)
-                    : new RaftRequestException(RaftError.EHOSTDOWN, "cannot connect to replica=" + address);
+                    : createConnectFailure(closed);
             List.copyOf(pendingRequests.keySet()).forEach(requestId -> failRequest(requestId, failure));
+        }
+
+        private RaftRequestException createConnectFailure(FramedConnection closed) {
+            return closed.findServerIdentity()
+                    .filter(server -> !Addressee.ofAdvertisedAddress(address).matchesServer(server))
+                    .map(server -> RaftRequestException.createWrongAddressee(address, server))
+                    .orElseGet(() ->
+                            new RaftRequestException(RaftError.EHOSTDOWN, "cannot connect to replica=" + address));
         }
 
         private void expireRequest(long requestId, long timeoutMillis) {

@@ -295,7 +295,7 @@ final class Replica {
 
     /** Refuses a delayed or duplicated request, which could otherwise undo a later change. */
     private CompletableFuture<Void> startMemberChange(JRaftNode node, MemberChangeRequest request) {
-        List<ReplicaStatus> added = client.requestStatuses(request.added());
+        List<ReplicaStatus> added = client.requestReachedStatuses(request.added());
         List<String> aliveReplicas = listAliveReplicas(node, request);
         synchronized (memberChangeLock) {
             MemberChange previous = lastChange;

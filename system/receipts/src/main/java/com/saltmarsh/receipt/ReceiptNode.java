@@ -99,8 +99,8 @@ public final class ReceiptNode implements AutoCloseable {
                 ReceiptStore.open(dataDirectory.resolve("receipts"), reservedBytes), archive, tls, registry);
     }
 
-    public ConnectionListener createListener(String nodeName) {
-        return new StoreServer(nodeName, store, archiver, transport, loop, runningRequests);
+    public ConnectionListener createListener() {
+        return new StoreServer(store, archiver, transport, loop, runningRequests);
     }
 
     /** Blocks until a restore would learn of this process of {@code gateway}, which must not bid earlier. */

@@ -62,7 +62,7 @@ class BackupForwardingTest {
         List.of(first, second, remote)
                 .forEach(node -> assertThat(listExtents(node)).isEmpty());
         proxies = List.of(startProxy(first), startProxy(second));
-        refusingAddress = startServer((connection, _, _, _) -> connection.close());
+        refusingAddress = startServer("remote", (connection, _, _, _) -> connection.close());
         assignStores(createNode("remote", "b", refusingAddress));
         gateway.log.openLog(LEASE_ID);
     }
@@ -171,7 +171,7 @@ class BackupForwardingTest {
     @Test
     void triesAnotherRemoteStoreAfterRefusedBatch() throws Exception {
         var refusalCount = new AtomicInteger();
-        String fullAddress = startServer((connection, bytes, offset, length) -> {
+        String fullAddress = startServer("full", (connection, bytes, offset, length) -> {
             if (StoreMessage.CODEC.read(new WireReader(bytes, offset, length)) instanceof StoreMessage.Blocks blocks
                     && blocks.bytes().length == 0) {
                 connection.send(StoreMessage.CODEC.encode(new StoreMessage.Done()));
@@ -210,7 +210,7 @@ class BackupForwardingTest {
         // The close delay of 5 s and the 5 s without remote stores cannot end before this.
         long earliestRetryNanos = System.nanoTime() + Duration.ofSeconds(9).toNanos();
         var batchCount = new AtomicInteger();
-        String address = startServer((connection, bytes, offset, length) -> {
+        String address = startServer("slow", (connection, bytes, offset, length) -> {
             var blocks = (StoreMessage.Blocks) StoreMessage.CODEC.read(new WireReader(bytes, offset, length));
             if (blocks.bytes().length == 0) {
                 connection.send(StoreMessage.CODEC.encode(new StoreMessage.Done()));
@@ -252,7 +252,7 @@ class BackupForwardingTest {
     void countsMissingHostWhileRemoteStoreAcceptsOnlyProbes() throws Exception {
         var isBatchReceived = new AtomicBoolean();
         var isBatchHeld = new AtomicBoolean();
-        assignStores(createNode("slow", "b", startServer((connection, bytes, offset, length) -> {
+        assignStores(createNode("slow", "b", startServer("slow", (connection, bytes, offset, length) -> {
             var blocks = (StoreMessage.Blocks) StoreMessage.CODEC.read(new WireReader(bytes, offset, length));
             if (blocks.bytes().length == 0) {
                 connection.send(StoreMessage.CODEC.encode(new StoreMessage.Done()));
@@ -306,13 +306,14 @@ class BackupForwardingTest {
     private NodeInfo startProxy(TestNode node) throws Exception {
         String name = node.info.name();
         UnaryOperator<StoreMessage> translator = request -> request instanceof StoreMessage.ForwardBlocks forward
-                        && forward.targetAddress().equals(refusingAddress)
+                        && forward.target().address().equals(refusingAddress)
                         && connectedProxyNames.contains(name)
                         && !(forward.blocks().bytes().length > 0
                                 && (isBatchRefused || remainingRefusalCount.getAndDecrement() > 0))
-                ? new StoreMessage.ForwardBlocks(remote.info.peerAddress(), forward.blocks(), forward.timeoutMillis())
+                ? new StoreMessage.ForwardBlocks(
+                        StoreClient.toAddressee(remote.info), forward.blocks(), forward.timeoutMillis())
                 : request;
-        return createNode(name, "a", startServer((connection, bytes, offset, length) -> {
+        return createNode(name, "a", startServer(name, (connection, bytes, offset, length) -> {
             StoreMessage request = translator.apply(StoreMessage.CODEC.read(new WireReader(bytes, offset, length)));
             if (request instanceof StoreMessage.ForwardBlocks) {
                 areProxiesDown = false;
@@ -325,13 +326,14 @@ class BackupForwardingTest {
         }));
     }
 
-    private String startServer(ConnectionListener listener) throws Exception {
-        sockets.add(first.transport.listen(new Address("127.0.0.1", 0), Map.of(ReceiptNode.SERVICE, () -> listener)));
+    private String startServer(String name, ConnectionListener listener) throws Exception {
+        sockets.add(
+                first.transport.listen(new Address("127.0.0.1", 0), name, Map.of(ReceiptNode.SERVICE, () -> listener)));
         return "127.0.0.1:" + sockets.getLast().getPort();
     }
 
     private static StoreMessage sendRequest(TestNode node, StoreMessage request) {
-        try (var client = new StoreClient(node.transport, node.info.peerAddress())) {
+        try (var client = new StoreClient(node.transport, node.info)) {
             return client.sendRequest(request, StoreMessage.class, Duration.ofSeconds(30));
         } catch (IOException exception) {
             return new StoreMessage.Failure(exception.toString());

@@ -54,7 +54,7 @@ class ReceiptBackupTest {
     }
 
     private List<Extent> listExtents(TestNode node) {
-        try (var client = new StoreClient(node.transport, node.info.peerAddress())) {
+        try (var client = new StoreClient(node.transport, node.info)) {
             return client.sendRequest(
                             new StoreMessage.ListExtents(), StoreMessage.Extents.class, Duration.ofSeconds(30))
                     .stored();
@@ -106,7 +106,7 @@ class ReceiptBackupTest {
     void replacesSilentStore() throws Exception {
         ConnectionListener silentListener = (_, _, _, _) -> {};
         try (ServerSocket silent = first.transport.listen(
-                new Address("127.0.0.1", 0), Map.of(ReceiptNode.SERVICE, () -> silentListener))) {
+                new Address("127.0.0.1", 0), "silent", Map.of(ReceiptNode.SERVICE, () -> silentListener))) {
             var silentInfo =
                     new NodeInfo(NodeInfo.Role.GATEWAY, "silent", 1, "silent", "", "127.0.0.1:" + silent.getPort(), "");
             gateway.assignBackups(List.of(silentInfo, second.info));
@@ -122,8 +122,8 @@ class ReceiptBackupTest {
         Executor delayedExecutor = CompletableFuture.delayedExecutor(400, TimeUnit.MILLISECONDS);
         ConnectionListener slowListener = (connection, _, _, _) ->
                 delayedExecutor.execute(() -> connection.send(StoreMessage.CODEC.encode(new StoreMessage.Done())));
-        try (ServerSocket slow =
-                first.transport.listen(new Address("127.0.0.1", 0), Map.of(ReceiptNode.SERVICE, () -> slowListener))) {
+        try (ServerSocket slow = first.transport.listen(
+                new Address("127.0.0.1", 0), "slow", Map.of(ReceiptNode.SERVICE, () -> slowListener))) {
             var slowInfo =
                     new NodeInfo(NodeInfo.Role.GATEWAY, "slow", 1, "slow", "", "127.0.0.1:" + slow.getPort(), "");
             gateway.assignBackups(List.of(first.info, slowInfo, second.info));

@@ -49,8 +49,7 @@ public final class TestNode implements LogListener, AutoCloseable {
         ClusterTls tls = ClusterTls.load(root.resolve("secrets"));
         node = ReceiptNode.open(root.resolve(name), archive, tls, registry);
         transport = new Transport(loop, tls);
-        socket = transport.listen(
-                new Address("127.0.0.1", 0), Map.of(ReceiptNode.SERVICE, () -> node.createListener(name)));
+        socket = transport.listen(new Address("127.0.0.1", 0), name, Map.of(ReceiptNode.SERVICE, node::createListener));
         info = new NodeInfo(role, name, 1, name, "", "127.0.0.1:" + socket.getPort(), "");
         log = node.startLog(Runnable::run, this);
     }

@@ -11,6 +11,7 @@ import com.saltmarsh.protocol.bidder.Bidder;
 import com.saltmarsh.protocol.bidder.IndexMatcher;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.transport.Address;
+import com.saltmarsh.transport.ServerIdentity;
 import com.saltmarsh.transport.ServerSocket;
 import com.saltmarsh.transport.Transport;
 import java.io.IOException;
@@ -36,9 +37,13 @@ public final class BidderNode implements AutoCloseable {
             throws IOException {
         transport = context.transport();
         var createdDriver = new CompletableFuture<ProtocolDriver>();
+        var serverIdentity = new CompletableFuture<ServerIdentity>();
         peerSocket = transport.listen(
-                listenAddress, Map.of(StreamConnection.SERVICE, () -> new StreamConnection(createdDriver.join())));
+                listenAddress,
+                _ -> serverIdentity.join(),
+                Map.of(StreamConnection.SERVICE, () -> new StreamConnection(createdDriver.join())));
         identity = identityFactory.apply(peerSocket.getPort());
+        serverIdentity.complete(new ServerIdentity(identity.name(), identity.peerAddress()));
         matcher = new IndexMatcher(identity.incarnation());
         bidder = new Bidder(identity, timeouts, new SystemClock(), matcher, this::dialPeer, context.events());
         driver = new ProtocolDriver(context.loop(), bidder);

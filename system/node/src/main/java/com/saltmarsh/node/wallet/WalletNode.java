@@ -39,6 +39,7 @@ import com.saltmarsh.security.PrivateFiles;
 import com.saltmarsh.security.TokenFile;
 import com.saltmarsh.transport.Address;
 import com.saltmarsh.transport.EventLoops;
+import com.saltmarsh.transport.ServerIdentity;
 import com.saltmarsh.transport.Transport;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -107,13 +108,16 @@ public final class WalletNode {
                 .start(new Address(
                         peerAddress.host(), Address.parse(raftConfig.address()).port()));
         var tokenService = new TokenService(process.getNodeTokens());
+        var serverIdentity = new ServerIdentity(
+                options.getName(), options.getAdvertisedPeerAddress().toString());
         transport.listen(
                 peerAddress,
+                _ -> serverIdentity,
                 Map.of(
                         WalletConnection.SERVICE,
                         wallet::createPeerListener,
                         ReceiptNode.SERVICE,
-                        () -> receipts.createListener(options.getName()),
+                        receipts::createListener,
                         PendingWriteService.SERVICE,
                         () -> PendingWriteService.createListener(wallet.getPendingWrites()),
                         TokenService.SERVICE,

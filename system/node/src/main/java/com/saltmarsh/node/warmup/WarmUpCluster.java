@@ -67,6 +67,7 @@ final class WarmUpCluster implements AutoCloseable {
         wallet = new MemoryWallet(nodeContext.loop(), TIMEOUTS, campaigns);
         peerSocket = transport.listen(
                 ANY_LOOPBACK_PORT,
+                Role.GATEWAY.name(),
                 Map.of(
                         WalletConnection.SERVICE,
                         wallet::createListener,

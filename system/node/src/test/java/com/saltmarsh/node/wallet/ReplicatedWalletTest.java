@@ -21,6 +21,7 @@ import com.saltmarsh.raft.RaftTransport;
 import com.saltmarsh.security.ClusterTls;
 import com.saltmarsh.security.SecretsDirectory;
 import com.saltmarsh.transport.Address;
+import com.saltmarsh.transport.Addressee;
 import com.saltmarsh.transport.EventLoops;
 import com.saltmarsh.transport.Transport;
 import io.netty.channel.EventLoop;
@@ -173,7 +174,10 @@ class ReplicatedWalletTest {
     private WalletConnection connectPeer(ReplicatedWallet wallet) throws Exception {
         var transport = new Transport(loop, tls);
         int port = transport
-                .listen(new Address("127.0.0.1", 0), Map.of(WalletConnection.SERVICE, wallet::createPeerListener))
+                .listen(
+                        new Address("127.0.0.1", 0),
+                        "wallet",
+                        Map.of(WalletConnection.SERVICE, wallet::createPeerListener))
                 .getPort();
         var connection = new WalletConnection(Runnable::run, new WalletConnection.Handler() {
             @Override
@@ -184,7 +188,7 @@ class ReplicatedWalletTest {
             @Override
             public void onClosed(WalletConnection source) {}
         });
-        transport.connect(new Address("127.0.0.1", port), WalletConnection.SERVICE, connection);
+        transport.connect(Addressee.ofSeed(new Address("127.0.0.1", port)), WalletConnection.SERVICE, connection);
         takeMessage(Message.ReplicaIdentity.class);
         return connection;
     }

@@ -20,7 +20,7 @@ final class LogCursor {
     private final Queue<Part> remainingParts;
     private final ReceiptFilter filter;
     private final List<SequenceRange> summedRanges;
-    private final Set<String> failedAddresses = new HashSet<>();
+    private final Set<NodeInfo> failedStores = new HashSet<>();
     private List<LoggedReceipt> undecidedReceipts = List.of();
     private long position;
 
@@ -38,11 +38,10 @@ final class LogCursor {
         return remainingParts.isEmpty();
     }
 
-    /** Returns the addresses of the stores that can answer {@link #createQuery}. */
-    List<String> listAddresses() {
+    /** Returns the stores that can answer {@link #createQuery}. */
+    List<NodeInfo> listStores() {
         return remainingParts.element().holders().stream()
-                .map(NodeInfo::peerAddress)
-                .filter(address -> !failedAddresses.contains(address))
+                .filter(store -> !failedStores.contains(store))
                 .toList();
     }
 
@@ -57,14 +56,14 @@ final class LogCursor {
         undecidedReceipts = page.undecidedReceipts();
         if (position > remainingParts.element().extent().lastPosition()) {
             remainingParts.remove();
-            failedAddresses.clear();
+            failedStores.clear();
         }
     }
 
-    /** Excludes {@code address} for the current part, and throws if it was the last holder. */
-    void recordFailure(String address, Throwable cause) throws StoreUnavailableException {
-        failedAddresses.add(address);
-        if (listAddresses().isEmpty()) {
+    /** Excludes {@code store} for the current part, and throws if it was the last holder. */
+    void recordFailure(NodeInfo store, Throwable cause) throws StoreUnavailableException {
+        failedStores.add(store);
+        if (listStores().isEmpty()) {
             throw new StoreUnavailableException(
                     "cannot read %s: %s".formatted(createQuery().extent(), cause.getMessage()));
         }

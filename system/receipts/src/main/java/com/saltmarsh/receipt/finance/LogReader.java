@@ -1,5 +1,6 @@
 package com.saltmarsh.receipt.finance;
 
+import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.receipt.replication.Inventory.Part;
 import com.saltmarsh.receipt.replication.StoreClient;
 import com.saltmarsh.receipt.storage.LogScanner.Page;
@@ -36,14 +37,14 @@ final class LogReader {
         default void onSummary(long leaseId, ReceiptSummary summary) {}
     }
 
-    private record Request(LogCursor cursor, String address, long firstPosition) {}
+    private record Request(LogCursor cursor, NodeInfo store, long firstPosition) {}
 
     private final ScanContext context;
     private final Visitor visitor;
     private final CompletionService<Page> replies;
     private final Deque<LogCursor> waitingCursors = new ArrayDeque<>();
     private final IdentityHashMap<Future<Page>, Request> requests = new IdentityHashMap<>();
-    private final Set<String> busyAddresses = new HashSet<>();
+    private final Set<NodeInfo> busyStores = new HashSet<>();
 
     private LogReader(ScanContext context, Visitor visitor, ExecutorService executor) {
         this.context = context;
@@ -75,14 +76,14 @@ final class LogReader {
         while (!requests.isEmpty()) {
             Future<Page> reply = replies.take();
             Request request = Objects.requireNonNull(requests.remove(reply));
-            busyAddresses.remove(request.address());
+            busyStores.remove(request.store());
             waitingCursors.addFirst(request.cursor());
             if (reply.state() == Future.State.SUCCESS) {
                 request.cursor().recordPage(reply.resultNow());
                 sendRequests(); // The stores scan their next pages while the visitor runs.
                 visitPage(request, reply.resultNow());
             } else {
-                request.cursor().recordFailure(request.address(), reply.exceptionNow());
+                request.cursor().recordFailure(request.store(), reply.exceptionNow());
                 sendRequests();
             }
         }
@@ -93,13 +94,13 @@ final class LogReader {
     }
 
     private boolean trySendRequest(LogCursor cursor) {
-        for (String address : cursor.listAddresses()) {
-            if (busyAddresses.add(address)) {
-                StoreClient client = context.clients().getClient(address);
+        for (NodeInfo store : cursor.listStores()) {
+            if (busyStores.add(store)) {
+                StoreClient client = context.clients().getClient(store);
                 Query query = cursor.createQuery();
                 requests.put(
                         replies.submit(() -> client.scanPage(query, PAGE_TIMEOUT)),
-                        new Request(cursor, address, query.extent().firstPosition()));
+                        new Request(cursor, store, query.extent().firstPosition()));
                 return true;
             }
         }

@@ -27,7 +27,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -151,24 +150,16 @@ public final class RestorePlanner {
         return new RestoreEvidence(
                 ledger,
                 clusterId,
-                logsByStore.values().stream()
-                        .collect(Collectors.toMap(StoreMessage.Logs::nodeName, StoreMessage.Logs::memberships)));
+                logsByStore.entrySet().stream()
+                        .collect(Collectors.toMap(
+                                entry -> entry.getKey().name(),
+                                entry -> entry.getValue().memberships())));
     }
 
-    /** Credits each reply to the node that sent it, which can have the address of a removed one. */
     static Map<NodeInfo, StoreMessage.Logs> fetchLogs(
             Ledger ledger, StoreClients clients, long firstLeaseId, Duration timeout) {
-        Map<NodeInfo, StoreMessage.Logs> logsByNode = new LinkedHashMap<>();
-        clients.sendRequests(
-                        ledger.getNodes(),
-                        _ -> new StoreMessage.ListLogs(firstLeaseId),
-                        StoreMessage.Logs.class,
-                        timeout)
-                .forEach((addressee, logs) -> ledger.getNodes().stream()
-                        .filter(node -> node.name().equals(logs.nodeName())
-                                && node.peerAddress().equals(addressee.peerAddress()))
-                        .forEach(node -> logsByNode.put(node, logs)));
-        return logsByNode;
+        return clients.sendRequests(
+                ledger.getNodes(), _ -> new StoreMessage.ListLogs(firstLeaseId), StoreMessage.Logs.class, timeout);
     }
 
     /** Returns the known gateways, if no reachable node can prove that no other one has bid since the backup. */

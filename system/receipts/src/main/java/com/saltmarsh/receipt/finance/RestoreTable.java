@@ -90,7 +90,7 @@ public record RestoreTable(String fileName, long version, LongFunction<Iterator<
                 }
                 if (newest.isPresent()) {
                     long version = newest.get().getValue().status().completeVersion();
-                    StoreClient client = clients.getClient(newest.get().getKey().peerAddress());
+                    StoreClient client = clients.getClient(newest.get().getKey());
                     return new Copy(
                             restoreId,
                             version,

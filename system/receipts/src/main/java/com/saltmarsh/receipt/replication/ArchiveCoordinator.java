@@ -236,7 +236,7 @@ public final class ArchiveCoordinator {
             List<NodeInfo> stores, StoreClients clients, Set<Long> leaseIds) throws IOException {
         List<Extent> found = new ArrayList<>();
         for (int index = 0; index < stores.size() && found.isEmpty(); index++) {
-            StoreClient client = clients.getClient(stores.get(index).peerAddress());
+            StoreClient client = clients.getClient(stores.get(index));
             for (long leaseId : leaseIds) {
                 String afterName = "";
                 do {

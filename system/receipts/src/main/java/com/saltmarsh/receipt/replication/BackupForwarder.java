@@ -216,7 +216,7 @@ final class BackupForwarder {
         String targetName = current.target().name();
         long startNanos = System.nanoTime();
         try {
-            sendBatch(clients.getClient(current.proxy().peerAddress()), current, batch);
+            sendBatch(clients.getClient(current.proxy()), current, batch);
         } catch (IOException exception) {
             LOG.warn(
                     "Cannot copy receipts to backup={} through proxy={}: {}",
@@ -267,7 +267,7 @@ final class BackupForwarder {
     }
 
     private Route probeRoute(Route route) throws IOException {
-        try (var client = new StoreClient(transport, route.proxy().peerAddress())) {
+        try (var client = new StoreClient(transport, route.proxy())) {
             sendBatch(client, route, PROBE);
             return route;
         }
@@ -276,7 +276,7 @@ final class BackupForwarder {
     private void sendBatch(StoreClient proxyClient, Route route, StoreMessage.Blocks batch) throws IOException {
         StoreMessage request = route.proxy().equals(route.target())
                 ? batch
-                : new StoreMessage.ForwardBlocks(route.target().peerAddress(), batch, timeout.toMillis());
+                : new StoreMessage.ForwardBlocks(StoreClient.toAddressee(route.target()), batch, timeout.toMillis());
         proxyClient.sendRequest(request, StoreMessage.Done.class, timeout);
     }
 }

@@ -181,12 +181,12 @@ public final class BackupShipper implements AutoCloseable {
 
     /** Returns whether all {@code backups} have synced {@code blocks}. */
     private boolean sendToBackups(List<NodeInfo> backups, StoreMessage.Blocks blocks) {
-        backups.forEach(backup -> clients.getClient(backup.peerAddress()).startRequest(blocks, SILENCE_TIMEOUT));
+        backups.forEach(backup -> clients.getClient(backup).startRequest(blocks, SILENCE_TIMEOUT));
         boolean isAcknowledged = true;
         for (NodeInfo backup : backups) {
             long startNanos = System.nanoTime();
             try {
-                clients.getClient(backup.peerAddress()).awaitReply(StoreMessage.Done.class);
+                clients.getClient(backup).awaitReply(StoreMessage.Done.class);
                 slowBackupDetector.recordWait(backup, System.nanoTime() - startNanos);
                 markWorking(backup);
             } catch (IOException exception) {

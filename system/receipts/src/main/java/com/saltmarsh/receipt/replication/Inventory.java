@@ -121,13 +121,10 @@ public record Inventory(Map<NodeInfo, StoreMessage.Extents> extentsByStore) {
                 .toList();
     }
 
-    /** Returns those of {@code stores} at whose address nobody answered. */
+    /** Returns those of {@code stores} that did not answer. */
     public List<NodeInfo> listUnreachableStores(Collection<NodeInfo> stores) {
-        Set<String> addresses =
-                extentsByStore.keySet().stream().map(NodeInfo::peerAddress).collect(Collectors.toSet());
-        return stores.stream()
-                .filter(store -> !addresses.contains(store.peerAddress()))
-                .toList();
+        Set<String> names = extentsByStore.keySet().stream().map(NodeInfo::name).collect(Collectors.toSet());
+        return stores.stream().filter(store -> !names.contains(store.name())).toList();
     }
 
     /** The ledger's backupPosition lags, so the backups can hold later records that bidders have released. */

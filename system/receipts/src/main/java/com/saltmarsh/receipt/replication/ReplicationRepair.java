@@ -168,7 +168,7 @@ public final class ReplicationRepair implements AutoCloseable {
                 target -> {
                     Transfer transfer = Objects.requireNonNull(transfers.get(target));
                     return new StoreMessage.CopyExtents(
-                            transfer.source().peerAddress(), transfer.extents(), ROUND_INTERVAL.toMillis());
+                            StoreClient.toAddressee(transfer.source()), transfer.extents(), ROUND_INTERVAL.toMillis());
                 },
                 StoreMessage.Done.class,
                 TRANSFER_TIMEOUT);

@@ -1,7 +1,9 @@
 package com.saltmarsh.receipt.replication;
 
+import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.receipt.storage.Block;
 import com.saltmarsh.receipt.storage.LogScanner;
+import com.saltmarsh.transport.Addressee;
 import com.saltmarsh.transport.ConnectionListener;
 import com.saltmarsh.transport.FramedConnection;
 import com.saltmarsh.transport.Transport;
@@ -18,16 +20,25 @@ import org.jspecify.annotations.Nullable;
 /** A blocking client of one receipt store, for one thread at a time. It connects on demand, and again after a failure. */
 public final class StoreClient implements AutoCloseable {
     private final Transport transport;
-    private final String address;
+    private final Addressee addressee;
     private @Nullable Session session;
     private Duration timeout = Duration.ZERO;
     private long deadlineNanos;
 
     private record Session(FramedConnection connection, BlockingQueue<StoreMessage> replies) {}
 
-    public StoreClient(Transport transport, String address) {
+    public StoreClient(Transport transport, NodeInfo store) {
+        this(transport, toAddressee(store));
+    }
+
+    StoreClient(Transport transport, Addressee addressee) {
         this.transport = transport;
-        this.address = address;
+        this.addressee = addressee;
+    }
+
+    /** A store is addressed by name, because another one can have taken over its address. */
+    public static Addressee toAddressee(NodeInfo store) {
+        return Addressee.ofNode(store.name(), store.peerAddress());
     }
 
     public List<Block> readBlocks(long leaseId, long position, Duration timeout) throws IOException {
@@ -73,12 +84,12 @@ public final class StoreClient implements AutoCloseable {
         String detail = reply instanceof StoreMessage.Failure failure
                 ? failure.detail()
                 : "no valid reply within timeoutMillis=" + timeout.toMillis();
-        throw new IOException("receipt store address=%s: %s".formatted(address, detail));
+        throw new IOException("the receipt store of %s: %s".formatted(addressee, detail));
     }
 
     private Session openSession() {
         BlockingQueue<StoreMessage> replies = new LinkedBlockingQueue<>(2);
-        FramedConnection connection = transport.connect(address, StoreMessage.SERVICE, new ConnectionListener() {
+        FramedConnection connection = transport.connect(addressee, StoreMessage.SERVICE, new ConnectionListener() {
             @Override
             public void onFrame(FramedConnection source, byte[] bytes, int offset, int length) {
                 replies.offer(StoreMessage.CODEC.read(new WireReader(bytes, offset, length)));

@@ -3,6 +3,7 @@ package com.saltmarsh.receipt.replication;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.receipt.storage.LedgerIdentity;
+import com.saltmarsh.transport.Addressee;
 import com.saltmarsh.transport.Transport;
 import java.time.Duration;
 import java.util.Collection;
@@ -19,14 +20,18 @@ import java.util.function.Function;
 /** One task's connections to receipt stores, for one thread at a time. */
 public final class StoreClients implements AutoCloseable {
     private final Transport transport;
-    private final Map<String, StoreClient> clientsByAddress = new HashMap<>();
+    private final Map<Addressee, StoreClient> clientsByAddressee = new HashMap<>();
 
     public StoreClients(Transport transport) {
         this.transport = transport;
     }
 
-    public StoreClient getClient(String address) {
-        return clientsByAddress.computeIfAbsent(address, _ -> new StoreClient(transport, address));
+    public StoreClient getClient(NodeInfo store) {
+        return getClient(StoreClient.toAddressee(store));
+    }
+
+    StoreClient getClient(Addressee addressee) {
+        return clientsByAddressee.computeIfAbsent(addressee, _ -> new StoreClient(transport, addressee));
     }
 
     /** Asks the stores of {@code ledger} what they hold. One that belongs to another ledger counts as unreachable. */
@@ -41,18 +46,18 @@ public final class StoreClients implements AutoCloseable {
                 sendRequests(stores, _ -> new StoreMessage.ListExtents(), StoreMessage.Extents.class, timeout));
     }
 
-    /** Sends one request to each distinct address in parallel, and returns the replies of those that succeeded. */
+    /** Sends one request to each distinct node in parallel, and returns the replies of those that succeeded. */
     public <T extends StoreMessage> Map<NodeInfo, T> sendRequests(
             Collection<NodeInfo> stores,
             Function<NodeInfo, StoreMessage> requestFactory,
             Class<T> replyType,
             Duration timeout) {
         Map<NodeInfo, Future<T>> futures = new LinkedHashMap<>();
-        Set<String> addresses = new HashSet<>();
+        Set<String> names = new HashSet<>();
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
             for (NodeInfo store : stores) {
-                if (addresses.add(store.peerAddress())) {
-                    StoreClient client = getClient(store.peerAddress());
+                if (names.add(store.name())) {
+                    StoreClient client = getClient(store);
                     StoreMessage request = requestFactory.apply(store);
                     futures.put(store, executor.submit(() -> client.sendRequest(request, replyType, timeout)));
                 }
@@ -69,7 +74,7 @@ public final class StoreClients implements AutoCloseable {
 
     @Override
     public void close() {
-        clientsByAddress.values().forEach(StoreClient::close);
-        clientsByAddress.clear();
+        clientsByAddressee.values().forEach(StoreClient::close);
+        clientsByAddressee.clear();
     }
 }

@@ -7,6 +7,7 @@ import com.saltmarsh.receipt.storage.LedgerIdentity;
 import com.saltmarsh.receipt.storage.LogScanner;
 import com.saltmarsh.receipt.storage.Membership;
 import com.saltmarsh.receipt.storage.SegmentArchiver;
+import com.saltmarsh.transport.Addressee;
 import com.saltmarsh.transport.Service;
 import com.saltmarsh.wire.Codec;
 import com.saltmarsh.wire.Codecs;
@@ -77,11 +78,11 @@ public sealed interface StoreMessage {
     @SuppressWarnings("ArrayRecordComponent") // Messages are never compared.
     record Blocks(long leaseId, byte[] bytes) implements StoreMessage {}
 
-    /** Asks the store to send {@code blocks} to the store at {@code targetAddress}, and to return its reply. */
-    record ForwardBlocks(String targetAddress, Blocks blocks, long timeoutMillis) implements StoreMessage {}
+    /** Asks the store to send {@code blocks} to the store {@code target}, and to return its reply. */
+    record ForwardBlocks(Addressee target, Blocks blocks, long timeoutMillis) implements StoreMessage {}
 
     /** Asks the store to fetch {@code extents} from another store, as far as its rate limit allows in the duration. */
-    record CopyExtents(String sourceAddress, List<Extent> extents, long durationMillis) implements StoreMessage {}
+    record CopyExtents(Addressee source, List<Extent> extents, long durationMillis) implements StoreMessage {}
 
     /** Asks the store to delete records whose pruning the ledger has committed. */
     record DeleteExtents(LedgerIdentity ledger, List<Extent> extents) implements StoreMessage {}
@@ -92,17 +93,11 @@ public sealed interface StoreMessage {
     /**
      * What a restored ledger must know about a node.
      *
-     * @param nodeName its own name, because it can have the address of a removed node
      * @param leaseIds the logs of which it has ever held records
      * @param wholeLogs the whole extent of each log whose end it can prove
      * @param hasOpenedLog its present process has had a lease
      */
-    record Logs(
-            String nodeName,
-            List<Long> leaseIds,
-            List<Extent> wholeLogs,
-            boolean hasOpenedLog,
-            List<Membership> memberships)
+    record Logs(List<Long> leaseIds, List<Extent> wholeLogs, boolean hasOpenedLog, List<Membership> memberships)
             implements StoreMessage {}
 
     /** Asks for a {@link ScannedPage}. */
@@ -114,8 +109,8 @@ public sealed interface StoreMessage {
     /** Asks the store to keep {@code membership} for a restore. */
     record StoreMembership(Membership membership) implements StoreMessage {}
 
-    /** The node {@code nodeName} has that membership or a later one on its disk. */
-    record MembershipStored(String nodeName) implements StoreMessage {}
+    /** The node has that membership or a later one on its disk. */
+    record MembershipStored() implements StoreMessage {}
 
     /** Asks the store to append {@code page}, which may be empty, to a {@link ChangeFile}. */
     record StoreChanges(String fileName, ChangeFile.Page page) implements StoreMessage {}

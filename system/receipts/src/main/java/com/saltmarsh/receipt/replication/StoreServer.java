@@ -36,7 +36,6 @@ public final class StoreServer implements ConnectionListener {
     /** Re-replication shares its disks and network with the bid path. */
     private static final long COPY_BYTES_PER_SECOND = 32 << 20;
 
-    private final String nodeName;
     private final ReceiptStore store;
     private final @Nullable SegmentArchiver archiver;
     private final ScanSource scanSource;
@@ -51,7 +50,6 @@ public final class StoreServer implements ConnectionListener {
     private boolean isLowPriority;
 
     public StoreServer(
-            String nodeName,
             ReceiptStore store,
             @Nullable SegmentArchiver archiver,
             Transport transport,
@@ -60,7 +58,7 @@ public final class StoreServer implements ConnectionListener {
         this.runningRequests = runningRequests;
         this.archiver = archiver;
         scanSource = new ScanSource(store, archiver);
-        this.nodeName = nodeName;
+
         this.store = store;
         this.transport = transport;
         forwardingClients = new StoreClients(transport);
@@ -157,7 +155,6 @@ public final class StoreServer implements ConnectionListener {
                         .flatMap(leaseId -> LogRecovery.findLogExtent(store, leaseId).stream())
                         .toList();
                 yield new StoreMessage.Logs(
-                        nodeName,
                         leaseIds,
                         wholeLogs,
                         store.hasOpenedLog(),
@@ -171,7 +168,7 @@ public final class StoreServer implements ConnectionListener {
                         store.getDirectory().getChangeFile(fileName).readPage(offset));
             case StoreMessage.StoreMembership(var membership) -> {
                 store.getDirectory().getMembershipFiles().storeMembership(membership);
-                yield new StoreMessage.MembershipStored(nodeName);
+                yield new StoreMessage.MembershipStored();
             }
             default ->
                 throw new IOException("message=%s is not a request"
@@ -198,7 +195,7 @@ public final class StoreServer implements ConnectionListener {
     private StoreMessage forwardBlocks(StoreMessage.ForwardBlocks request) {
         try {
             return forwardingClients
-                    .getClient(request.targetAddress())
+                    .getClient(request.target())
                     .sendRequest(request.blocks(), StoreMessage.Done.class, Duration.ofMillis(request.timeoutMillis()));
         } catch (IOException exception) {
             return new StoreMessage.Failure(Failures.describeFailure(exception));
@@ -207,7 +204,7 @@ public final class StoreServer implements ConnectionListener {
 
     private void copyExtents(StoreMessage.CopyExtents request) throws IOException {
         long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(request.durationMillis());
-        try (var source = new StoreClient(transport, request.sourceAddress())) {
+        try (var source = new StoreClient(transport, request.source())) {
             for (Extent extent : request.extents()) {
                 long position = extent.firstPosition();
                 while (position <= extent.lastPosition() && System.nanoTime() - deadlineNanos < 0) {

@@ -36,7 +36,7 @@ class StoreServerTest {
     @Test
     void answersUncheckedExceptionAsFailure() throws Exception {
         try (TestNode node = startNode(() -> {});
-                var client = new StoreClient(node.transport, node.info.peerAddress())) {
+                var client = new StoreClient(node.transport, node.info)) {
             assertThatThrownBy(() -> client.sendRequest(LIST_ARCHIVE, StoreMessage.ArchiveListing.class, TIMEOUT))
                     .hasMessageContaining("the client failed");
         }
@@ -50,7 +50,7 @@ class StoreServerTest {
                     started.release();
                     unblocked.join();
                 });
-                var client = new StoreClient(node.transport, node.info.peerAddress())) {
+                var client = new StoreClient(node.transport, node.info)) {
             for (int count = 0; count < 8; count++) {
                 client.startRequest(LIST_ARCHIVE, TIMEOUT);
                 started.acquire();
