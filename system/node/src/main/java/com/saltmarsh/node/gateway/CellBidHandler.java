@@ -59,6 +59,16 @@ final class CellBidHandler implements BidHandler {
         }
 
         @Override
+        public void onNoBidDeferred(Runnable sendNoBid) {
+            exchange.setDeferredNoBid(sendNoBid);
+        }
+
+        @Override
+        public boolean tryUnblockResponse() {
+            return exchange.tryUnblockResponse();
+        }
+
+        @Override
         public @Nullable AuctionReply prepareBids(String requestId, List<Bid> bids) {
             AuctionReply refusal = renderer.renderResponse(requestId, bids);
             NoBidReason reason = refusal == null ? exchange.findNoBidReason(renderer.getResponseBytes()) : null;

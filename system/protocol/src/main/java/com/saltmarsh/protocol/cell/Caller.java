@@ -20,6 +20,21 @@ public interface Caller {
     }
 
     /**
+     * Announces that the no-bid of this request is deferred. {@code sendNoBid} sends it at once, and may be run from
+     * another caller's {@link #tryUnblockResponse}, as the only exception to the rule against calling back.
+     */
+    default void onNoBidDeferred(Runnable sendNoBid) {}
+
+    /**
+     * Sends the deferred no-bids that must precede this caller's response on its connection.
+     *
+     * @return false if a response that is sent now would still wait behind an unanswered request
+     */
+    default boolean tryUnblockResponse() {
+        return true;
+    }
+
+    /**
      * Does the part of {@link #sendBids} that can fail or take long, while the bids can still be voided. No other
      * caller's response is prepared between the two calls.
      *

@@ -20,7 +20,32 @@ final class ShedQueue {
     /** A queue that has not been empty for this long is due to saturation, not to a burst after a stall. */
     static final long MAX_BURST_NANOS = 100_000_000;
 
-    private record NoBid(long cutoffNanos, Caller caller) {}
+    private static final class NoBid implements Runnable {
+        private final long cutoffNanos;
+        private final boolean isExpired;
+        private final Caller caller;
+        private boolean isSent;
+
+        NoBid(long cutoffNanos, boolean isExpired, Caller caller) {
+            this.cutoffNanos = cutoffNanos;
+            this.isExpired = isExpired;
+            this.caller = caller;
+        }
+
+        /** Sends the no-bid, unless it has been sent. */
+        @Override
+        public void run() {
+            if (isSent) {
+                return;
+            }
+            isSent = true;
+            if (isExpired) {
+                caller.sendTimeout(RequestStage.READ);
+            } else {
+                caller.sendNoBid(NoBidReason.OVERLOAD);
+            }
+        }
+    }
 
     private final ArrayDeque<NoBid> overloaded = new ArrayDeque<>();
     private final ArrayDeque<NoBid> expired = new ArrayDeque<>();
@@ -39,8 +64,12 @@ final class ShedQueue {
         if (isEmpty()) {
             lastEmptyNanos = nowNanos;
         }
-        (nowNanos - cutoffNanos >= 0 ? expired : overloaded).add(new NoBid(cutoffNanos, caller));
-        sendNoBids(size() - MAX_SIZE);
+        var noBid = new NoBid(cutoffNanos, nowNanos - cutoffNanos >= 0, caller);
+        (noBid.isExpired ? expired : overloaded).add(noBid);
+        caller.onNoBidDeferred(noBid);
+        if (size() > MAX_SIZE) {
+            removeOldest().run();
+        }
     }
 
     /** {@code answerCount} is the number of admitted requests that this poll has answered. */
@@ -48,8 +77,8 @@ final class ShedQueue {
         sendNoBids(Math.max(MIN_NO_BIDS_PER_POLL, answerCount / ANSWERS_PER_NO_BID));
         while (nowNanos - lastEmptyNanos < MAX_BURST_NANOS
                 && !overloaded.isEmpty()
-                && nowNanos - overloaded.element().cutoffNanos() >= 0) {
-            overloaded.remove().caller().sendNoBid(NoBidReason.OVERLOAD);
+                && nowNanos - overloaded.element().cutoffNanos >= 0) {
+            overloaded.remove().run();
         }
     }
 
@@ -58,20 +87,17 @@ final class ShedQueue {
     }
 
     private void sendNoBids(int maxCount) {
-        for (int count = Math.min(maxCount, size()); count > 0; count--) {
-            if (isOldestExpired()) {
-                expired.remove().caller().sendTimeout(RequestStage.READ);
-            } else {
-                overloaded.remove().caller().sendNoBid(NoBidReason.OVERLOAD);
-            }
+        int sentCount = 0;
+        while (sentCount < maxCount && !isEmpty()) {
+            NoBid noBid = removeOldest();
+            sentCount += noBid.isSent ? 0 : 1;
+            noBid.run();
         }
     }
 
-    private boolean isOldestExpired() {
-        return overloaded.isEmpty()
-                || (!expired.isEmpty()
-                        && expired.element().cutoffNanos()
-                                        - overloaded.element().cutoffNanos()
-                                <= 0);
+    private NoBid removeOldest() {
+        boolean isOldestExpired = overloaded.isEmpty()
+                || (!expired.isEmpty() && expired.element().cutoffNanos - overloaded.element().cutoffNanos <= 0);
+        return (isOldestExpired ? expired : overloaded).remove();
     }
 }

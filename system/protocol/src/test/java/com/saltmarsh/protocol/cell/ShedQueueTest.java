@@ -82,6 +82,19 @@ class ShedQueueTest {
         assertThat(answeredIndexes).containsExactly(0, 1, 2);
     }
 
+    @Test
+    void sendsNoBidOnceIfItsConnectionNeedsItEarly() {
+        List<Runnable> senders = new ArrayList<>();
+        for (int index = 0; index < 4; index++) {
+            queue.addRequest(new RecordingCaller(index, answeredIndexes, senders), CUTOFF_NANOS, 0);
+        }
+
+        senders.get(1).run();
+        queue.sendNextNoBids(0, 0);
+
+        assertThat(answeredIndexes).containsExactly(1, 0, 2);
+    }
+
     private void addCallers(int count) {
         for (int index = 0; index < count; index++) {
             queue.addRequest(new RecordingCaller(index, answeredIndexes), CUTOFF_NANOS, 0);
@@ -89,7 +102,16 @@ class ShedQueueTest {
     }
 
     /** Records {@code index} for an overload, and {@code -index - 1} for a timeout. */
-    private record RecordingCaller(int index, List<Integer> answeredIndexes) implements Caller {
+    private record RecordingCaller(int index, List<Integer> answeredIndexes, List<Runnable> senders) implements Caller {
+        RecordingCaller(int index, List<Integer> answeredIndexes) {
+            this(index, answeredIndexes, new ArrayList<>());
+        }
+
+        @Override
+        public void onNoBidDeferred(Runnable sendNoBid) {
+            senders.add(sendNoBid);
+        }
+
         @Override
         public void sendNoBid(NoBidReason reason) {
             assertThat(reason).isEqualTo(NoBidReason.OVERLOAD);

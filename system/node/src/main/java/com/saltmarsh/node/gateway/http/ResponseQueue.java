@@ -92,6 +92,7 @@ final class ResponseQueue {
 
         private Persistence persistence;
         private byte @Nullable [] response;
+        private @Nullable Runnable deferredNoBid;
         private int bodyBytes;
 
         private Exchange(Persistence persistence, long arrivalNanos) {
@@ -105,6 +106,29 @@ final class ResponseQueue {
 
         void sendContinue() {
             sendResponse(ResponseHead.CONTINUE, 0, NO_BYTES, 0);
+        }
+
+        @Override
+        public void setDeferredNoBid(Runnable sendNoBid) {
+            deferredNoBid = sendNoBid;
+        }
+
+        @Override
+        public boolean tryUnblockResponse() {
+            // While this exchange is queued too, an earlier response only schedules the write, and leaves the queue
+            // unchanged.
+            for (Exchange earlier : exchanges) {
+                if (earlier == this) {
+                    break;
+                }
+                if (earlier.response == null) {
+                    if (earlier.deferredNoBid == null) {
+                        return false;
+                    }
+                    earlier.deferredNoBid.run();
+                }
+            }
+            return true;
         }
 
         @Override

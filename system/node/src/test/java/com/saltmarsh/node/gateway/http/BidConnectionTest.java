@@ -289,6 +289,31 @@ class BidConnectionTest {
         assertThat(serverSocket.getConnectionCount()).isZero();
     }
 
+    @Test
+    void unblocksResponseBySendingDeferredNoBidsButNotPastAnOpenRequest() throws Exception {
+        RawHttpClient client = startServer(LONG, LONG, LONG);
+        client.write(formatRequest("hold").repeat(4));
+        auctions.acquire(4);
+
+        List<Boolean> results = loop.submit(() -> {
+                    List<BidExchange> exchanges = List.copyOf(heldExchanges);
+                    for (BidExchange refused : List.of(exchanges.get(0), exchanges.get(2))) {
+                        refused.setDeferredNoBid(() -> refused.sendNoBid(NoBidReason.OVERLOAD));
+                    }
+                    boolean isUnblockedEarly = exchanges.get(3).tryUnblockResponse();
+                    exchanges.get(1).sendBidResponse(new byte[1], 1);
+                    boolean isUnblocked = exchanges.get(3).tryUnblockResponse();
+                    exchanges.get(3).sendBidResponse(new byte[1], 1);
+                    return List.of(isUnblockedEarly, isUnblocked);
+                })
+                .get();
+
+        assertThat(results).containsExactly(false, true);
+        for (int expectedStatus : List.of(204, 200, 204, 200)) {
+            assertThat(client.readResponse().status()).isEqualTo(expectedStatus);
+        }
+    }
+
     private RawHttpClient startServer(Duration deadline, Duration uploadTimeout, Duration idleTimeout)
             throws Exception {
         SslContext tlsContext = null;
