@@ -111,6 +111,14 @@ class StartupIT {
                 .contains("java.io.tmpdir=" + mountPoint + " is mounted noexec");
     }
 
+    @Test
+    void refusesMiscompilingJvmOption() throws Exception {
+        assertThat(readStartLog(createCommand("bidder", "-XX:+ReduceAllocationMerges")))
+                .singleElement()
+                .asString()
+                .contains("ReduceAllocationMerges=true");
+    }
+
     private static List<String> readStartLog(List<String> command) throws IOException, InterruptedException {
         Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
         try {

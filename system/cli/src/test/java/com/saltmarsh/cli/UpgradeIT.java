@@ -38,7 +38,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Opens the data that each release stored, and compares it with that release's own responses. */
 @ParameterizedClass
-@ValueSource(strings = {"0.1.0", "0.2.0"})
+@ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
 class UpgradeIT {
     private static final ObjectMapper JSON = new ObjectMapper();
     /** The fixture's Raft log holds its replicas' ports. They are neither ephemeral nor used by another test. */
