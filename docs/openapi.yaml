@@ -378,6 +378,7 @@ paths:
       parameters:
         - {name: name, in: query, required: true, schema: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._@-]{0,63}$"}}
         - {name: scope, in: query, required: true, schema: {$ref: "#/components/schemas/Scope"}}
+        - {name: revocation_count, in: query, schema: {type: integer, minimum: 0, default: 0}, description: "The name's entry in the list's revocation_counts. Another value gets 412."}
       responses:
         "201":
           description: Every reachable node accepts the token. No other call returns its secret.
@@ -852,17 +853,19 @@ components:
       properties: {name: {type: string}, scope: {$ref: "#/components/schemas/Scope"}, secret: {type: string}}
     TokenList:
       type: object
-      required: [tokens, node_errors]
+      required: [tokens, revocation_counts, node_errors]
       properties:
         tokens:
           type: array
           items:
             type: object
-            required: [name, scope, missing_on]
+            required: [name, scope, secret_sha256, missing_on]
             properties:
+              secret_sha256: {type: string, description: The SHA-256 of the secret in hexadecimal}
               name: {type: string}
               scope: {$ref: "#/components/schemas/Scope"}
               missing_on: {type: array, items: {type: string}, description: The answering nodes that lack the token}
+        revocation_counts: {type: object, additionalProperties: {type: integer}, description: The number of revocations by name}
         node_errors: {type: array, items: {type: string}, description: The nodes whose tokens are unknown}
     BidResponse:
       type: object

@@ -4,9 +4,9 @@ import com.saltmarsh.campaign.Campaign;
 import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.AdminCommand.AddToken;
 import com.saltmarsh.protocol.ledger.AdminCommand.CampaignChange;
-import com.saltmarsh.protocol.ledger.AdminCommand.MergeTokens;
 import com.saltmarsh.protocol.ledger.AdminCommand.PutCampaigns;
 import com.saltmarsh.protocol.ledger.AdminCommand.RemoveNode;
+import com.saltmarsh.protocol.ledger.AdminCommand.RevokeToken;
 import com.saltmarsh.protocol.ledger.Command;
 import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.model.TokenTable;
@@ -14,8 +14,10 @@ import com.saltmarsh.simulator.cluster.CheckFailure;
 import com.saltmarsh.simulator.cluster.ClusterObserver;
 import com.saltmarsh.simulator.cluster.SimulatedCluster;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.random.RandomGenerator;
 
 /** Makes admin calls whose proposals are delayed and duplicated, and checks that none overwrites a later one. */
@@ -27,6 +29,10 @@ final class AdminCaller implements ClusterObserver {
     private final SimulatedCluster cluster;
     private final RandomGenerator random;
     private final Map<String, Long> lastAppliedCalls = new HashMap<>();
+    /** The commands of two calls can be equal, so the key is a command's identity. */
+    private final IdentityHashMap<AdminCommand, Long> revocationCalls = new IdentityHashMap<>();
+
+    private long lastRevocationCall;
     private long callCount;
 
     AdminCaller(SimulatedCluster cluster) {
@@ -41,13 +47,28 @@ final class AdminCaller implements ClusterObserver {
                 ++callCount, 0, changes, "simulator", cluster.getScheduler().getEpochMillis()));
     }
 
-    /** Revokes the token if it exists, and adds one otherwise. A new token's digest is the number of the call. */
+    /** Revokes the token, or adds one, whether or not it exists. A new token's digest is the number of the call. */
     void toggleToken() {
-        List<String> digests = cluster.getLedger().getTokens().listDigests(TOKEN_NAME);
-        proposeCommand(
-                digests.isEmpty()
-                        ? new AddToken(new TokenTable.Entry(Long.toString(++callCount), TOKEN_NAME, "admin"))
-                        : new MergeTokens(TokenTable.of(List.of(), digests)));
+        long revocationCount = cluster.getLedger().getTokens().getRevocationCount(TOKEN_NAME);
+        long call = ++callCount;
+        AdminCommand command = random.nextBoolean()
+                ? new AddToken(new TokenTable.Entry(Long.toString(call), TOKEN_NAME, "admin"), revocationCount)
+                : new RevokeToken(TOKEN_NAME, revocationCount);
+        if (command instanceof RevokeToken) {
+            revocationCalls.put(command, call);
+        }
+        scheduleProposals(command);
+    }
+
+    /** A token must not be valid once a revocation that was called after its creation has been committed. */
+    private void checkRevocations() {
+        for (String digest : cluster.getLedger().getTokens().listDigests(TOKEN_NAME)) {
+            if (Long.parseLong(digest) < lastRevocationCall) {
+                throw new CheckFailure(
+                        "token order: the token of call=%s is valid after the revocation of call=%d",
+                        digest, lastRevocationCall);
+            }
+        }
     }
 
     /** Like the API, removes only a gateway that has no lease at the time of the call. */
@@ -60,6 +81,10 @@ final class AdminCaller implements ClusterObserver {
     void proposeCommand(AdminCommand command) {
         var write =
                 new AdminCommand.Conditional(cluster.getLedger().getWriteOrder().getWriteCount(), command);
+        scheduleProposals(write);
+    }
+
+    private void scheduleProposals(AdminCommand write) {
         for (int copyCount = random.nextInt(4) == 0 ? 2 : 1; copyCount > 0; copyCount--) {
             long delayNanos = random.nextInt(3) == 0 ? random.nextLong(MAX_DELAY_NANOS) : 0;
             cluster.getScheduler()
@@ -73,8 +98,11 @@ final class AdminCaller implements ClusterObserver {
                 && put.importId() != 0
                 && result instanceof CommandResult.CampaignsPut) {
             checkOrder("campaign " + put.changes().getFirst().definition().id(), put.importId());
-        } else if (command instanceof AddToken(var token) && result instanceof CommandResult.Applied) {
-            checkOrder("token " + token.name(), Long.parseLong(token.digest()));
+        } else if (command instanceof AddToken) {
+            checkRevocations();
+        } else if (command instanceof RevokeToken revoke) {
+            lastRevocationCall = Math.max(lastRevocationCall, Objects.requireNonNull(revocationCalls.get(revoke)));
+            checkRevocations();
         } else if (command instanceof RemoveNode(String name, boolean _, long _)
                 && result instanceof CommandResult.Applied
                 && hasLease(name)) {

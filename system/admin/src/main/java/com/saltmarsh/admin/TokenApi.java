@@ -11,7 +11,6 @@ import com.saltmarsh.http.HttpProblem;
 import com.saltmarsh.http.Router;
 import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.Ledger;
-import com.saltmarsh.protocol.ledger.WriteOrder.TargetKind;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.TokenTable;
 import com.saltmarsh.security.Scope;
@@ -23,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -53,24 +53,18 @@ public final class TokenApi {
 
     public void addRoutes(Router router) {
         router.addRoute("GET", "/v1/tokens", ADMIN, this::listTokens)
-                .addRoute(
-                        "POST",
-                        "/v1/tokens{?name,scope}",
-                        ADMIN,
-                        OrderedWrite.createHandler(ledgerClient, TargetKind.TOKEN, this::addToken))
-                .addRoute(
-                        "DELETE",
-                        "/v1/tokens/{name}",
-                        ADMIN,
-                        OrderedWrite.createHandler(ledgerClient, TargetKind.TOKEN, this::revokeToken));
+                .addRoute("POST", "/v1/tokens{?name,scope,revocation_count}", ADMIN, this::addToken)
+                .addRoute("DELETE", "/v1/tokens/{name}", ADMIN, this::revokeToken);
     }
 
     private void listTokens(HttpExchange exchange) {
         Map<String, Reply> replies = queryNodes(listNodes());
         ObjectNode body = JsonNodeFactory.instance.objectNode();
         ArrayNode tokens = body.putArray("tokens");
-        for (TokenTable.Entry token : ledgerClient.readLedger(Ledger::getTokens).entries()) {
-            ObjectNode description = describeToken(token.name(), Scope.parse(token.scope()));
+        TokenTable table = ledgerClient.readLedger(Ledger::getTokens);
+        for (TokenTable.Entry token : table.entries()) {
+            ObjectNode description =
+                    describeToken(token.name(), Scope.parse(token.scope())).put("secret_sha256", token.digest());
             ArrayNode missingOn = description.putArray("missing_on");
             replies.forEach((nodeName, reply) -> {
                 if (reply.error().isEmpty() && !reply.tokens().entries().contains(token)) {
@@ -79,17 +73,24 @@ public final class TokenApi {
             });
             tokens.add(description);
         }
+        ObjectNode revocationCounts = body.putObject("revocation_counts");
+        table.revocationCounts().forEach(count -> revocationCounts.put(count.name(), count.count()));
         listErrors(replies).forEach(body.putArray("node_errors")::add);
         Exchanges.sendJson(exchange, 200, body);
     }
 
-    private void addToken(HttpExchange exchange, OrderedWrite write) throws InterruptedException {
+    private void addToken(HttpExchange exchange) throws InterruptedException {
         Token token = Exchanges.parseInput(() -> TokenFile.generateToken(
                 Exchanges.requireParameter(exchange, "name"),
                 Scope.parse(Exchanges.requireParameter(exchange, "scope"))));
         TokenTable.Entry entry = TokenFileEdits.createEntry(token);
+        long revocationCount = Exchanges.parseInteger(
+                "revocation_count",
+                Objects.requireNonNullElse(exchange.getQueryParameter("revocation_count"), "0"),
+                0,
+                Long.MAX_VALUE);
         List<NodeInfo> nodes = listNodes();
-        write.proposeCommand(new AdminCommand.AddToken(entry));
+        commitCommand(new AdminCommand.AddToken(entry, revocationCount));
         replicaTokens.recordChange(List.of(token));
         // A node that does not confirm gets the token when it is back.
         var _ = waitForNodes(nodes, reply -> reply.tokens().entries().contains(entry));
@@ -99,28 +100,21 @@ public final class TokenApi {
                 exchange, 201, describeToken(token.name(), token.scope()).put("secret", token.secret()));
     }
 
-    private void revokeToken(HttpExchange exchange, OrderedWrite write) throws InterruptedException {
+    private void revokeToken(HttpExchange exchange) throws InterruptedException {
         String name = exchange.getPathParameter("name");
         if (name.equals(exchange.getTokenName())) {
             throw new HttpProblem(409, "token name=%s cannot revoke itself; use another admin token".formatted(name));
         }
-        write.awaitEarlierWrites();
         List<NodeInfo> nodes = listNodes();
-        TokenTable tokens = ledgerClient.readLedger(Ledger::getTokens);
-        if (tokens.listDigests(name).isEmpty()) {
-            // A delayed creation must not follow this call's answer.
-            write.recordRefusal(List.of(name));
-            tokens = ledgerClient.readLocalLedger(Ledger::getTokens);
-        }
-        // Revoking by digest keeps a delayed command from revoking a later token of the same name.
-        var revocation = TokenTable.of(List.of(), tokens.listDigests(name));
-        if (revocation.revokedDigests().isEmpty() && !tokens.revokedNames().contains(name)) {
+        commitCommand(new AdminCommand.RevokeToken(
+                name, ledgerClient.readLocalLedger(Ledger::getTokens).getRevocationCount(name)));
+        TokenTable tokens = ledgerClient.readLocalLedger(Ledger::getTokens);
+        if (!tokens.revokedNames().contains(name)) {
             throw new HttpProblem(404, "no token has name=" + name);
         }
-        write.proposeCommand(new AdminCommand.MergeTokens(revocation));
         LOG.warn("Revoked token name={} token_name={}", name, exchange.getTokenName());
         replicaTokens.recordChange(List.of());
-        List<String> digests = tokens.mergeTable(revocation).revokedDigests();
+        List<String> digests = tokens.revokedDigests();
         List<String> errors = waitForNodes(
                 nodes,
                 reply -> reply.tokens().revokedDigests().containsAll(digests)
@@ -132,6 +126,10 @@ public final class TokenApi {
                             + "; the token is revoked, but a listed node that is running accepts it until it reaches the wallet, and a restore can undo a revocation that no gateway has stored");
         }
         Exchanges.sendJson(exchange, 200, JsonNodeFactory.instance.objectNode().put("revoked", name));
+    }
+
+    private void commitCommand(AdminCommand command) {
+        var _ = LedgerClient.awaitProposal(ledgerClient.startProposal(command));
     }
 
     private List<NodeInfo> listNodes() {

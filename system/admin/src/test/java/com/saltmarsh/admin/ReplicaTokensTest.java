@@ -33,7 +33,7 @@ class ReplicaTokensTest {
         String bidHeader =
                 "Bearer " + Token.findSecret(file.readTokens(), Scope.BID).orElseThrow();
         Token token = TokenFile.generateToken("agency", Scope.ADMIN);
-        wallet.proposeCommand(new AdminCommand.AddToken(TokenFileEdits.createEntry(token)), LedgerClient.TIMEOUT)
+        wallet.proposeCommand(new AdminCommand.AddToken(TokenFileEdits.createEntry(token), 0), LedgerClient.TIMEOUT)
                 .join();
         var isLocked = new CompletableFuture<Boolean>();
         var isResumed = new CompletableFuture<Boolean>();

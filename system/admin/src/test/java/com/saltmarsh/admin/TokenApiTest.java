@@ -132,7 +132,7 @@ class TokenApiTest {
     @Test
     void answersOvertakenAdditionOfUsedNameWithStatus409() {
         wallet.beforeProposal = command -> {
-            if (command instanceof AdminCommand.Conditional) {
+            if (command instanceof AdminCommand.AddToken) {
                 wallet.beforeProposal = _ -> {};
                 addToken("name=same&scope=bid", 201);
             }
@@ -144,13 +144,13 @@ class TokenApiTest {
     @Test
     void refusesDelayedAdditionAfterRevocationGotStatus404() {
         wallet.beforeProposal = command -> {
-            if (command instanceof AdminCommand.Conditional) {
+            if (command instanceof AdminCommand.AddToken) {
                 wallet.beforeProposal = _ -> {};
                 revokeToken("late", 404);
             }
         };
 
-        addToken("name=late&scope=bid", 503);
+        addToken("name=late&scope=bid", 412);
 
         assertThat(listNames()).doesNotContain("late");
     }
@@ -195,13 +195,14 @@ class TokenApiTest {
     void ignoresDelayedAndDuplicatedWrites() {
         TokenTable initialTokens = gatewayTokens.getTable();
         revokeToken("bid", 200);
-        wallet.applyCommand(new AdminCommand.AddToken(initialTokens.entries().getFirst()));
+        wallet.applyCommand(new AdminCommand.AddToken(initialTokens.entries().getFirst(), 0));
         wallet.applyCommand(new AdminCommand.InitializeTokens(initialTokens));
         wallet.applyCommand(new AdminCommand.MergeTokens(initialTokens));
         assertThat(listNames()).doesNotContain("bid");
 
-        addToken("name=bid&scope=bid", 201);
-        wallet.applyCommand(new AdminCommand.MergeTokens(TokenTable.of(List.of(), initialTokens.listDigests("bid"))));
+        addToken("name=bid&scope=bid", 412);
+        addToken("name=bid&scope=bid&revocation_count=1", 201);
+        wallet.applyCommand(new AdminCommand.RevokeToken("bid", 0));
         assertThat(listNames()).contains("bid");
     }
 
@@ -341,7 +342,7 @@ class TokenApiTest {
     @Test
     void revokesTokenOfAnotherReplicaWithoutQuorum() throws IOException {
         Token token = TokenFile.generateToken("leaked", Scope.ADMIN);
-        wallet.proposeCommand(new AdminCommand.AddToken(TokenFileEdits.createEntry(token)), Duration.ZERO)
+        wallet.proposeCommand(new AdminCommand.AddToken(TokenFileEdits.createEntry(token), 0), Duration.ZERO)
                 .join();
         syncReplica(replicaTokens);
         assertThat(isAccepted(walletTokens, token.secret())).isTrue();
@@ -388,7 +389,7 @@ class TokenApiTest {
     void keepsTokensWhoseCommentsAreDeleted() throws IOException {
         addToken("name=agency&scope=admin", 201);
         Token token = TokenFile.generateToken("exchange", Scope.BID);
-        wallet.proposeCommand(new AdminCommand.AddToken(TokenFileEdits.createEntry(token)), Duration.ZERO)
+        wallet.proposeCommand(new AdminCommand.AddToken(TokenFileEdits.createEntry(token), 0), Duration.ZERO)
                 .join();
         syncReplica(replicaTokens);
 

@@ -79,8 +79,15 @@ final class TokenCommand {
 
         @Override
         JsonNode callApi(AdminClient client) throws IOException {
+            long revocationCount = client.getJson("/v1/tokens")
+                    .path("revocation_counts")
+                    .path(name)
+                    .asLong();
             return client.sendJson(
-                    "POST", "/v1/tokens?" + formatParameter("name", name) + formatParameter("scope", scope), Map.of());
+                    "POST",
+                    "/v1/tokens?revocation_count=" + revocationCount + formatParameter("name", name)
+                            + formatParameter("scope", scope),
+                    Map.of());
         }
 
         @Override

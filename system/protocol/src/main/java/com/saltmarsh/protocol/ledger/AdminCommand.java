@@ -167,8 +167,11 @@ public sealed interface AdminCommand extends Command {
     /** Sets the tokens of a ledger that never had any, and otherwise has no effect. */
     record InitializeTokens(TokenTable tokens) implements AdminCommand {}
 
-    /** Adds a token whose name is unused. */
-    record AddToken(TokenTable.Entry token) implements AdminCommand {}
+    /** Adds a token whose name is unused, and has been revoked exactly {@code revocationCount} times. */
+    record AddToken(TokenTable.Entry token, @Since(4) long revocationCount) implements AdminCommand {}
+
+    /** Revokes the token called {@code name}, if any, and defeats every creation of that name that is in flight. */
+    record RevokeToken(String name, long revocationCount) implements AdminCommand {}
 
     /** See {@link TokenTable#mergeTable}. */
     record MergeTokens(TokenTable changes) implements AdminCommand {}

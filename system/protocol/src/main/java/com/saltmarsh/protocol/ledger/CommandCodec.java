@@ -48,7 +48,8 @@ public final class CommandCodec {
             AdminCommand.RestoreCampaigns.class,
             LeaderCommand.LowerAsOf.class,
             AdminCommand.RestoreExports.class,
-            LeaderCommand.MarkAsOfUnproven.class));
+            LeaderCommand.MarkAsOfUnproven.class,
+            AdminCommand.RevokeToken.class));
 
     private CommandCodec() {}
 }

@@ -196,7 +196,8 @@ public final class Ledger {
                                 : recoveryRules.writeOffLease(lease, campaigns.size()));
             case AdminCommand.ConfirmLog(long leaseId) -> applyToLease(leaseId, RECOVERING, recoveryRules::confirmLog);
             case AdminCommand.InitializeTokens(var tokens) -> tokenRules.initializeTokens(tokens);
-            case AdminCommand.AddToken(var token) -> tokenRules.addToken(token);
+            case AdminCommand.AddToken add -> tokenRules.addToken(add);
+            case AdminCommand.RevokeToken revoke -> tokenRules.revokeToken(revoke);
             case AdminCommand.MergeTokens(var changes) -> tokenRules.mergeTokens(changes, formatVersion);
             case AdminCommand.RegisterNode register -> nodes.registerReplica(register, formatVersion);
             case AdminCommand.AdmitGateways admit -> nodes.admitGateways(admit);

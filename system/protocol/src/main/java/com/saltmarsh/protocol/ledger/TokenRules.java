@@ -20,7 +20,10 @@ final class TokenRules {
         return tokens;
     }
 
-    CommandResult addToken(TokenTable.Entry token) {
+    /** A creation presents its name's revocation count, so one that was sent before a revocation is refused after it. */
+    CommandResult addToken(AdminCommand.AddToken command) {
+        TokenTable.Entry token = command.token();
+        long revocationCount = tokens.getRevocationCount(token.name());
         if (tokens.entries().contains(token)) {
             return new CommandResult.Applied();
         } else if (!tokens.listDigests(token.name()).isEmpty()) {
@@ -28,11 +31,27 @@ final class TokenRules {
                     Reason.WRONG_STATE,
                     "a token with name=%s already exists; if its secret was not received, revoke it and add it again"
                             .formatted(token.name()));
+        } else if (command.revocationCount() != revocationCount) {
+            return new Refused(
+                    Reason.VERSION_MISMATCH,
+                    "token name=%s has been revoked since revocation_count=%d; to use the name again, give revocation_count=%d"
+                            .formatted(token.name(), command.revocationCount(), revocationCount));
         } else if (tokens.entries().size() >= MAX_TOKEN_COUNT) {
             return new Refused(
                     Reason.WRONG_STATE, "the cluster has the maximum of %d tokens".formatted(MAX_TOKEN_COUNT));
         }
         return mergeTokens(TokenTable.of(List.of(token), List.of()));
+    }
+
+    /**
+     * Another count means that a revocation of the name has been committed since the command was sent. That one has done
+     * this command's work, and a token that has the name now is a later one.
+     */
+    CommandResult revokeToken(AdminCommand.RevokeToken command) {
+        if (command.revocationCount() == tokens.getRevocationCount(command.name())) {
+            tokens = tokens.revokeName(command.name());
+        }
+        return new CommandResult.Applied();
     }
 
     CommandResult initializeTokens(TokenTable initialTokens) {

@@ -1,10 +1,13 @@
 package com.saltmarsh.protocol.model;
 
+import com.saltmarsh.wire.Since;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -13,15 +16,23 @@ import java.util.stream.Stream;
  * no delayed or repeated merge can undo a revocation or a lower scope.
  *
  * @param revokedNames the names of revoked tokens, by which a repeated revocation is told from a mistyped one
+ * @param revocationCounts the number of revocations of each name, including those that found no token
  */
-public record TokenTable(List<TokenTable.Entry> entries, List<String> revokedDigests, List<String> revokedNames) {
+public record TokenTable(
+        List<TokenTable.Entry> entries,
+        List<String> revokedDigests,
+        List<String> revokedNames,
+        @Since(4) List<TokenTable.RevocationCount> revocationCounts) {
     public static final TokenTable EMPTY = of(List.of(), List.of());
 
     /** A valid token. */
     public record Entry(String digest, String name, String scope) {}
 
+    /** The version of a name, which a creation and a revocation must present. */
+    public record RevocationCount(String name, long count) {}
+
     public static TokenTable of(List<Entry> entries, List<String> revokedDigests) {
-        return new TokenTable(entries, revokedDigests, List.of());
+        return new TokenTable(entries, revokedDigests, List.of(), List.of());
     }
 
     /**
@@ -50,8 +61,29 @@ public record TokenTable(List<TokenTable.Entry> entries, List<String> revokedDig
                 entriesByDigest.remove(entry.digest());
             }
         }
+        Map<String, RevocationCount> countsByName = new LinkedHashMap<>();
+        Stream.concat(revocationCounts.stream(), other.revocationCounts.stream())
+                .forEach(count -> countsByName.merge(
+                        count.name(), count, BinaryOperator.maxBy(Comparator.comparingLong(RevocationCount::count))));
         return new TokenTable(
-                List.copyOf(entriesByDigest.values()), List.copyOf(allRevokedDigests), List.copyOf(allRevokedNames));
+                List.copyOf(entriesByDigest.values()),
+                List.copyOf(allRevokedDigests),
+                List.copyOf(allRevokedNames),
+                List.copyOf(countsByName.values()));
+    }
+
+    /** Returns this table after one more revocation of {@code name}. */
+    public TokenTable revokeName(String name) {
+        var count = new RevocationCount(name, getRevocationCount(name) + 1);
+        return mergeTable(new TokenTable(List.of(), listDigests(name), List.of(), List.of(count)));
+    }
+
+    public long getRevocationCount(String name) {
+        return revocationCounts.stream()
+                .filter(count -> count.name().equals(name))
+                .mapToLong(RevocationCount::count)
+                .findAny()
+                .orElse(0);
     }
 
     public boolean hasEntry(String digest) {
@@ -65,7 +97,8 @@ public record TokenTable(List<TokenTable.Entry> entries, List<String> revokedDig
                         .filter(entry -> digestFilter.test(entry.digest()))
                         .toList(),
                 revokedDigests,
-                revokedNames);
+                revokedNames,
+                revocationCounts);
     }
 
     public List<String> listDigests(String name) {
