@@ -23,7 +23,7 @@ record AdvertiserClass(long seatTerm, LongList domainTerms, long domainBloomFilt
             int dotIndex = domain.indexOf('.');
             domain = dotIndex < 0 ? "" : domain.substring(dotIndex + 1);
         }
-        long bundleTerm = terms.hashIgnoringCase(creative.metadata().appBundle());
+        long bundleTerm = terms.hashAppId(creative.metadata().appBundle());
         return new AdvertiserClass(
                 terms.hashId(seat),
                 new LongImmutableList(domainTerms),

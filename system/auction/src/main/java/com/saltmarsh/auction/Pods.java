@@ -81,6 +81,7 @@ final class Pods {
             long term = terms.hashIgnoringCase(creative.metadata().categoryTaxonomy() + ":" + category);
             keys.add(createKey(AdCom.DEDUPLICATE_CATEGORY, term));
         }
+        // The seller compares crid, so it would drop a second bid with this id even if that is of another campaign.
         keys.add(createKey(AdCom.DEDUPLICATE_CREATIVE_ID, terms.hashId(creative.id())));
         for (long urlHash : creative.facts().mediaUrlHashes()) {
             keys.add(createKey(AdCom.DEDUPLICATE_MEDIA_URL, terms.hashNumber(urlHash)));

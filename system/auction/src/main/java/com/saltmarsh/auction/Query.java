@@ -66,6 +66,7 @@ final class Query {
 
     private @Nullable BidRequest loadedRequest;
     private @Nullable Impression selectedImpression;
+    private @Nullable Rule impressionViolation;
     private int impressionIndex;
     private long requestCount;
     private long requestCacheKey;
@@ -88,7 +89,7 @@ final class Query {
         loadStrings(allowedSeats, request.allowedSeats, Normalization.NONE);
         loadStrings(blockedSeats, request.blockedSeats, Normalization.NONE);
         loadStrings(blockedAdvertisers, request.blockedAdvertisers, Normalization.DOMAIN);
-        loadStrings(blockedApps, request.blockedApps, Normalization.LOWER_CASE);
+        loadStrings(blockedApps, request.blockedApps, Normalization.APP_ID);
         loadStrings(allowedCategories, request.allowedCategories, Normalization.LOWER_CASE);
         loadStrings(blockedCategories, request.blockedCategories, Normalization.LOWER_CASE);
         loadStrings(allowedLanguages, request.allowedLanguages, Normalization.LOWER_CASE);
@@ -100,6 +101,7 @@ final class Query {
         Impression impression = getRequest().impressions().get(index);
         impressionIndex = index;
         selectedImpression = impression;
+        impressionViolation = findViolation(getRequest(), impression);
         markupCacheKey = 0;
         loadFormats(impression);
         loadMedia(banner, impression.banner);
@@ -158,10 +160,26 @@ final class Query {
     /** Returns the rule that excludes every campaign from the impression, which then has no deals, or null. */
     @Nullable
     Rule findImpressionViolation() {
-        if (!getRequest().allowsUsd) {
+        return impressionViolation;
+    }
+
+    private static @Nullable Rule findViolation(BidRequest request, Impression impression) {
+        if (!request.allowsUsd) {
             return Rule.CUR;
         }
-        return getImpression().hasMultiplier ? Rule.QTY : null;
+        if (request.requiresDsaData) {
+            return Rule.DSA;
+        }
+        if (request.restrictsProductsForMinors) {
+            return Rule.S22580;
+        }
+        if (request.hasProductFeed) {
+            return Rule.PRODFEED;
+        }
+        if (impression.hasMultiplier) {
+            return Rule.QTY;
+        }
+        return impression.requiresBillingId ? Rule.BILLING_ID : null;
     }
 
     int getDealCount() {

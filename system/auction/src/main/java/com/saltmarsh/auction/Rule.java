@@ -5,7 +5,11 @@ import java.util.Locale;
 /** A rule that can keep a campaign from bidding on an impression, in the order of the checks. */
 public enum Rule {
     CUR("cur does not list USD"),
+    DSA("regs.ext.dsa.dsarequired demands transparency data, which bids do not have"),
+    S22580("regs.ext.s22580 forbids products for minors, and creatives do not declare their products"),
+    PRODFEED("prodfeed demands a product of the seller's feed, which bids do not name"),
     QTY("qty.multiplier is not 1"),
+    BILLING_ID("imp.ext.billing_id lists several accounts, and bids do not name one"),
     DOMAINS("the site or app is not in targeting.domains"),
     PRIVACY("a privacy signal forbids the use of targeting.segments"),
     SEGMENTS("the user has none of targeting.segments"),

@@ -36,12 +36,14 @@ final class Terms {
     static final long VIDEO = 2;
 
     private static final long WWW_PREFIX = 'w' | ('w' << 8) | ('w' << 16) | ('.' << 24);
+    private static final long STORE_ID_PREFIX = 'i' | ('d' << 8);
 
     /** How a string is normalized before it is hashed. */
     enum Normalization {
         NONE,
         LOWER_CASE,
         DOMAIN,
+        APP_ID,
         COUNTRY
     }
 
@@ -73,6 +75,10 @@ final class Terms {
         return Domains.isWithoutPath(domainOrUrl) ? hashDomain(domainOrUrl) : hashId(domainOrUrl);
     }
 
+    long hashAppId(String bundleOrStoreId) {
+        return hashString(bundleOrStoreId, Normalization.APP_ID);
+    }
+
     long hashCountry(String code) {
         return hashString(code, Normalization.COUNTRY);
     }
@@ -97,6 +103,7 @@ final class Terms {
                 isPlainHost(text, span)
                         ? hashBytes(text, removeWwwPrefix(text, span), /* ignoresCase= */ true)
                         : hashId(Domains.normalizeDomain(Spans.decodeString(text, span)));
+            case APP_ID -> hashSpan(text, removeStoreIdPrefix(text, span), Normalization.LOWER_CASE);
             case COUNTRY -> {
                 long codeHash = hashSpan(text, span, Normalization.LOWER_CASE);
                 yield countryTermsByCodeHash.getOrDefault(codeHash, codeHash);
@@ -150,6 +157,21 @@ final class Terms {
         int start = Spans.getStart(span);
         long prefix = Words.readPrefix(text, start, Math.min(Spans.getLength(span), 4));
         return convertToLowerCase(prefix) == WWW_PREFIX ? Spans.createSpan(start + 4, Spans.getEnd(span)) : span;
+    }
+
+    /** Apple's store writes the app {@code 123} as {@code id123} in URLs, and exchanges send both forms. */
+    private static long removeStoreIdPrefix(byte[] text, long span) {
+        int start = Spans.getStart(span);
+        int end = Spans.getEnd(span);
+        if (end - start <= 2 || convertToLowerCase(Words.readPrefix(text, start, 2)) != STORE_ID_PREFIX) {
+            return span;
+        }
+        for (int index = start + 2; index < end; index++) {
+            if (text[index] < '0' || text[index] > '9') {
+                return span;
+            }
+        }
+        return Spans.createSpan(start + 2, end);
     }
 
     private static long convertToLowerCase(long asciiWord) {

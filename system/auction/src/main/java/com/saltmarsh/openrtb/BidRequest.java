@@ -16,6 +16,15 @@ public final class BidRequest {
     /** False when a privacy signal forbids the use of {@link #segments}. */
     public boolean allowsSegments;
 
+    /** Whether the seller rejects a bid without the transparency data of the Digital Services Act. */
+    public boolean requiresDsaData;
+
+    /** {@code regs.ext.s22580}: the content is directed at minors, so some products must not be advertised. */
+    public boolean restrictsProductsForMinors;
+
+    /** Whether {@code prodfeed} is present, so that a bid must name a product of the seller's feed. */
+    public boolean hasProductFeed;
+
     public boolean supportsScripts;
     public int deviceType;
     public int categoryTaxonomy;
@@ -83,7 +92,7 @@ public final class BidRequest {
 
     void clear() {
         allowsUsd = allowsSegments = supportsScripts = true;
-        test = false;
+        test = requiresDsaData = restrictsProductsForMinors = hasProductFeed = false;
         deviceType = categoryTaxonomy = tmaxMillis = 0;
         id = siteDomain = sitePage = appBundle = country = Spans.EMPTY;
         segments = allowedSeats = blockedSeats = allowedCategories = blockedCategories = Spans.EMPTY;

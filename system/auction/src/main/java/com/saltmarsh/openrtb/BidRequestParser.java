@@ -1,7 +1,5 @@
 package com.saltmarsh.openrtb;
 
-import com.saltmarsh.openrtb.JsonCursor.ValueType;
-
 /**
  * Parses an OpenRTB 2.5 or 2.6 bid request in one pass without allocation. A field that does not affect the auction is
  * skipped whatever its type, but the whole body must be well-formed JSON. Not thread-safe.
@@ -22,11 +20,15 @@ public final class BidRequestParser {
     /** The limit on one {@code durfloors} array, which is searched for each candidate. */
     public static final int MAX_DURATION_FLOORS = 64;
 
+    /** The only status of Apple's App Tracking Transparency, {@code device.ext.atts}, that permits tracking. */
+    private static final int TRACKING_AUTHORIZED = 3;
+
     private final JsonCursor json;
     private final InPlaceCursor repetitionScanner = new InPlaceCursor();
     private final BidRequest request = new BidRequest();
     private final ValueReader values;
     private final ImpressionReader impressionReader;
+    private final RegulationsReader regulationsReader;
 
     public BidRequestParser() {
         this(new InPlaceCursor());
@@ -37,6 +39,7 @@ public final class BidRequestParser {
         this.json = json;
         values = new ValueReader(json, request.elements);
         impressionReader = new ImpressionReader(values, request);
+        regulationsReader = new RegulationsReader(values, request);
     }
 
     /** Parses a request. The result does not depend on {@code body}, and is valid until the next call. */
@@ -101,7 +104,7 @@ public final class BidRequestParser {
                 case APP -> request.appBundle = values.readStringField(Field.BUNDLE);
                 case DEVICE -> readDevice();
                 case USER -> readUser();
-                case REGS -> readRegulations(/* isExtension= */ false);
+                case REGS -> regulationsReader.readRegulations();
                 case WSEAT -> request.allowedSeats = values.readStrings();
                 case BSEAT -> request.blockedSeats = values.readBlockList();
                 case WLANG -> request.allowedLanguages = values.readStrings();
@@ -111,6 +114,10 @@ public final class BidRequestParser {
                 case BCAT -> request.blockedCategories = values.readBlockList();
                 case BADV -> request.blockedAdvertisers = values.readBlockList();
                 case BAPP -> request.blockedApps = values.readBlockList();
+                case PRODFEED -> {
+                    request.hasProductFeed = true;
+                    json.skipValue();
+                }
                 default -> json.skipValue();
             }
         }
@@ -165,7 +172,16 @@ public final class BidRequestParser {
                 case DEVICETYPE -> request.deviceType = values.readEnumCode();
                 case JS -> request.supportsScripts = values.readCapabilityFlag();
                 case LMT, DNT -> request.allowsSegments &= !values.readLenientFlag();
+                case EXT -> readDeviceExtension();
                 default -> json.skipValue();
+            }
+        }
+    }
+
+    private void readDeviceExtension() throws InvalidRequestException {
+        if (values.enterExtension()) {
+            while (values.findField(Field.ATTS)) {
+                request.allowsSegments &= values.readEnumCode() == TRACKING_AUTHORIZED;
             }
         }
     }
@@ -184,57 +200,5 @@ public final class BidRequestParser {
                 }
             }
         }
-    }
-
-    /** Reads {@code regs}, or {@code regs.ext}, where OpenRTB 2.5 has the same signals. */
-    private void readRegulations(boolean isExtension) throws InvalidRequestException {
-        json.enterObject();
-        for (Field field; (field = json.nextField()) != null; ) {
-            switch (field) {
-                case COPPA, GDPR -> request.allowsSegments &= !values.readLenientFlag();
-                case US_PRIVACY -> request.allowsSegments &= !readOptOut();
-                case GPP_SID -> request.allowsSegments &= !hasApplicableSection(values.readEnumCodes());
-                default -> {
-                    if (field == Field.EXT && !isExtension) {
-                        readRegulationsExtension();
-                    } else {
-                        json.skipValue();
-                    }
-                }
-            }
-        }
-    }
-
-    /** A string or an array may hold a signal that cannot be read, and so counts as one unless it is empty. */
-    private void readRegulationsExtension() throws InvalidRequestException {
-        switch (json.peekType()) {
-            case OBJECT -> readRegulations(/* isExtension= */ true);
-            case STRING -> request.allowsSegments &= json.readString() == Spans.EMPTY;
-            case ARRAY -> request.allowsSegments &= values.readEnumCodes() == Spans.EMPTY;
-            default -> json.skipValue();
-        }
-    }
-
-    /**
-     * Reads a US Privacy string, whose third character of four is Y if the user has opted out of the sale of personal
-     * data. A value of another form counts as an opt-out, unless it is empty.
-     */
-    private boolean readOptOut() throws InvalidRequestException {
-        boolean isString = json.peekType() == ValueType.STRING;
-        long value = values.readLenientString();
-        if (Spans.getLength(value) != 4) {
-            return !isString || value != Spans.EMPTY;
-        }
-        byte choice = json.getText()[Spans.getStart(value) + 2];
-        return choice != 'N' && choice != 'n' && choice != '-';
-    }
-
-    private boolean hasApplicableSection(long sectionIds) {
-        for (int index = Spans.getStart(sectionIds); index < Spans.getEnd(sectionIds); index++) {
-            if (request.getElement(index) > 0) {
-                return true;
-            }
-        }
-        return false;
     }
 }

@@ -124,6 +124,9 @@ public final class Impression {
     /** Whether {@code qty.multiplier} is present and not 1. */
     public boolean hasMultiplier;
 
+    /** Whether {@code ext.billing_id} lists several accounts, of which a bid must name one. */
+    public boolean requiresBillingId;
+
     /** A span of {@link BidRequest#getDeal}. */
     public long deals;
 
@@ -142,7 +145,7 @@ public final class Impression {
         floors.clear();
         banner.clear();
         video.clear();
-        isSecure = isPrivateAuction = hasMultiplier = false;
+        isSecure = isPrivateAuction = hasMultiplier = requiresBillingId = false;
         id = deals = Spans.EMPTY;
     }
 }

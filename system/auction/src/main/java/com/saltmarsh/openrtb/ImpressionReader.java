@@ -63,10 +63,19 @@ final class ImpressionReader {
                 case VIDEO -> readVideo(impression.video, impression.floors);
                 case PMP -> readMarketplace(impression);
                 case QTY -> readQuantity(impression);
+                case EXT -> readExtension(impression);
                 default -> json.skipValue();
             }
         }
         applyCurrency(currency, impression.floors);
+    }
+
+    private void readExtension(Impression impression) throws InvalidRequestException {
+        if (values.enterExtension()) {
+            while (values.findField(Field.BILLING_ID)) {
+                impression.requiresBillingId = values.countElements() > 1;
+            }
+        }
     }
 
     private void readQuantity(Impression impression) throws InvalidRequestException {

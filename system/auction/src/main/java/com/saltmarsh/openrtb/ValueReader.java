@@ -116,6 +116,31 @@ final class ValueReader {
         return value;
     }
 
+    /** Enters an {@code ext} that is an object. Exchanges also send other types, which it skips and returns false for. */
+    boolean enterExtension() throws InvalidRequestException {
+        if (json.peekType() != ValueType.OBJECT) {
+            json.skipValue();
+            return false;
+        }
+        json.enterObject();
+        return true;
+    }
+
+    /** Skips an array and returns its size. Any other value stands for an array of one element. */
+    int countElements() throws InvalidRequestException {
+        if (json.peekType() != ValueType.ARRAY) {
+            json.skipValue();
+            return 1;
+        }
+        int elementCount = 0;
+        json.enterArray();
+        while (json.nextElement()) {
+            json.skipValue();
+            elementCount++;
+        }
+        return elementCount;
+    }
+
     /** Moves to the next value of {@code expected}, or leaves the object and returns false. */
     boolean findField(Field expected) throws InvalidRequestException {
         for (Field field; (field = json.nextField()) != null; ) {

@@ -43,6 +43,21 @@ class RequestRestrictionsTest {
             badv: ['BÜCHER.example']             | advertiser_domain: 'xn--bcher-kva.example'       | badv
             badv: ['me.example', 'a.acme.example'] |                                                | 2500
             bapp: ['com.Acme']                   | app_bundle: 'com.acme'                           | bapp
+            bapp: ['id987654321']                | app_bundle: '987654321'                          | bapp
+            bapp: [987654321]                    | app_bundle: 'ID987654321'                        | bapp
+            bapp: ['idle.game', 'id', 'id1']     | app_bundle: 'le.game'                            | 2500
+            bapp: ['id']                         |                                                  | 2500
+            badv: ['acme.example']               | advertiser_domain: null                          | 2500
+            regs: {ext: {dsa: {dsarequired: 2}}} |                                                  | dsa
+            regs: {dsa: {dsarequired: '3'}}      |                                                  | dsa
+            regs: {ext: {dsa: {dsarequired: 'yes'}}} |                                              | dsa
+            regs: {ext: {dsa: '{"dsarequired":2}'}} |                                               | dsa
+            regs: {ext: {dsa: {dsarequired: 1, pubrender: 2}}} |                                    | 2500
+            regs: {dsa: [], ext: {dsa: {dsarequired: 0}}} |                                         | 2500
+            regs: {ext: {s22580: 1}}             |                                                  | s22580
+            regs: {ext: {s22580: 0}}             |                                                  | 2500
+            prodfeed: {domain: 'store.example'}  |                                                  | prodfeed
+            prodfeed: null                       |                                                  | 2500
             bapp: ['com.acme', '']               |                                                  | 2500
             bcat: ['IAB7']                       | categories: ['IAB7-39']                          | bcat
             bcat: ['IAB7-39', 'IAB70']           | categories: ['IAB7']                             | 2500
@@ -121,6 +136,14 @@ class RequestRestrictionsTest {
             regs: {ext: [{gdpr: 1}]}                                              | privacy
             regs: {us_privacy: ' 1NYN'}                                           | privacy
             regs: {us_privacy: '1---', gpp_sid: '', ext: []}                      | 2500
+            regs: {ext: {gpc: '1'}}                                               | privacy
+            regs: {gpc: 1}                                                        | privacy
+            regs: {ext: {lgpd: true}}                                             | privacy
+            device: {ext: {atts: 0}}                                              | privacy
+            device: {lmt: 0, ext: {atts: 2}}                                      | privacy
+            device: {ext: {atts: 'denied'}}                                       | privacy
+            regs: {ext: {gpc: '0', lgpd: 0}}, device: {ext: {atts: '3'}}          | 2500
+            regs: {ext: {gpc: ''}}, device: {ext: 'text'}                         | 2500
             device: {lmt: 1}                                                      | privacy
             device: {dnt: 1}                                                      | privacy
             regs: {coppa: 0, gdpr: '', us_privacy: '1YNN', gpp_sid: [-1], ext: 7} | 2500
@@ -143,6 +166,10 @@ class RequestRestrictionsTest {
             qty: {multiplier: 14.2}         |                                               | qty
             qty: {multiplier: 1.0000000001} |                                               | qty
             qty: {multiplier: 1.0}          |                                               | 2500
+            ext: {billing_id: ['12', '34']} |                                               | billing_id
+            ext: {billing_id: [12]}         |                                               | 2500
+            ext: {billing_id: '12'}         |                                               | 2500
+            ext: [{billing_id: [12, 34]}]   |                                               | 2500
             pmp: {private_auction: 1}       |                                               | private_auction
             bidfloor: 4.0001                |                                               | floor
             bidfloor: 1, bidfloorcur: 'EUR' |                                               | unusable_floor
