@@ -115,9 +115,15 @@ public final class CampaignJson {
 
     private static Creative readCreative(JsonFields fields) {
         fields.requireFields("id", "markup");
+        String id = fields.readString("id");
+        Creative.Format format = fields.readEnum("format", Creative.Format.BANNER);
+        switch (format) {
+            case BANNER -> fields.requireFields("width", "height");
+            case VIDEO -> fields.requireFields("duration_seconds", "mime_type");
+        }
         return new Creative(
-                fields.readString("id"),
-                fields.readEnum("format", Creative.Format.BANNER),
+                id,
+                format,
                 fields.readInt("width", 0),
                 fields.readInt("height", 0),
                 fields.readInt("duration_seconds", 0),

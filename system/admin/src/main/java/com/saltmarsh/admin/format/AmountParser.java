@@ -23,8 +23,7 @@ final class AmountParser {
     private final boolean usesDecimalPoint;
     private final boolean usesDecimalComma;
 
-    /** Without other evidence, a comma-separated file whose amounts have no comma uses the decimal point. */
-    AmountParser(Set<String> cells, boolean isCommaSeparated) {
+    AmountParser(Set<String> cells) {
         List<String> numbers = cells.stream()
                 .filter(DOLLARS_AND_CENTS.asMatchPredicate().negate())
                 .map(AmountParser::removeCurrency)
@@ -32,8 +31,13 @@ final class AmountParser {
         boolean hasDollarsAndCents = numbers.size() < cells.size();
         usesDecimalComma = numbers.stream().anyMatch(number -> fitsDecimalComma(number) && !fitsDecimalPoint(number));
         usesDecimalPoint = hasDollarsAndCents
-                || numbers.stream().anyMatch(number -> fitsDecimalPoint(number) && !fitsDecimalComma(number))
-                || (isCommaSeparated && numbers.stream().noneMatch(number -> number.contains(",")));
+                || numbers.stream().anyMatch(number -> fitsDecimalPoint(number) && !fitsDecimalComma(number));
+    }
+
+    /** Formats an amount so that it has one reading in any file: three decimals could be a group of digits. */
+    static String formatMicros(long micros, Dollars unit) {
+        String number = unit.formatMicros(micros);
+        return number.length() - number.indexOf('.') == 4 ? number + "0" : number;
     }
 
     long parseMicros(String cell, Dollars unit) {

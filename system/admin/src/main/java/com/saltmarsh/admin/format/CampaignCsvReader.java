@@ -48,8 +48,7 @@ public final class CampaignCsvReader {
         batch = new CampaignBatch();
         table = new CsvTable(text, batch);
         amounts = new AmountParser(
-                table.collectCells(CsvColumn.BUDGET_USD, CsvColumn.BID_CPM_USD, CsvColumn.MAX_BID_CPM_USD),
-                table.isCommaSeparated());
+                table.collectCells(CsvColumn.BUDGET_USD, CsvColumn.BID_CPM_USD, CsvColumn.MAX_BID_CPM_USD));
         times = new TimeParser(table.collectCells(CsvColumn.START_TIME, CsvColumn.END_TIME));
         invalidCells = ConcurrentHashMap.newKeySet();
     }
@@ -231,7 +230,7 @@ public final class CampaignCsvReader {
         }
         try {
             return switch (column.type) {
-                case TEXT -> JSON.textNode(CsvText.decodeText(cell));
+                case TEXT -> parseText(cell);
                 case TEXT_LIST -> parseList(cell, JSON::textNode);
                 case INTEGER -> parseInteger(cell);
                 case INTEGER_LIST -> parseList(cell, CampaignCsvReader::parseInteger);
@@ -244,9 +243,41 @@ public final class CampaignCsvReader {
                 case END_TIME -> JSON.textNode(times.parseInterval(cell).end().toString());
             };
         } catch (IllegalArgumentException exception) {
+            // Earlier releases exported some ambiguous cells, and an unedited export must import.
+            JsonNode storedValue = findStoredValue(row, column);
+            if (formatAsEarlierExport(storedValue, column).equals(cell)) {
+                return storedValue;
+            }
             addValueError(row, column, String.valueOf(exception.getMessage()));
             return JSON.nullNode();
         }
+    }
+
+    private JsonNode findStoredValue(Row row, CsvColumn column) {
+        try {
+            Campaign campaign = submissions.findCampaign(CsvText.decodeText(row.getCell(CsvColumn.ID)));
+            String creativeId = CsvText.decodeText(row.getCell(CsvColumn.CREATIVE_ID));
+            return campaign == null
+                    ? JSON.missingNode()
+                    : findFields(CampaignJson.toTree(campaign), column.parent, creativeId)
+                            .path(column.fieldName);
+        } catch (IllegalArgumentException _) {
+            return JSON.missingNode();
+        }
+    }
+
+    private static String formatAsEarlierExport(JsonNode value, CsvColumn column) {
+        if (value.isMissingNode()) {
+            return "";
+        }
+        return switch (column.type) {
+            case TEXT -> CsvText.encodeText(value.asText());
+            case TEXT_LIST ->
+                CsvText.encodeList(value.valueStream().map(JsonNode::asText).toList());
+            case DOLLARS -> Dollars.TOTAL.formatMicros(value.asLong());
+            case CPM -> Dollars.CPM.formatMicros(value.asLong());
+            default -> "";
+        };
     }
 
     /** Translates a JSON path to the cell that it came from. */
@@ -289,7 +320,19 @@ public final class CampaignCsvReader {
         return rows.getFirst();
     }
 
+    private static JsonNode parseText(String cell) {
+        refuseViolation(AmbiguousCells.findTextViolation(cell));
+        return JSON.textNode(CsvText.decodeText(cell));
+    }
+
+    private static void refuseViolation(@Nullable String rule) {
+        if (rule != null) {
+            throw new IllegalArgumentException(rule);
+        }
+    }
+
     private static JsonNode parseList(String cell, Function<String, JsonNode> parseElement) {
+        refuseViolation(AmbiguousCells.findListViolation(cell));
         ArrayNode elements = JSON.arrayNode();
         for (String element : CsvText.decodeList(cell)) {
             elements.add(parseElement.apply(element));

@@ -38,12 +38,22 @@ final class CampaignCsvWriter {
 
     private static String formatCell(CsvColumn column, JsonNode value) {
         return switch (column.type) {
-            case TEXT -> CsvText.encodeText(value.asText());
-            case TEXT_LIST, INTEGER_LIST, DEVICE_TYPE_LIST ->
-                CsvText.encodeList(value.valueStream().map(JsonNode::asText).toList());
+            case TEXT -> formatText(value);
+            case TEXT_LIST, INTEGER_LIST, DEVICE_TYPE_LIST -> formatList(value);
             case INTEGER, START_TIME, END_TIME -> value.asText();
-            case DOLLARS -> Dollars.TOTAL.formatMicros(value.asLong());
-            case CPM -> Dollars.CPM.formatMicros(value.asLong());
+            case DOLLARS -> AmountParser.formatMicros(value.asLong(), Dollars.TOTAL);
+            case CPM -> AmountParser.formatMicros(value.asLong(), Dollars.CPM);
         };
+    }
+
+    private static String formatText(JsonNode text) {
+        String cell = CsvText.encodeText(text.asText());
+        return AmbiguousCells.findTextViolation(cell) == null ? cell : text.toString();
+    }
+
+    private static String formatList(JsonNode list) {
+        String cell =
+                CsvText.encodeList(list.valueStream().map(JsonNode::asText).toList());
+        return AmbiguousCells.findListViolation(cell) == null ? cell : list.toString();
     }
 }

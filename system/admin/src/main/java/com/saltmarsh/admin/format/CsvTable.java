@@ -41,7 +41,6 @@ final class CsvTable {
     private final List<Row> rowsAboveHeader = new ArrayList<>();
     private final StringBuilder joinedCells = new StringBuilder();
     private List<String> headers = List.of();
-    private boolean isCommaSeparated;
 
     /** Reads {@code text} with the separator that gives the earliest header row, and adds errors to {@code batch}. */
     CsvTable(String text, CampaignBatch batch) {
@@ -58,7 +57,6 @@ final class CsvTable {
             }
             if (headerSeparator != null) {
                 readRecords(text, headerSeparator, headerRowNumber);
-                isCommaSeparated = headerSeparator.equals(",");
                 return;
             }
         }
@@ -89,10 +87,6 @@ final class CsvTable {
 
     boolean hasAllColumns() {
         return columnIndexes.size() == ALL_COLUMNS.length;
-    }
-
-    boolean isCommaSeparated() {
-        return isCommaSeparated;
     }
 
     /** Returns the distinct non-empty cells of some columns. */
@@ -167,6 +161,8 @@ final class CsvTable {
                 batch.addError(rowNumber, column.getHeader(), "the column appears twice");
             } else if (column != null) {
                 columnIndexes.put(column, index);
+            } else if (AmbiguousCells.isErrorHeader(header)) {
+                addCellError(rowNumber, index, header, "looks like a spreadsheet's error value; restore the header");
             } else if (isUnknownHeader(header)) {
                 addCellError(
                         rowNumber, index, header, "must start with # to be ignored, or be one of " + listHeaders());

@@ -29,7 +29,6 @@ public final class CsvText {
             Pattern.CASE_INSENSITIVE);
     private static final String LIST_SEPARATORS = "|;,\n";
     private static final Pattern LIST_SEPARATOR = Pattern.compile("[" + LIST_SEPARATORS + "]");
-    private static final Pattern ROUNDED_NUMBER = Pattern.compile("\\d([.,]\\d+)?E\\+\\d+");
 
     /** Quoting keeps a cell whole in a spreadsheet that also splits at semicolons and tabs. */
     private static final CSVFormat FORMAT =
@@ -75,9 +74,6 @@ public final class CsvText {
             return parseJson(cell, "starts with a quotation mark, so it must be a JSON string")
                     .asText();
         }
-        if (cell.contains("E+") && ROUNDED_NUMBER.matcher(cell).matches()) {
-            throw new IllegalArgumentException("was rounded by a spreadsheet; format the column as text and retype it");
-        }
         boolean isEscaped =
                 cell.startsWith("'") && INTERPRETED_PREFIX.matcher(cell).lookingAt();
         return cell.substring(isEscaped ? 1 : 0).replace("\r\n", "\n").replace('\r', '\n');
@@ -85,10 +81,12 @@ public final class CsvText {
 
     static List<String> decodeList(String cell) {
         if (cell.startsWith("[")) {
-            return parseJson(cell, "starts with a bracket, so it must be a JSON array")
-                    .valueStream()
-                    .map(JsonNode::asText)
-                    .toList();
+            String rule = "starts with a bracket, so it must be a JSON array of strings and integers";
+            JsonNode array = parseJson(cell, rule);
+            if (!array.valueStream().allMatch(element -> element.isTextual() || element.isIntegralNumber())) {
+                throw new IllegalArgumentException(rule);
+            }
+            return array.valueStream().map(JsonNode::asText).toList();
         }
         List<String> elements = new ArrayList<>();
         for (var tokens = new StringTokenizer(decodeText(cell), LIST_SEPARATORS); tokens.hasMoreTokens(); ) {

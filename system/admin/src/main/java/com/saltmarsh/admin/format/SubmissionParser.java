@@ -54,8 +54,11 @@ public final class SubmissionParser {
         return parseCampaign(1, CampaignJson.readTree(json, 0, json.length));
     }
 
-    /** Removes the version from {@code tree}. */
+    /** Removes the version from {@code tree}, and the read-only {@code delivery} that {@code campaign list} adds. */
     SubmittedCampaign parseCampaign(int line, JsonNode tree) {
+        if (tree instanceof ObjectNode fields) {
+            fields.remove("delivery");
+        }
         JsonNode versionField = tree instanceof ObjectNode fields ? fields.remove(ExportVersion.FIELD_NAME) : null;
         ExportVersion version = versionField == null ? null : ExportVersion.parse(versionField.asText());
         boolean statesMaximum = tree.hasNonNull("max_bid_price_micros");

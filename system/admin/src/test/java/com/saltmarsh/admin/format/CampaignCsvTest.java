@@ -28,7 +28,7 @@ class CampaignCsvTest {
     Arbitrary<String> generateTexts() {
         return Arbitraries.of(
                         "=", "+", "-", "@", "'", "\"", "[", "|", ";", ",", " ", "\u00a0", "\u2028", "\\", "#", "0", "7",
-                        "E+", "a", "é", "true", "mar")
+                        "E+", "a", "é", "true", "mar", "N/A", "e+1", ".0", "000", "1234567890123450", "nan")
                 .list()
                 .ofMinSize(1)
                 .ofMaxSize(4)
