@@ -207,6 +207,7 @@ public final class HttpExchange {
         }
         isResponseStarted = true;
         responseHeaders.set(HttpHeaderNames.CONTENT_TYPE, contentType);
+        responseHeaders.set(HttpHeaderNames.DATE, HttpDate.getCurrent().text());
         channel.write(new DefaultHttpResponse(
                 request.protocolVersion(), HttpResponseStatus.valueOf(status), responseHeaders.copy()));
     }

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The HTTP/1.1 server of the admin API and the health endpoints. */
 public final class HttpServer {
+    /** A single sign-on proxy adds cookies and tokens of several KiB each. */
+    static final int MAX_HEADER_BYTES = 64 << 10;
+
     private static final int IDLE_TIMEOUT_SECONDS = 300;
 
     private HttpServer() {}
@@ -42,7 +45,7 @@ public final class HttpServer {
                     new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS),
                     // Reading pauses while a request is served, which bounds the depth. The codec would close the
                     // connection.
-                    new HttpServerCodec(new HttpDecoderConfig(), /* maxPipelineDepth= */ Integer.MAX_VALUE),
+                    new HttpServerCodec(new HttpDecoderConfig().setMaxHeaderSize(MAX_HEADER_BYTES), /* maxPipelineDepth= */ Integer.MAX_VALUE),
                     dispatcher.createPreparer(),
                     new FlowControlHandler(),
                     new HttpServerKeepAliveHandler(),

@@ -16,6 +16,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.timeout.IdleStateEvent;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayDeque;
@@ -36,7 +37,7 @@ final class RequestDispatcher extends SimpleChannelInboundHandler<HttpObject> {
         HttpExchange exchange();
     }
 
-    private record AcceptedRequest(HttpExchange exchange, Route route, HttpHandler handler, ByteArrayOutputStream body)
+    private record AcceptedRequest(HttpExchange exchange, Route route, ContentCoding coding, HttpHandler handler, ByteArrayOutputStream body)
             implements PreparedRequest {}
 
     private record RefusedRequest(HttpExchange exchange, HttpProblem problem) implements PreparedRequest {}
@@ -108,8 +109,9 @@ final class RequestDispatcher extends SimpleChannelInboundHandler<HttpObject> {
                 inputTracker == null ? ArrivalTime.createCurrent() : inputTracker.getArrivalTime(context.channel()));
         try {
             Route route = selectRoute(exchange, request);
+            ContentCoding coding = ContentCoding.parseHeader(exchange);
             return new AcceptedRequest(
-                    exchange, route, route.handler().prepareRequest(exchange), new ByteArrayOutputStream());
+                    exchange, route, coding, route.handler().prepareRequest(exchange), new ByteArrayOutputStream());
         } catch (HttpProblem problem) {
             return new RefusedRequest(exchange, problem);
         }
@@ -137,8 +139,11 @@ final class RequestDispatcher extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     private Route selectRoute(HttpExchange exchange, HttpRequest request) {
+        if (request.decoderResult().cause() instanceof TooLongHttpHeaderException) {
+            throw new HttpProblem(431, "the request's headers exceed maxHeaderBytes=" + HttpServer.MAX_HEADER_BYTES);
+        }
         if (request.decoderResult().isFailure()) {
-            throw new HttpProblem(400, "the request line or a header is malformed or too long");
+            throw new HttpProblem(400, "the request line is malformed or too long, or a header is malformed");
         }
         try {
             Route route = router.selectRoute(exchange, tokens);
@@ -194,9 +199,10 @@ final class RequestDispatcher extends SimpleChannelInboundHandler<HttpObject> {
     private ChannelFuture runHandler(ChannelHandlerContext context, AcceptedRequest request) {
         HttpExchange exchange = request.exchange();
         try {
-            exchange.setBody(request.body().toByteArray());
             Runnable authorizationCheck = () -> router.selectRoute(exchange, tokens);
             try {
+                exchange.setBody(request.coding()
+                        .decodeBody(request.body().toByteArray(), request.route().maxBodyBytes()));
                 authorizationCheck.run();
             } catch (HttpProblem problem) {
                 exchange.cancelRequest();

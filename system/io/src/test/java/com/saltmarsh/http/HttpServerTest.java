@@ -1,5 +1,6 @@
 package com.saltmarsh.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,7 +15,9 @@ import io.netty.channel.EventLoopGroup;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.EOFException;
 import java.net.SocketException;
+import java.io.ByteArrayOutputStream;
 import java.nio.file.Path;
+import java.util.zip.GZIPOutputStream;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
@@ -23,6 +26,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class HttpServerTest {
+    private static final int MAX_LARGE_BODY_BYTES = 1 << 20;
+
     @TempDir
     Path directory;
 
@@ -49,6 +54,12 @@ class HttpServerTest {
                                                 exchange.getTokenName(),
                                                 new String(exchange.getBody(), UTF_8))
                                         .getBytes(UTF_8)))
+                .addRoute(
+                        "POST",
+                        "/large",
+                        Scope.ADMIN,
+                        MAX_LARGE_BODY_BYTES,
+                        exchange -> exchange.sendResponse(200, "text/plain", exchange.getBody()))
                 .addRoute("GET", "/stream{?fail,revoke}", Scope.READ_ONLY, exchange -> {
                     try (var output = exchange.openResponseStream(200, "text/plain")) {
                         for (int index = 0; index < 10_000; index++) {
@@ -95,6 +106,68 @@ class HttpServerTest {
         for (int status : new int[] {503, 200, 401, 401, 200}) {
             assertThat(client.readResponse().status()).isEqualTo(status);
         }
+    }
+
+    @Test
+    void decodesGzipBodyWithinTheLimitOfItsRoute() throws Exception {
+        String body = "x".repeat(MAX_LARGE_BODY_BYTES);
+        String twoMembers = compressText("first,") + compressText("second");
+
+        assertThat(sendEncodedBody("gzip", compressText(body)).body()).isEqualTo(body);
+        assertThat(sendEncodedBody("GZIP", twoMembers).body()).isEqualTo("first,second");
+        assertThat(sendEncodedBody("identity", "plain").body()).isEqualTo("plain");
+        assertThat(sendEncodedBody("gzip", compressText(body + "x")).status()).isEqualTo(413);
+    }
+
+    @Test
+    void refusesBodyThatCannotBeDecoded() throws Exception {
+        String member = compressText("text");
+
+        assertThat(sendEncodedBody("gzip", "plain").status()).isEqualTo(400);
+        assertThat(sendEncodedBody("gzip", member.substring(0, member.length() - 1))
+                        .status())
+                .isEqualTo(400);
+        assertThat(sendEncodedBody("gzip", compressText("").repeat(40_000)).status())
+                .isEqualTo(400);
+        assertThat(sendEncodedBody("identity", member).body()).contains("Content-Encoding: gzip");
+        var response = sendEncodedBody("br", member);
+        assertThat(response.status()).isEqualTo(415);
+        assertThat(response.headers().get("Accept-Encoding")).isEqualTo("gzip");
+    }
+
+    @Test
+    void acceptsHeadersUpTo64KiB() throws Exception {
+        String request = "GET /healthz HTTP/1.1\r\nCookie: %s\r\n\r\n";
+
+        assertThat(client.sendRequest(request.formatted("x".repeat(60 << 10))).status())
+                .isEqualTo(200);
+        var response = client.sendRequest(request.formatted("x".repeat(64 << 10)));
+        assertThat(response.status()).isEqualTo(431);
+        assertThat(response.body()).contains("65536");
+    }
+
+    @Test
+    void sendsDateWithEveryResponse() throws Exception {
+        for (String target : new String[] {"GET /healthz", "GET /stream", "GET /unknown"}) {
+            long startMillis = System.currentTimeMillis();
+            var response = client.sendRequest(formatRequest(target, Scope.ADMIN, ""));
+
+            assertThat(response.headers().getTimeMillis("Date"))
+                    .isBetween(startMillis - 999, System.currentTimeMillis());
+        }
+    }
+
+    private RawHttpClient.Response sendEncodedBody(String encoding, String body) throws Exception {
+        return client.sendRequest(formatRequest("POST /large", Scope.ADMIN, body)
+                .replaceFirst("\r\n", "\r\nContent-Encoding: " + encoding + "\r\n"));
+    }
+
+    private static String compressText(String text) throws Exception {
+        var bytes = new ByteArrayOutputStream();
+        try (var output = new GZIPOutputStream(bytes)) {
+            output.write(text.getBytes(UTF_8));
+        }
+        return bytes.toString(ISO_8859_1);
     }
 
     @Test
