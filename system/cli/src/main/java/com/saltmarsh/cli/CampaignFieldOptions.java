@@ -80,7 +80,8 @@ final class CampaignFieldOptions {
     @Option(
             names = "--creative-id",
             paramLabel = "ID",
-            description = "The creative to add or change. Default: the only one, or c1.")
+            description =
+                    "The creative to add or change, and the crid of its bids. Default: the only one, or the campaign's id.")
     private @Nullable String creativeId;
 
     @Option(names = "--size", paramLabel = "WxH", description = "The banner creative's size in pixels.")
@@ -148,7 +149,10 @@ final class CampaignFieldOptions {
         setField(targeting, "segments", "--segments", segments, CampaignFieldOptions::splitList);
         ObjectNode creativePatch = createCreativePatch();
         if (creativeId != null || !creativePatch.isEmpty()) {
-            selectCreative(result.withArrayProperty("creatives")).setAll(creativePatch);
+            selectCreative(
+                            result.withArrayProperty("creatives"),
+                            result.path("id").asText())
+                    .setAll(creativePatch);
         }
         return result;
     }
@@ -190,7 +194,7 @@ final class CampaignFieldOptions {
         return patch;
     }
 
-    private ObjectNode selectCreative(ArrayNode creatives) {
+    private ObjectNode selectCreative(ArrayNode creatives, String campaignId) {
         if (creativeId == null && creatives.size() > 1) {
             throw new UsageException(
                     "--creative-id is required; the creatives are " + creatives.findValuesAsText("id"));
@@ -202,7 +206,12 @@ final class CampaignFieldOptions {
                 return fields;
             }
         }
-        return creatives.addObject().put("id", Objects.requireNonNullElse(creativeId, "c1"));
+        if (advertiserDomain == null) {
+            System.err.println(
+                    "Warning: without --advertiser-domain, bids have an empty adomain, which many exchanges reject.");
+        }
+        // Exchanges tell ads apart by crid alone, so the default must differ between campaigns.
+        return creatives.addObject().put("id", Objects.requireNonNullElse(creativeId, campaignId));
     }
 
     private static void setField(

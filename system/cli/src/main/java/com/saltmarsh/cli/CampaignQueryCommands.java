@@ -4,6 +4,7 @@ import static com.saltmarsh.cli.CampaignText.formatCpm;
 import static com.saltmarsh.cli.CampaignText.formatDollars;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.saltmarsh.admin.client.AdminClient;
 import java.io.IOException;
 import java.util.function.BiConsumer;
@@ -60,12 +61,12 @@ final class CampaignQueryCommands {
         void runCommand(AdminClient client) throws IOException {
             var table = new TextTable("ID", "ADVERTISER", "STATUS", "BUDGET", "SPENT", "RATE", "BID");
             pages.readEntries(client, "/v1/campaigns", filter.formatParameters(), "campaigns", (campaign, page) -> {
-                if (isJson) {
-                    output.println(campaign);
-                    return;
-                }
                 JsonNode delivery =
                         page.path("delivery").path(campaign.path("id").asText());
+                if (isJson) {
+                    output.println(((ObjectNode) campaign).<JsonNode>set("delivery", delivery));
+                    return;
+                }
                 JsonNode rate = delivery.path("spend_micros_per_second");
                 table.addRow(
                         campaign.path("id").asText(),

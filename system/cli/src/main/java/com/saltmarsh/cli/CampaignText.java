@@ -36,13 +36,19 @@ final class CampaignText {
         boolean isCreation = entry.path("action").asText().equals("create");
         return entry.path("changes")
                 .valueStream()
-                .filter(change -> !isCreation || change.path("field").asText().endsWith("_micros"))
+                .filter(change -> !isCreation || isStatedValue(change))
                 .map(change -> {
                     String field = change.path("field").asText();
                     String oldValue = isCreation ? "" : formatValue(field, change.path("old")) + " -> ";
                     return formatFieldName(field) + ": " + oldValue + formatValue(field, change.path("new"));
                 })
                 .collect(joining("; "));
+    }
+
+    /** The table has a column for the id, and an empty list is the default. */
+    private static boolean isStatedValue(JsonNode change) {
+        JsonNode value = change.path("new");
+        return !change.path("field").asText().equals("id") && !(value.isArray() && value.isEmpty());
     }
 
     private static String formatFieldName(String field) {

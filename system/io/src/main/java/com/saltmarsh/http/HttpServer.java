@@ -45,7 +45,9 @@ public final class HttpServer {
                     new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS),
                     // Reading pauses while a request is served, which bounds the depth. The codec would close the
                     // connection.
-                    new HttpServerCodec(new HttpDecoderConfig().setMaxHeaderSize(MAX_HEADER_BYTES), /* maxPipelineDepth= */ Integer.MAX_VALUE),
+                    new HttpServerCodec(
+                            new HttpDecoderConfig().setMaxHeaderSize(MAX_HEADER_BYTES),
+                            /* maxPipelineDepth= */ Integer.MAX_VALUE),
                     dispatcher.createPreparer(),
                     new FlowControlHandler(),
                     new HttpServerKeepAliveHandler(),

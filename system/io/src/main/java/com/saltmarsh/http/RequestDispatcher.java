@@ -37,7 +37,8 @@ final class RequestDispatcher extends SimpleChannelInboundHandler<HttpObject> {
         HttpExchange exchange();
     }
 
-    private record AcceptedRequest(HttpExchange exchange, Route route, ContentCoding coding, HttpHandler handler, ByteArrayOutputStream body)
+    private record AcceptedRequest(
+            HttpExchange exchange, Route route, ContentCoding coding, HttpHandler handler, ByteArrayOutputStream body)
             implements PreparedRequest {}
 
     private record RefusedRequest(HttpExchange exchange, HttpProblem problem) implements PreparedRequest {}
@@ -202,7 +203,8 @@ final class RequestDispatcher extends SimpleChannelInboundHandler<HttpObject> {
             Runnable authorizationCheck = () -> router.selectRoute(exchange, tokens);
             try {
                 exchange.setBody(request.coding()
-                        .decodeBody(request.body().toByteArray(), request.route().maxBodyBytes()));
+                        .decodeBody(
+                                request.body().toByteArray(), request.route().maxBodyBytes()));
                 authorizationCheck.run();
             } catch (HttpProblem problem) {
                 exchange.cancelRequest();

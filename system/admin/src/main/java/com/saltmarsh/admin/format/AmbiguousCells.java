@@ -24,9 +24,8 @@ final class AmbiguousCells {
     private static final Pattern ROUNDED_NUMBER =
             Pattern.compile("\\d([.,]\\d++[eE]\\+?|[eE]\\+)\\d++|[1-9]\\d{14}0++");
 
-    private static final Pattern FORMATTED_NUMBER = Pattern.compile("[1-9]\\d{0,2}([,.'\\u2019\\h]\\d{3})++([.,]0++)?"
-            + "|[1-9]\\d?(,\\d\\d){1,20},\\d{3}"
-            + "|\\d++[.,]0++");
+    private static final Pattern FORMATTED_NUMBER = Pattern.compile(
+            "[1-9]\\d{0,2}([,.'\\u2019\\h]\\d{3})++([.,]0++)?" + "|[1-9]\\d?(,\\d\\d){1,20},\\d{3}" + "|\\d++[.,]0++");
 
     private record Form(Pattern pattern, String description, String remedy) {}
 
