@@ -57,8 +57,9 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [campaigns]
+                required: [campaigns, list_version]
                 properties:
+                  list_version: {type: string, description: For the list_version parameter of a write}
                   campaigns: {type: array, items: {$ref: "#/components/schemas/Campaign"}}
                   delivery:
                     type: object
@@ -85,13 +86,13 @@ paths:
     put:
       operationId: putCampaign
       tags: [campaigns]
-      summary: Create or replace a campaign. A pause or a lower budget is acknowledged once it binds.
+      summary: Create a campaign, or replace the version that the request names. A pause or a lower budget is acknowledged once it binds.
       security: [{adminToken: []}]
       parameters:
         - $ref: "#/components/parameters/IfMatch"
-        - $ref: "#/components/parameters/WriteCount"
-        - $ref: "#/components/parameters/RetryId"
         - {name: If-None-Match, in: header, schema: {type: string}, description: "* refuses an existing campaign"}
+        - $ref: "#/components/parameters/Overwrite"
+        - $ref: "#/components/parameters/ListVersion"
         - $ref: "#/components/parameters/ConfirmHighPrice"
       requestBody:
         required: true
@@ -111,8 +112,6 @@ paths:
       parameters:
         - $ref: "#/components/parameters/CampaignId"
         - $ref: "#/components/parameters/IfMatch"
-        - $ref: "#/components/parameters/WriteCount"
-        - $ref: "#/components/parameters/RetryId"
       responses:
         "200": {$ref: "#/components/responses/Campaign"}
         default: {$ref: "#/components/responses/Problem"}
@@ -120,13 +119,11 @@ paths:
     post:
       operationId: resumeCampaign
       tags: [campaigns]
-      summary: Let a paused campaign bid again
+      summary: Let a paused campaign bid again. If-Match is required.
       security: [{adminToken: []}]
       parameters:
         - $ref: "#/components/parameters/CampaignId"
         - $ref: "#/components/parameters/IfMatch"
-        - $ref: "#/components/parameters/WriteCount"
-        - $ref: "#/components/parameters/RetryId"
       responses:
         "200": {$ref: "#/components/responses/Campaign"}
         default: {$ref: "#/components/responses/Problem"}
@@ -152,9 +149,9 @@ paths:
       security: [{adminToken: []}]
       parameters:
         - {name: dry_run, in: query, schema: {type: boolean, default: false}}
-        - {name: overwrite, in: query, schema: {type: boolean, default: false}, description: Ignores the file's versions}
-        - $ref: "#/components/parameters/WriteCount"
-        - $ref: "#/components/parameters/RetryId"
+        - $ref: "#/components/parameters/Overwrite"
+        - $ref: "#/components/parameters/ListVersion"
+        - {name: If-Match, in: header, schema: {type: string}, description: "* means overwrite=true, and a tag is a list_version"}
         - $ref: "#/components/parameters/ConfirmHighPrice"
       requestBody:
         required: true
@@ -171,7 +168,7 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [dry_run, created, updated, unchanged, skipped_campaign_ids]
+                required: [dry_run, created, updated, unchanged, skipped_campaign_ids, paused_campaign_ids]
                 properties:
                   dry_run: {type: boolean}
                   created: {type: integer}
@@ -181,6 +178,11 @@ paths:
                     type: array
                     items: {type: string}
                     description: The campaigns that changed after the export, and that the file does not edit
+                  paused_campaign_ids:
+                    type: array
+                    items: {type: string}
+                    description: The campaigns that are created paused, because a pause of their id got 404
+                  list_version: {type: string, description: Only in a dry run. An import with it makes these changes or none.}
                   differences: {type: array, items: {$ref: "#/components/schemas/Difference"}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/campaigns:export:
@@ -263,18 +265,6 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Cluster"}
         default: {$ref: "#/components/responses/Problem"}
-  /v1/cluster/write-count:
-    get:
-      operationId: getWriteCount
-      tags: [cluster]
-      summary: Get the value for the X-Write-Count header of the next write
-      responses:
-        "200":
-          description: The number of admin writes so far
-          content:
-            application/json:
-              schema: {type: object, required: [write_count], properties: {write_count: {type: integer, format: int64}}}
-        default: {$ref: "#/components/responses/Problem"}
   /v1/leases/{id}:write-off:
     post:
       operationId: writeOffLease
@@ -308,6 +298,7 @@ paths:
       security: [{adminToken: []}]
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
+        - {name: If-Match, in: header, required: true, schema: {type: string}, description: "The node's version in /v1/cluster, in quotation marks, or *"}
         - name: confirm_erased
           in: query
           description: States that the node's data directory is erased or lost. Without it, removing the last of several gateways gets 409.
@@ -608,20 +599,28 @@ components:
       {name: allow_incomplete, in: query, schema: {type: boolean, default: false}, description: Accept missing receipts}
     Progress:
       {name: progress, in: query, schema: {type: boolean, default: false}, description: Respond with ProgressLine NDJSON}
-    WriteCount:
-      name: X-Write-Count
+    IfMatch:
+      name: If-Match
       in: header
-      schema: {type: integer, format: int64, minimum: 0}
-      description: An earlier write_count. Any write gets 503 if its target was written since.
-    RetryId: {name: X-Retry-Id, in: header, schema: {type: string}, description: The retry_id of the attempt that this write repeats}
-    IfMatch: {name: If-Match, in: header, schema: {type: string}, description: The ETag that the campaign must have}
+      schema: {type: string}
+      description: The ETag that the campaign must have, or * for any. A write that needs a version and names none gets 428.
+    Overwrite:
+      name: overwrite
+      in: query
+      schema: {type: boolean, default: false}
+      description: Ignores the versions in the body. Without list_version, the write can undo a later one.
+    ListVersion:
+      name: list_version
+      in: query
+      schema: {type: string}
+      description: From the list of campaigns or a dry run. The request may change any campaign that was not written since.
   responses:
     Campaign:
       description: The campaign
       headers:
         ETag:
-          description: The version of the campaign's latest audit entry, followed in a restored cluster by ten digits that identify the restore
-          schema: {type: string, pattern: '^"[0-9]+"$'}
+          description: The version of the campaign's latest audit entry, followed in a restored cluster by ten digits that identify the restore, and by a dot and a number after a write that changed nothing
+          schema: {type: string, pattern: '^"[0-9]+(\.[0-9]+)?"$'}
       content:
         application/json:
           schema: {$ref: "#/components/schemas/Campaign"}
@@ -647,7 +646,7 @@ components:
     Problem:
       description: >-
         400 invalid input; 401 no valid token; 403 read-only token; 404 not found; 409 budget below spend, or another
-        conflict with the state; 412 failed precondition; 413 body too large; 415 wrong media type; 503 no quorum, stale report,
+        conflict with the state; 412 failed precondition; 428 missing precondition; 413 body too large; 415 wrong media type; 503 no quorum, stale report,
         or change still pending.
       content:
         application/problem+json:
@@ -813,6 +812,7 @@ components:
             required: [name, role, host_id, zone, http_url]
             properties:
               name: {type: string}
+              version: {type: string, description: Changes at each start of the node}
               role: {enum: [wallet, gateway, bidder]}
               host_id: {type: string}
               zone: {type: string}

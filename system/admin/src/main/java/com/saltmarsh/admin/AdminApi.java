@@ -4,11 +4,9 @@ import static com.saltmarsh.security.Scope.ADMIN;
 import static com.saltmarsh.security.Scope.READ_ONLY;
 
 import com.saltmarsh.admin.format.CampaignBatch;
-import com.saltmarsh.http.HttpHandler;
 import com.saltmarsh.http.Router;
 import com.saltmarsh.protocol.Clock;
 import com.saltmarsh.protocol.Timeouts;
-import com.saltmarsh.protocol.ledger.WriteOrder.TargetKind;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -17,10 +15,8 @@ import java.util.concurrent.TimeUnit;
 public final class AdminApi {
     private static final int MAX_CAMPAIGN_BYTES = 4 << 20;
 
-    private final LedgerClient ledgerClient;
     private final DeliveryMonitor delivery;
     private final ReportAgeMonitor reportAges;
-    private final CampaignWriter campaignWriter;
     private final CampaignEndpoints campaigns;
     private final ImportEndpoints imports;
     private final AuditEndpoints audit;
@@ -34,8 +30,8 @@ public final class AdminApi {
     }
 
     public AdminApi(WalletAccess wallet, Clock clock, Timeouts timeouts, RestoreRecorder recorder) {
-        ledgerClient = new LedgerClient(wallet);
-        campaignWriter = new CampaignWriter(ledgerClient, clock, recorder);
+        var ledgerClient = new LedgerClient(wallet);
+        var campaignWriter = new CampaignWriter(ledgerClient, clock, recorder);
         delivery = new DeliveryMonitor(ledgerClient, clock);
         reportAges = new ReportAgeMonitor(ledgerClient, clock);
         campaigns = new CampaignEndpoints(ledgerClient, campaignWriter, delivery, reportAges, clock);
@@ -72,26 +68,18 @@ public final class AdminApi {
                 .addRoute("GET", "/v1/campaigns/{id}", READ_ONLY, campaigns::getCampaign)
                 .addRoute(
                         "PUT",
-                        "/v1/campaigns/{id}{?confirm_high_price}",
+                        "/v1/campaigns/{id}{?overwrite,list_version,confirm_high_price}",
                         ADMIN,
                         MAX_CAMPAIGN_BYTES,
-                        campaignWriter.createHandler(campaigns::putCampaign))
+                        campaigns::putCampaign)
+                .addRoute("POST", "/v1/campaigns/{id}:pause", ADMIN, campaigns::pauseCampaign)
+                .addRoute("POST", "/v1/campaigns/{id}:resume", ADMIN, campaigns::resumeCampaign)
                 .addRoute(
                         "POST",
-                        "/v1/campaigns/{id}:pause",
-                        ADMIN,
-                        campaignWriter.createHandler(campaigns::pauseCampaign))
-                .addRoute(
-                        "POST",
-                        "/v1/campaigns/{id}:resume",
-                        ADMIN,
-                        campaignWriter.createHandler(campaigns::resumeCampaign))
-                .addRoute(
-                        "POST",
-                        "/v1/campaigns:import{?dry_run,overwrite,confirm_high_price}",
+                        "/v1/campaigns:import{?dry_run,overwrite,list_version,confirm_high_price}",
                         ADMIN,
                         CampaignBatch.MAX_FILE_BYTES,
-                        HttpHandler.fromPreparation(imports::prepareImport))
+                        imports::importCampaigns)
                 .addRoute(
                         "GET",
                         "/v1/campaigns:export{?format,advertiser_id,status}",
@@ -102,21 +90,8 @@ public final class AdminApi {
                 .addRoute("GET", "/v1/campaigns/{id}/explain", READ_ONLY, explain::explainCampaign)
                 .addRoute("GET", "/v1/spend{?allow_stale}", READ_ONLY, spend::listReports)
                 .addRoute("GET", "/v1/cluster", READ_ONLY, cluster::getCluster)
-                .addRoute("GET", "/v1/cluster/write-count", READ_ONLY, cluster::getWriteCount)
-                .addRoute(
-                        "POST",
-                        "/v1/leases/{id}:write-off{?expected_micros}",
-                        ADMIN,
-                        OrderedWrite.createHandler(ledgerClient, TargetKind.LEASE, cluster::writeOffLease))
-                .addRoute(
-                        "POST",
-                        "/v1/leases/{id}:confirm-log",
-                        ADMIN,
-                        OrderedWrite.createHandler(ledgerClient, TargetKind.LEASE, cluster::confirmLog))
-                .addRoute(
-                        "DELETE",
-                        "/v1/nodes/{name}{?confirm_erased}",
-                        ADMIN,
-                        OrderedWrite.createHandler(ledgerClient, TargetKind.NODE, cluster::removeNode));
+                .addRoute("POST", "/v1/leases/{id}:write-off{?expected_micros}", ADMIN, cluster::writeOffLease)
+                .addRoute("POST", "/v1/leases/{id}:confirm-log", ADMIN, cluster::confirmLog)
+                .addRoute("DELETE", "/v1/nodes/{name}{?confirm_erased}", ADMIN, cluster::removeNode);
     }
 }

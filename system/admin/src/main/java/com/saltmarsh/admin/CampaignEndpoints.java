@@ -2,6 +2,8 @@ package com.saltmarsh.admin;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.saltmarsh.admin.CampaignPreconditions.Decision;
+import com.saltmarsh.admin.CampaignPreconditions.Target;
 import com.saltmarsh.admin.format.SubmissionParser;
 import com.saltmarsh.admin.format.SubmittedCampaign;
 import com.saltmarsh.campaign.Campaign;
@@ -15,13 +17,14 @@ import com.saltmarsh.protocol.ledger.CampaignState;
 import com.saltmarsh.protocol.ledger.CampaignTable;
 import com.saltmarsh.protocol.ledger.CommandResult.CampaignsPut;
 import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.WriteVersion;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The endpoints of single campaigns and their list. A campaign's entity tag is its version in the audit log. */
+/** The endpoints of single campaigns and their list. A campaign's entity tag is its {@link WriteVersion}. */
 final class CampaignEndpoints {
     private final LedgerClient ledgerClient;
     private final CampaignWriter writer;
@@ -59,6 +62,7 @@ final class CampaignEndpoints {
         Ledger ledger = ledgerClient.copyLedger();
         CampaignTable campaigns = ledger.getCampaigns();
         ObjectNode body = JsonNodeFactory.instance.objectNode();
+        body.put("list_version", CampaignPreconditions.formatListVersion(campaigns));
         var page = new JsonPage(body.putArray("campaigns"), pageSize);
         ObjectNode deliveries = body.putObject("delivery");
         var describer = delivery.createDescriber(ledger, readStartMillis, overdueLeases);
@@ -80,98 +84,117 @@ final class CampaignEndpoints {
 
     void getCampaign(HttpExchange exchange) {
         writer.recoverCampaigns();
-        sendCampaign(exchange, 200, readCampaign(exchange.getPathParameter("id")));
-    }
-
-    void putCampaign(HttpExchange exchange, CampaignWriter.Write write) throws InterruptedException {
-        SubmittedCampaign submitted = parseCampaign(exchange);
-        writeCampaign(
-                exchange,
-                write,
-                () -> new CampaignChange(
-                        submitted.definition(),
-                        submitted.budgetMicros(),
-                        submitted.exportVersion() != null || hasPreconditions(exchange)
-                                ? readExpectedVersion(exchange, submitted)
-                                : CampaignChange.ANY_VERSION));
-    }
-
-    /** Returns the campaign's current version if the request's preconditions hold for it. */
-    private long readExpectedVersion(HttpExchange exchange, SubmittedCampaign submitted) {
-        int index = ledgerClient.readLedger(
-                ledger -> ledger.getCampaigns().findIndex(submitted.definition().id()));
-        CampaignState stored = index < 0 ? null : readCampaign(index);
-        long version = stored == null ? 0 : stored.version();
-        checkPreconditions(exchange, version);
-        var freshness = submitted.checkFreshness(
-                stored,
-                ledgerClient.readLocalLedger(ledger -> ledger.getCampaigns().getVersionSuffix()));
-        if (freshness != SubmittedCampaign.Freshness.CURRENT) {
-            throw new HttpProblem(409, submitted.describeConflict(freshness));
-        }
-        return version;
-    }
-
-    void pauseCampaign(HttpExchange exchange, CampaignWriter.Write write) throws InterruptedException {
-        writeCampaign(exchange, write, () -> createStatusChange(exchange, Campaign.Status.PAUSED));
-    }
-
-    void resumeCampaign(HttpExchange exchange, CampaignWriter.Write write) throws InterruptedException {
-        writeCampaign(exchange, write, () -> createStatusChange(exchange, Campaign.Status.ACTIVE));
-    }
-
-    private CampaignChange createStatusChange(HttpExchange exchange, Campaign.Status status) {
         String id = exchange.getPathParameter("id");
-        if (!hasPreconditions(exchange)) {
+        Target target = readTarget(id);
+        if (target.state() == null) {
+            throw new HttpProblem(404, "no campaign has id=" + id);
+        }
+        sendCampaign(exchange, 200, target.state(), target.version());
+    }
+
+    void putCampaign(HttpExchange exchange) throws InterruptedException {
+        writer.recoverCampaigns();
+        SubmittedCampaign submitted = parseCampaign(exchange);
+        writeCampaign(exchange, () -> planPut(exchange, submitted));
+    }
+
+    private CampaignChange planPut(HttpExchange exchange, SubmittedCampaign submitted) {
+        Target target = readTarget(submitted.definition().id());
+        var preconditions = CampaignPreconditions.parse(
+                Exchanges.getBoolean(exchange, "overwrite") || EntityTags.matchesAnyVersion(exchange),
+                exchange.getQueryParameter("list_version"),
+                target.listVersion(),
+                target.suffix());
+        checkHeaders(exchange, target);
+        boolean namesVersion = exchange.getHeader("If-Match") != null && !EntityTags.matchesAnyVersion(exchange);
+        if (namesVersion) {
+            preconditions = preconditions.withListVersion(target.version());
+        }
+        return switch (preconditions.decide(submitted, /* inheritsValues= */ false, 0, target)) {
+            // A header must hold at the commit, even if the write changes nothing.
+            case Decision.Write write ->
+                namesVersion || exchange.getHeader("If-None-Match") != null
+                        ? write.change().withExpectedVersion(target.version())
+                        : write.change();
+            case Decision.Skip(String detail) -> throw new HttpProblem(409, detail);
+            case Decision.Refuse(int status, String detail) -> throw new HttpProblem(status, detail);
+        };
+    }
+
+    void pauseCampaign(HttpExchange exchange) throws InterruptedException {
+        writer.recoverCampaigns();
+        writeCampaign(exchange, () -> planStatusChange(exchange, Campaign.Status.PAUSED));
+    }
+
+    void resumeCampaign(HttpExchange exchange) throws InterruptedException {
+        writer.recoverCampaigns();
+        writeCampaign(exchange, () -> planStatusChange(exchange, Campaign.Status.ACTIVE));
+    }
+
+    private CampaignChange planStatusChange(HttpExchange exchange, Campaign.Status status) {
+        String id = exchange.getPathParameter("id");
+        boolean acceptsAnyVersion = EntityTags.matchesAnyVersion(exchange)
+                || (status == Campaign.Status.PAUSED && exchange.getHeader("If-Match") == null);
+        if (acceptsAnyVersion && exchange.getHeader("If-None-Match") == null) {
             return CampaignChange.ofStatus(id, status);
         }
-        CampaignState stored = readCampaign(id);
-        checkPreconditions(exchange, stored.version());
-        return CampaignChange.ofStatus(stored.decodeCampaign().withStatus(status), stored.version());
+        Target target = readTarget(id);
+        if (target.state() == null) {
+            // The ledger answers with 404, because it must remember a pause.
+            return CampaignChange.ofStatus(id, status).withExpectedVersion(target.version());
+        }
+        if (!acceptsAnyVersion) {
+            requireVersion(exchange, target);
+        }
+        checkHeaders(exchange, target);
+        return CampaignChange.ofStatus(target.state().decodeCampaign().withStatus(status), 0)
+                .withExpectedVersion(target.version());
     }
 
-    private void writeCampaign(HttpExchange exchange, CampaignWriter.Write write, Supplier<CampaignChange> planner)
-            throws InterruptedException {
-        CampaignsPut result = write.applyChange(planner);
+    private void writeCampaign(HttpExchange exchange, Supplier<CampaignChange> planner) throws InterruptedException {
+        CampaignsPut result = writer.applyChanges(exchange, () -> List.of(planner.get()));
         boolean isCreated = result.changes().stream().anyMatch(entry -> entry.previousVersion() == 0);
-        sendCampaign(exchange, isCreated ? 201 : 200, result.states().getFirst());
+        CampaignState state = result.states().getFirst();
+        long touchNumber = result.changes().isEmpty() ? result.lastTouchNumber() : 0;
+        sendCampaign(exchange, isCreated ? 201 : 200, state, new WriteVersion(state.version(), touchNumber));
     }
 
     private @Nullable Campaign findCampaign(String id) {
-        int index = ledgerClient.readLedger(ledger -> ledger.getCampaigns().findIndex(id));
-        return index < 0 ? null : readCampaign(index).decodeCampaign();
+        CampaignState state = readTarget(id).state();
+        return state == null ? null : state.decodeCampaign();
     }
 
-    private CampaignState readCampaign(String id) {
-        return readCampaign(ledgerClient.requireCampaignIndex(id));
+    private Target readTarget(String id) {
+        return ledgerClient.readLedger(ledger -> Target.read(ledger.getCampaigns(), id));
     }
 
-    private CampaignState readCampaign(int index) {
-        return ledgerClient.readLocalLedger(ledger -> ledger.getCampaigns().getState(index));
-    }
-
-    private static boolean hasPreconditions(HttpExchange exchange) {
-        return exchange.getHeader("If-Match") != null || exchange.getHeader("If-None-Match") != null;
-    }
-
-    /** Evaluates the conditional headers of RFC 9110. {@code version} is 0 if the campaign does not exist. */
-    private void checkPreconditions(HttpExchange exchange, long version) {
+    /** Evaluates the conditional headers that the request has. */
+    private static void checkHeaders(HttpExchange exchange, Target target) {
         String id = exchange.getPathParameter("id");
         String ifMatch = exchange.getHeader("If-Match");
-        if (ifMatch != null && !matchesVersion(ifMatch, version)) {
-            String actual = version == 0 ? "does not exist" : "has ETag=" + formatEntityTag(version);
-            throw new HttpProblem(412, "If-Match=%s does not hold: campaign %s %s".formatted(ifMatch, id, actual));
+        if (ifMatch != null) {
+            if (target.state() == null) {
+                throw new HttpProblem(
+                        412, "If-Match=%s does not hold, because campaign %s does not exist".formatted(ifMatch, id));
+            }
+            requireVersion(exchange, target);
         }
         String ifNoneMatch = exchange.getHeader("If-None-Match");
-        if (ifNoneMatch != null && matchesVersion(ifNoneMatch.replace("W/", ""), version)) {
+        if (ifNoneMatch != null
+                && target.state() != null
+                && EntityTags.matchesVersion(
+                        ifNoneMatch.replace("W/", ""),
+                        CampaignPreconditions.formatVersion(target.version(), target.suffix()))) {
             throw new HttpProblem(412, "campaign %s already exists".formatted(id));
         }
     }
 
-    private boolean matchesVersion(String entityTags, long version) {
-        return version != 0
-                && (entityTags.equals("*")
-                        || List.of(entityTags.split("\\s*,\\s*")).contains(formatEntityTag(version)));
+    private static void requireVersion(HttpExchange exchange, Target target) {
+        EntityTags.requireVersion(
+                exchange,
+                "campaign " + exchange.getPathParameter("id"),
+                CampaignPreconditions.formatVersion(target.version(), target.suffix()),
+                "the ETag of its GET");
     }
 
     private SubmittedCampaign parseCampaign(HttpExchange exchange) {
@@ -193,13 +216,10 @@ final class CampaignEndpoints {
         }
     }
 
-    private void sendCampaign(HttpExchange exchange, int status, CampaignState state) {
-        exchange.setHeader("ETag", formatEntityTag(state.version()));
+    private void sendCampaign(HttpExchange exchange, int status, CampaignState state, WriteVersion version) {
+        String suffix =
+                ledgerClient.readLocalLedger(ledger -> ledger.getCampaigns().getVersionSuffix());
+        exchange.setHeader("ETag", EntityTags.formatTag(CampaignPreconditions.formatVersion(version, suffix)));
         Exchanges.sendJson(exchange, status, CampaignJson.toTree(state.decodeCampaign()));
-    }
-
-    private String formatEntityTag(long version) {
-        return "\"" + version
-                + ledgerClient.readLocalLedger(ledger -> ledger.getCampaigns().getVersionSuffix()) + "\"";
     }
 }

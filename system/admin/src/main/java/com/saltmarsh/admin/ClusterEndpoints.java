@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.saltmarsh.http.HttpExchange;
+import com.saltmarsh.http.HttpProblem;
 import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.CellLease;
@@ -13,6 +14,7 @@ import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,6 +55,7 @@ final class ClusterEndpoints {
         Stream.concat(ledger.getNodes().stream(), biddersByName.values().stream())
                 .forEach(node -> nodes.addObject()
                         .put("name", node.name())
+                        .put("version", formatVersion(node))
                         .put("role", formatEnum(node.role()))
                         .put("host_id", node.hostId())
                         .put("zone", node.zone())
@@ -60,13 +63,7 @@ final class ClusterEndpoints {
         Exchanges.sendJson(exchange, 200, body);
     }
 
-    void getWriteCount(HttpExchange exchange) {
-        long writeCount =
-                ledgerClient.readLedger(ledger -> ledger.getWriteOrder().getWriteCount());
-        Exchanges.sendJson(exchange, 200, JsonNodeFactory.instance.objectNode().put("write_count", writeCount));
-    }
-
-    void writeOffLease(HttpExchange exchange, OrderedWrite write) throws InterruptedException {
+    void writeOffLease(HttpExchange exchange) throws InterruptedException {
         long leaseId = parseLeaseId(exchange);
         String expected = exchange.getQueryParameter("expected_micros");
         long expectedMicros = expected != null
@@ -75,24 +72,30 @@ final class ClusterEndpoints {
                     CellLease lease = ledger.getLeaseTable().findLease(leaseId);
                     return lease == null ? 0L : ledger.computeWriteOffMicros(lease);
                 });
-        applyCommand(exchange, write, new AdminCommand.WriteOffLease(leaseId, expectedMicros));
+        applyCommand(exchange, new AdminCommand.WriteOffLease(leaseId, expectedMicros));
     }
 
-    void confirmLog(HttpExchange exchange, OrderedWrite write) throws InterruptedException {
-        applyCommand(exchange, write, new AdminCommand.ConfirmLog(parseLeaseId(exchange)));
+    void confirmLog(HttpExchange exchange) throws InterruptedException {
+        applyCommand(exchange, new AdminCommand.ConfirmLog(parseLeaseId(exchange)));
     }
 
-    void removeNode(HttpExchange exchange, OrderedWrite write) throws InterruptedException {
-        applyCommand(
-                exchange,
-                write,
-                new AdminCommand.RemoveNode(
-                        exchange.getPathParameter("name"), !Exchanges.getBoolean(exchange, "confirm_erased"), 0));
+    void removeNode(HttpExchange exchange) throws InterruptedException {
+        String name = exchange.getPathParameter("name");
+        boolean keepsLastGateway = !Exchanges.getBoolean(exchange, "confirm_erased");
+        NodeInfo node = ledgerClient
+                .readLedger(ledger -> Optional.ofNullable(ledger.findNode(name)))
+                .orElseThrow(() -> new HttpProblem(404, "node %s is not registered".formatted(name)));
+        EntityTags.requireVersion(exchange, "node " + name, formatVersion(node), "its version from GET /v1/cluster");
+        applyCommand(exchange, new AdminCommand.RemoveNode(name, keepsLastGateway, node.incarnation()));
     }
 
-    private void applyCommand(HttpExchange exchange, OrderedWrite write, AdminCommand command)
-            throws InterruptedException {
-        write.proposeCommand(command);
+    /** Each start of a node gives it a new version. */
+    private static String formatVersion(NodeInfo node) {
+        return Long.toUnsignedString(node.incarnation());
+    }
+
+    private void applyCommand(HttpExchange exchange, AdminCommand command) throws InterruptedException {
+        ledgerClient.commitCommand(command);
         LOG.warn("Applied operator command={} token_name={}", command, exchange.getTokenName());
         recorder.recordLeases();
         getCluster(exchange);

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.saltmarsh.admin.CampaignPreconditions.Decision;
+import com.saltmarsh.admin.CampaignPreconditions.Target;
 import com.saltmarsh.admin.format.CampaignBatch;
 import com.saltmarsh.admin.format.CampaignBatch.LineError;
 import com.saltmarsh.admin.format.CampaignCsvReader;
@@ -12,10 +14,8 @@ import com.saltmarsh.admin.format.CampaignNdjsonReader;
 import com.saltmarsh.admin.format.CampaignPatch;
 import com.saltmarsh.admin.format.SubmissionParser;
 import com.saltmarsh.admin.format.SubmittedCampaign;
-import com.saltmarsh.admin.format.SubmittedCampaign.Freshness;
 import com.saltmarsh.campaign.Campaign;
 import com.saltmarsh.http.HttpExchange;
-import com.saltmarsh.http.HttpHandler;
 import com.saltmarsh.http.HttpProblem;
 import com.saltmarsh.protocol.ledger.Accounts.Field;
 import com.saltmarsh.protocol.ledger.AdminCommand.CampaignChange;
@@ -35,7 +35,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Function;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -44,9 +45,13 @@ final class ImportEndpoints {
     private static final List<String> NDJSON_TYPES =
             List.of(Exchanges.NDJSON, "application/ndjson", "application/jsonl", "application/json");
 
-    /** {@code skippedIds} are those of unedited rows whose campaigns have changed since the export. */
-    private record ImportFile(
-            List<String> ids, List<CampaignChange> changes, List<String> skippedIds, List<LineError> conflicts) {}
+    /**
+     * What a file writes.
+     *
+     * @param skippedIds those of unedited rows whose campaigns have changed since the export
+     * @param pausedIds those that are created paused, because they were paused before they existed
+     */
+    private record ImportFile(List<CampaignChange> changes, List<String> skippedIds, List<String> pausedIds) {}
 
     private final LedgerClient ledgerClient;
     private final CampaignWriter writer;
@@ -56,22 +61,22 @@ final class ImportEndpoints {
         this.writer = writer;
     }
 
-    HttpHandler prepareImport(HttpExchange exchange) {
-        return Exchanges.getBoolean(exchange, "dry_run")
-                ? this::previewImport
-                : writer.startImport(exchange, this::applyImport);
+    void importCampaigns(HttpExchange exchange) throws IOException, InterruptedException {
+        writer.recoverCampaigns();
+        if (Exchanges.getBoolean(exchange, "dry_run")) {
+            previewImport(exchange);
+        } else {
+            applyImport(exchange);
+        }
     }
 
-    private void applyImport(HttpExchange exchange, CampaignWriter.Write write) throws InterruptedException {
-        List<String> skippedIds = new ArrayList<>();
-        CampaignsPut result = write.applyChanges(() -> {
+    private void applyImport(HttpExchange exchange) throws InterruptedException {
+        var lastFile = new AtomicReference<ImportFile>();
+        CampaignsPut result = writer.applyChanges(exchange, () -> {
             CampaignTable campaigns = ledgerClient.copyLedger().getCampaigns();
-            ImportFile file = readFile(exchange, campaigns);
-            skippedIds.clear();
-            skippedIds.addAll(file.skippedIds());
-            write.recordRefusal(file.conflicts().isEmpty() ? file.skippedIds() : file.ids());
-            refuseErrors(409, file.conflicts());
-            // Unchanged campaigns are written too, which supersedes delayed edits of them.
+            ImportFile file = readFile(exchange, campaigns, parsePreconditions(exchange, campaigns));
+            lastFile.set(file);
+            // Unchanged campaigns are written too, which defeats delayed edits of them.
             return file.changes().stream().map(campaigns::compactChange).toList();
         });
         long createdCount = result.changes().stream()
@@ -85,15 +90,20 @@ final class ImportEndpoints {
                         createdCount,
                         result.changes().size(),
                         result.states().size(),
-                        skippedIds));
+                        Objects.requireNonNull(lastFile.get())));
     }
 
     /** Streams the differences, which can be several times as large as the file. */
     private void previewImport(HttpExchange exchange) throws IOException {
-        writer.recoverCampaigns();
         CampaignTable campaigns = ledgerClient.copyLedger().getCampaigns();
-        ImportFile file = readFile(exchange, campaigns);
-        refuseErrors(409, file.conflicts());
+        CampaignPreconditions preconditions = parsePreconditions(exchange, campaigns);
+        // The response shows what an import with its list_version would do.
+        ImportFile file = readFile(
+                exchange,
+                campaigns,
+                preconditions.hasListVersion()
+                        ? preconditions
+                        : preconditions.withListVersion(campaigns.getListVersion()));
         List<CampaignChange> modifications = file.changes().stream()
                 .filter(change -> isModification(change, campaigns))
                 .toList();
@@ -101,7 +111,8 @@ final class ImportEndpoints {
                 .filter(change -> campaigns.findIndex(change.definition().id()) < 0)
                 .count();
         ObjectNode summary = summarizeImport(
-                true, createdCount, modifications.size(), file.changes().size(), file.skippedIds());
+                        true, createdCount, modifications.size(), file.changes().size(), file)
+                .put("list_version", CampaignPreconditions.formatListVersion(campaigns));
         Iterator<ObjectNode> differences = modifications.stream()
                 .map(change -> describeChange(change, campaigns))
                 .iterator();
@@ -109,14 +120,15 @@ final class ImportEndpoints {
     }
 
     private static ObjectNode summarizeImport(
-            boolean isDryRun, long createdCount, int modifiedCount, int writtenCount, List<String> skippedIds) {
+            boolean isDryRun, long createdCount, int modifiedCount, int writtenCount, ImportFile file) {
         ObjectNode summary = JsonNodeFactory.instance
                 .objectNode()
                 .put("dry_run", isDryRun)
                 .put("created", createdCount)
                 .put("updated", modifiedCount - createdCount)
                 .put("unchanged", writtenCount - modifiedCount);
-        skippedIds.forEach(summary.putArray("skipped_campaign_ids")::add);
+        file.skippedIds().forEach(summary.putArray("skipped_campaign_ids")::add);
+        file.pausedIds().forEach(summary.putArray("paused_campaign_ids")::add);
         return summary;
     }
 
@@ -133,59 +145,71 @@ final class ImportEndpoints {
         }
     }
 
+    /** An import has no entity tag of its own, so a tag in {@code If-Match} is a version of the list. */
+    private static CampaignPreconditions parsePreconditions(HttpExchange exchange, CampaignTable campaigns) {
+        boolean matchesAnyVersion = EntityTags.matchesAnyVersion(exchange);
+        String ifMatch = matchesAnyVersion ? null : exchange.getHeader("If-Match");
+        return CampaignPreconditions.parse(
+                Exchanges.getBoolean(exchange, "overwrite") || matchesAnyVersion,
+                ifMatch != null ? ifMatch.replace("\"", "") : exchange.getQueryParameter("list_version"),
+                campaigns.getListVersion(),
+                campaigns.getVersionSuffix());
+    }
+
     /** Synchronized, because parsing takes several times the memory of the body. */
-    private synchronized ImportFile readFile(HttpExchange exchange, CampaignTable campaigns) {
+    private synchronized ImportFile readFile(
+            HttpExchange exchange, CampaignTable campaigns, CampaignPreconditions preconditions) {
         String contentType = Objects.requireNonNullElse(exchange.getHeader("Content-Type"), Exchanges.NDJSON);
         String mediaType = contentType.split(";", 2)[0].strip().toLowerCase(Locale.ROOT);
         boolean isCsv = mediaType.equals("text/csv");
         if (!isCsv && !NDJSON_TYPES.contains(mediaType)) {
             throw new HttpProblem(415, "Content-Type=%s must be %s or text/csv".formatted(mediaType, Exchanges.NDJSON));
         }
-        boolean shouldOverwrite = Exchanges.getBoolean(exchange, "overwrite");
-        Function<SubmittedCampaign, Freshness> checkFreshness =
-                entry -> shouldOverwrite ? Freshness.CURRENT : entry.checkFreshness(campaigns);
         var submissions = new SubmissionParser(
                 id -> findCampaign(campaigns, id),
-                entry -> checkFreshness.apply(entry) == Freshness.STALE,
+                entry -> preconditions.decide(
+                                entry,
+                                isCsv,
+                                0,
+                                Target.read(campaigns, entry.definition().id()))
+                        instanceof Decision.Skip,
                 Exchanges.getBoolean(exchange, "confirm_high_price"));
         CampaignBatch batch = isCsv
                 ? CampaignCsvReader.readCampaigns(decodeText(exchange.getBody(), contentType), submissions)
                 : CampaignNdjsonReader.readCampaigns(exchange.getBody(), submissions);
         refuseErrors(400, batch.getErrors());
-        List<CampaignChange> changes = new ArrayList<>();
-        List<LineError> conflicts = new ArrayList<>();
-        List<String> skippedIds = new ArrayList<>();
+        return planChanges(batch, campaigns, preconditions, isCsv);
+    }
+
+    private static ImportFile planChanges(
+            CampaignBatch batch, CampaignTable campaigns, CampaignPreconditions preconditions, boolean isCsv) {
+        String budgetField = isCsv ? "budget_usd" : "budget_micros";
+        var file = new ImportFile(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+        Map<Integer, List<LineError>> errorsByStatus = new TreeMap<>();
         for (SubmittedCampaign entry : batch.getEntries()) {
-            Freshness freshness = checkFreshness.apply(entry);
-            if (freshness == Freshness.STALE) {
-                skippedIds.add(entry.definition().id());
-                continue;
-            } else if (freshness != Freshness.CURRENT) {
-                conflicts.add(new LineError(entry.line(), "version", entry.describeConflict(freshness)));
-                continue;
-            }
-            // Freshness, and the fields that a CSV row inherits, hold only for the version that they were read with.
-            long expectedVersion = isCsv || entry.exportVersion() != null
-                    ? getVersion(campaigns, entry.definition().id())
-                    : CampaignChange.ANY_VERSION;
-            int keptFieldMask = expectedVersion > 0 ? batch.getKeptFieldMask() : 0;
-            var change = new CampaignChange(
-                    entry.definition(),
-                    entry.budgetMicros(),
-                    expectedVersion,
-                    0,
-                    keptFieldMask,
-                    CampaignChange.ANY_VERSION);
-            changes.add(change);
-            Refused refusal = campaigns.checkChange(change);
-            if (refusal != null) {
-                conflicts.add(new LineError(entry.line(), isCsv ? "budget_usd" : "budget_micros", refusal.detail()));
+            String id = entry.definition().id();
+            switch (preconditions.decide(entry, isCsv, batch.getKeptFieldMask(), Target.read(campaigns, id))) {
+                case Decision.Skip _ -> file.skippedIds().add(id);
+                case Decision.Refuse(int status, String detail) ->
+                    errorsByStatus
+                            .computeIfAbsent(status, _ -> new ArrayList<>())
+                            .add(new LineError(entry.line(), "version", detail));
+                case Decision.Write(CampaignChange change, boolean isPausedEarly) -> {
+                    file.changes().add(change);
+                    if (isPausedEarly) {
+                        file.pausedIds().add(id);
+                    }
+                    Refused refusal = campaigns.checkChange(change);
+                    if (refusal != null) {
+                        errorsByStatus
+                                .computeIfAbsent(409, _ -> new ArrayList<>())
+                                .add(new LineError(entry.line(), budgetField, refusal.detail()));
+                    }
+                }
             }
         }
-        List<String> ids = batch.getEntries().stream()
-                .map(entry -> entry.definition().id())
-                .toList();
-        return new ImportFile(ids, changes, skippedIds, conflicts);
+        errorsByStatus.forEach(ImportEndpoints::refuseErrors);
+        return file;
     }
 
     private static String decodeText(byte[] body, String contentType) {
@@ -233,10 +257,5 @@ final class ImportEndpoints {
     private static @Nullable Campaign findCampaign(CampaignTable campaigns, String id) {
         int index = campaigns.findIndex(id);
         return index < 0 ? null : campaigns.getCampaign(index);
-    }
-
-    private static long getVersion(CampaignTable campaigns, String id) {
-        int index = campaigns.findIndex(id);
-        return index < 0 ? 0 : campaigns.getAccounts().get(index, Field.VERSION);
     }
 }

@@ -60,7 +60,7 @@ abstract class AdminApiFixture {
     }
 
     Reply importCsv(String csv) {
-        return admin.sendRequest("POST", "/v1/campaigns:import", csv, "Content-Type", "text/csv");
+        return admin.importCampaigns("", csv, "text/csv");
     }
 
     long getStoredNumber(String field) {

@@ -16,7 +16,6 @@ import com.saltmarsh.http.HttpServer;
 import com.saltmarsh.http.Router;
 import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.ledger.AdminCommand.CampaignChange;
-import com.saltmarsh.protocol.ledger.AdminCommand.Conditional;
 import com.saltmarsh.protocol.ledger.AdminCommand.PutCampaigns;
 import com.saltmarsh.protocol.ledger.LeaderCommand;
 import com.saltmarsh.security.Scope;
@@ -29,7 +28,6 @@ import io.netty.channel.EventLoopGroup;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -96,7 +94,7 @@ class AdminApiTest {
         campaign.put("budget_micros", 2_000_000)
                 .put("start_time", "2099-01-01T00:00:00Z")
                 .put("end_time", "2099-01-02T00:00:00Z");
-        admin.sendRequest("PUT", "/v1/campaigns/sale", campaign.toString()).expectStatus(200);
+        admin.editCampaign("PUT", "/v1/campaigns/sale", campaign.toString()).expectStatus(200);
         assertThat(getDelivery().path("state").asText()).isEqualTo("not_started");
         wallet.epochMillis = Instant.parse("2099-01-02T00:00:00Z").toEpochMilli();
         assertThat(getDelivery().path("state").asText()).isEqualTo("ended");
@@ -151,7 +149,6 @@ class AdminApiTest {
     @Test
     void preventsLostUpdatesWithEntityTags() {
         String entityTag = reader.sendGet("/v1/campaigns/sale").getHeader("ETag");
-        assertThat(putBudget(1_000_000).getHeader("ETag")).isEqualTo(entityTag);
         putBudget(2_000_000, "If-Match", entityTag).expectStatus(200);
         putBudget(3_000_000, "If-Match", entityTag).expectStatus(412);
         putBudget(3_000_000, "If-None-Match", "*").expectStatus(412);
@@ -241,23 +238,6 @@ class AdminApiTest {
         recallSlice(0, 30_000);
         putBudget(20_000).expectStatus(200);
         assertThat(getSpend("available_micros")).isEqualTo(10_000);
-    }
-
-    @Test
-    void refusesDelayedRaiseAfterAcknowledgedWriteThatChangedNothing() {
-        List<Supplier<Reply>> writes = List.of(
-                () -> putBudget(1_000_000),
-                () -> admin.sendRequest("POST", "/v1/campaigns/sale:resume", ""),
-                () -> importFile("", "id,budget_usd\nsale,1", "text/csv"));
-        var raise = CampaignChange.of(
-                CampaignJson.parse(formatCampaign("sale", DOMAIN, 3_000_000, 2_500)), CampaignChange.ANY_VERSION);
-        for (Supplier<Reply> write : writes) {
-            long writeCount = wallet.readLedger(ledger -> ledger.getWriteOrder().getWriteCount())
-                    .join();
-            write.get().expectStatus(200);
-            wallet.applyCommand(new Conditional(writeCount, new PutCampaigns(1, 0, List.of(raise), "other", 0)));
-            assertThat(getSpend("budget_micros")).isEqualTo(1_000_000);
-        }
     }
 
     @Test
@@ -391,11 +371,11 @@ class AdminApiTest {
                         .asLong())
                 .isEqualTo(40_000);
         admin.sendRequest("POST", writeOffPath + "?expected_micros=39999", "").expectStatus(409);
-        admin.sendRequest("DELETE", "/v1/nodes/gateway-0", "").expectStatus(409);
+        admin.sendRequest("DELETE", "/v1/nodes/gateway-0", "", "If-Match", "*").expectStatus(409);
         assertThat(admin.sendRequest("POST", writeOffPath, "").expectStatus(200).path("leases"))
                 .isEmpty();
         assertThat(getSpend("presumed_micros")).isEqualTo(40_000);
-        assertThat(admin.sendRequest("DELETE", "/v1/nodes/gateway-0", "")
+        assertThat(admin.sendRequest("DELETE", "/v1/nodes/gateway-0", "", "If-Match", "*")
                         .expectStatus(200)
                         .path("nodes"))
                 .isEmpty();
@@ -513,7 +493,7 @@ class AdminApiTest {
     }
 
     private Reply importFile(String query, String content, String contentType) {
-        return admin.sendRequest("POST", "/v1/campaigns:import" + query, content, "Content-Type", contentType);
+        return admin.importCampaigns(query, content, contentType);
     }
 
     private JsonNode explainCampaign(String id) {

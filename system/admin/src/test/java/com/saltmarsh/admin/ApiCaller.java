@@ -69,9 +69,31 @@ public record ApiCaller(String baseUrl, String token) {
         return sendGet(target).expectStatus(200);
     }
 
+    /** Overwrites any version, unless {@code headers} are given. */
     public Reply putCampaign(String id, String domain, long budgetMicros, long priceMicros, String... headers) {
         return sendRequest(
-                "PUT", "/v1/campaigns/" + id, formatCampaign(id, domain, budgetMicros, priceMicros), headers);
+                "PUT",
+                "/v1/campaigns/" + id + "?overwrite=" + (headers.length == 0),
+                formatCampaign(id, domain, budgetMicros, priceMicros),
+                headers);
+    }
+
+    /** Sends a write with the entity tag that the campaign of {@code target} has now. */
+    public Reply editCampaign(String method, String target, String body) {
+        String entityTag = sendGet(target.split("[:?]", 2)[0]).getHeader("ETag");
+        return sendRequest(method, target, body, "If-Match", entityTag);
+    }
+
+    /** Imports {@code file} with the current version of the list, as the command line does. */
+    public Reply importCampaigns(String query, String file, String contentType) {
+        String listVersion =
+                getJson("/v1/campaigns?page_size=1").required("list_version").asText();
+        return sendRequest(
+                "POST",
+                "/v1/campaigns:import" + (query.isEmpty() ? "?" : query + "&") + "list_version=" + listVersion,
+                file,
+                "Content-Type",
+                contentType);
     }
 
     public Reply sendRequest(String method, String target, String body, String... headers) {

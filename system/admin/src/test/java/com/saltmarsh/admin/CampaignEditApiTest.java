@@ -126,7 +126,7 @@ class CampaignEditApiTest {
     @Test
     void lowersUnsetMaximumWithPriceInPut() {
         String body = admin.sendGet("/v1/campaigns/sale").getBody().replace(":10000,", ":2000,");
-        admin.sendRequest("PUT", "/v1/campaigns/sale", body).expectStatus(200);
+        admin.editCampaign("PUT", "/v1/campaigns/sale", body).expectStatus(200);
 
         assertThat(getCampaign("sale").maxBidPriceMicros()).isEqualTo(2_000);
     }
@@ -222,7 +222,7 @@ class CampaignEditApiTest {
         importFile("csv", "?confirm_high_price=true", file).expectStatus(200);
         importFile("csv", "", "id,budget_usd\nsale,9000").expectStatus(200);
         importFile("csv", "", "id,bid_cpm_usd\nsale,2500").expectStatus(400);
-        admin.sendRequest(
+        admin.editCampaign(
                         "PUT",
                         "/v1/campaigns/sale?confirm_high_price=true",
                         formatCampaign("sale", DOMAIN, 9_000_000_000L, 3_000_000))
@@ -305,11 +305,6 @@ class CampaignEditApiTest {
     }
 
     private Reply importFile(String format, String query, String file) {
-        return admin.sendRequest(
-                "POST",
-                "/v1/campaigns:import" + query,
-                file,
-                "Content-Type",
-                format.equals("csv") ? "text/csv" : "application/x-ndjson");
+        return admin.importCampaigns(query, file, format.equals("csv") ? "text/csv" : "application/x-ndjson");
     }
 }

@@ -181,7 +181,7 @@ class DailySpendTest extends ReceiptApiFixture {
 
     private void setAdvertiser(String advertiserId) {
         var campaign = (ObjectNode) admin.getJson("/v1/campaigns/sale");
-        admin.sendRequest(
+        admin.editCampaign(
                         "PUT",
                         "/v1/campaigns/sale",
                         campaign.put("advertiser_id", advertiserId).toString())

@@ -27,7 +27,7 @@ class OversizedCampaignTest extends AdminApiFixture {
     }
 
     private void putCampaign(Campaign campaign, int expectedStatus) {
-        admin.sendRequest("PUT", "/v1/campaigns/" + campaign.id(), CampaignJson.format(campaign))
+        admin.editCampaign("PUT", "/v1/campaigns/" + campaign.id(), CampaignJson.format(campaign))
                 .expectStatus(expectedStatus);
     }
 

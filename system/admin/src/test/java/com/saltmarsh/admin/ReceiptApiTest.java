@@ -188,7 +188,7 @@ class ReceiptApiTest extends ReceiptApiFixture {
                         .asLong())
                 .isEqualTo(700);
         String placeholder = admin.getJson("/v1/campaigns/lost-campaign-1").toString();
-        admin.sendRequest("PUT", "/v1/campaigns/lost-campaign-1", placeholder).expectStatus(200);
+        admin.editCampaign("PUT", "/v1/campaigns/lost-campaign-1", placeholder).expectStatus(200);
         assertReconciled(36_700, 0);
         assertThat(((CommandResult.Opened) openLease()).id()).isGreaterThan(1_000_000);
     }
@@ -244,7 +244,7 @@ class ReceiptApiTest extends ReceiptApiFixture {
         reportRange(15, 5000);
         gateway.close();
         recoverStream(List.of());
-        admin.sendRequest("DELETE", "/v1/nodes/gateway", "").expectStatus(200);
+        admin.sendRequest("DELETE", "/v1/nodes/gateway", "", "If-Match", "*").expectStatus(200);
 
         restoreBackup(bytes);
         sendPost(FINISH_RESTORE, 200);
@@ -409,7 +409,7 @@ class ReceiptApiTest extends ReceiptApiFixture {
         long leaderEpochDay = DailyRow.toEpochDay(wallet.epochMillis);
         wallet.advanceClock(Duration.ofDays(clockOffsetDays).toMillis());
         String path = "/v1/campaigns/sale";
-        admin.sendRequest("PUT", path, admin.getJson(path).toString().replace("\"acme\"", "\"globex\""))
+        admin.editCampaign("PUT", path, admin.getJson(path).toString().replace("\"acme\"", "\"globex\""))
                 .expectStatus(200);
 
         assertThat(admin.sendGet("/v1/spend/daily?from=2020-01-01&to=2100-01-01")

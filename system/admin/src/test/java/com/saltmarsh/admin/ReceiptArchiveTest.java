@@ -156,7 +156,7 @@ class ReceiptArchiveTest extends ReceiptApiFixture {
 
     /** Leaves the archive as the only holder of the start of the log. */
     private void removeBackup() {
-        admin.sendRequest("DELETE", "/v1/nodes/backup", "").expectStatus(200);
+        admin.sendRequest("DELETE", "/v1/nodes/backup", "", "If-Match", "*").expectStatus(200);
     }
 
     private JsonNode getStatus() {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.saltmarsh.admin.ApiCaller.Reply;
 import com.saltmarsh.protocol.ledger.AdminCommand.CampaignChange;
-import com.saltmarsh.protocol.ledger.AdminCommand.Conditional;
 import com.saltmarsh.protocol.ledger.AdminCommand.PutCampaigns;
 import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.LeaderCommand;
@@ -95,7 +94,7 @@ class RefusedDecreaseTest extends AdminApiFixture {
     void acknowledgesPauseIfBudgetBindsAtSpendJustBeforeIt() {
         putBudget(20_000).expectStatus(503);
         wallet.beforeProposal = command -> {
-            if (command instanceof Conditional) {
+            if (command instanceof PutCampaigns) {
                 recallSlice();
             }
         };
@@ -142,7 +141,7 @@ class RefusedDecreaseTest extends AdminApiFixture {
     private <T> CompletableFuture<T> runAfterNextCommit(Supplier<T> action) {
         var result = new CompletableFuture<T>();
         wallet.afterProposal = command -> {
-            if (command instanceof Conditional) {
+            if (command instanceof PutCampaigns) {
                 wallet.afterProposal = _ -> {};
                 result.complete(action.get());
             }

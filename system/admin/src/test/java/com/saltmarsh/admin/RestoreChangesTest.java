@@ -134,7 +134,7 @@ class RestoreChangesTest extends RestoreFixture {
 
         restartFromBackup(backupBytes);
         sendPost(SALE + ":pause", 200);
-        admin.sendRequest("PUT", SALE, admin.getJson(SALE).toString().replace("90000", "20000"))
+        admin.editCampaign("PUT", SALE, admin.getJson(SALE).toString().replace("90000", "20000"))
                 .expectStatus(200);
         sendPost(FINISH_RESTORE, 200);
         JsonNode campaign = admin.getJson(SALE);
@@ -235,11 +235,11 @@ class RestoreChangesTest extends RestoreFixture {
     @Test
     void keepsInvoiceRowsOfAdvertiserThatChangedAfterBackup() throws Exception {
         openLease();
-        admin.sendRequest("PUT", SALE, admin.getJson(SALE).toString().replace("\"acme\"", "\"globex\""))
+        admin.editCampaign("PUT", SALE, admin.getJson(SALE).toString().replace("\"acme\"", "\"globex\""))
                 .expectStatus(200);
         wallet.advanceClock(Duration.ofDays(1).toMillis());
         openLease();
-        admin.sendRequest("PUT", SALE, admin.getJson(SALE).toString().replace("globex", "initech"))
+        admin.editCampaign("PUT", SALE, admin.getJson(SALE).toString().replace("globex", "initech"))
                 .expectStatus(200);
         String target = "/v1/spend/daily?from=2020-01-01&to=2100-01-01";
         String expectedRows = admin.sendGet(target).getBody();
@@ -340,7 +340,7 @@ class RestoreChangesTest extends RestoreFixture {
     }
 
     private void editSale(String field, long micros) {
-        admin.sendRequest(
+        admin.editCampaign(
                         "PUT",
                         SALE,
                         ((ObjectNode) admin.getJson(SALE)).put(field, micros).toString())

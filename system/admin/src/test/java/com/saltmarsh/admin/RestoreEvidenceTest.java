@@ -425,7 +425,7 @@ class RestoreEvidenceTest extends RestoreFixture {
         gateway.close();
         backup.close();
         removeNode("backup");
-        assertThat(admin.sendRequest("DELETE", "/v1/nodes/gateway", "")
+        assertThat(admin.sendRequest("DELETE", "/v1/nodes/gateway", "", "If-Match", "*")
                         .expectStatus(409)
                         .toString())
                 .contains("confirm_erased");

@@ -56,7 +56,7 @@ abstract class RestoreFixture extends ReceiptApiFixture {
     }
 
     void removeNode(String name) {
-        admin.sendRequest("DELETE", "/v1/nodes/" + name, "").expectStatus(200);
+        admin.sendRequest("DELETE", "/v1/nodes/" + name, "", "If-Match", "*").expectStatus(200);
     }
 
     void restartFromBackup(byte[] bytes) throws Exception {

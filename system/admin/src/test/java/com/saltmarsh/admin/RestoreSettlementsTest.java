@@ -183,7 +183,7 @@ class RestoreSettlementsTest extends ReceiptApiFixture {
     void refusesRestoreThatLacksChargedBid(boolean isLossAccepted) throws Exception {
         gateway.close();
         recoverStream(List.of());
-        admin.sendRequest("DELETE", "/v1/nodes/gateway", "").expectStatus(200);
+        admin.sendRequest("DELETE", "/v1/nodes/gateway", "", "If-Match", "*").expectStatus(200);
         if (isLossAccepted) {
             sendPost("/v1/receipts:prune?allow_incomplete=true&before=2000-01-01", 200);
             receiptApi.getRestoreRecorder().recordLeases();
@@ -253,7 +253,7 @@ class RestoreSettlementsTest extends ReceiptApiFixture {
                 recoverReceipt(Kind.CONFIRMED, 15),
                 recoverReceipt(Kind.CONFIRMED, 16),
                 recoverReceipt(Kind.PRESUMED, 17)));
-        admin.sendRequest("DELETE", "/v1/nodes/gateway", "").expectStatus(200);
+        admin.sendRequest("DELETE", "/v1/nodes/gateway", "", "If-Match", "*").expectStatus(200);
     }
 
     private void finishRestoreWithBothGateways() throws Exception {

@@ -65,7 +65,7 @@ abstract class AdminApiCommand implements Callable<Integer> {
         }
         try {
             if (!tryRunWithoutApi()) {
-                try (AdminClient client = clientOptions.createClient().enableWriteOrder()) {
+                try (AdminClient client = clientOptions.createClient()) {
                     runCommand(client);
                 }
             }

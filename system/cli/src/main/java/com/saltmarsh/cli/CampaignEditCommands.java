@@ -46,8 +46,10 @@ final class CampaignEditCommands {
                         "a new campaign needs --advertiser, --budget, --bid-cpm, --size and --markup, or their fields in --file");
             }
             Map<String, String> headers = Map.of("Content-Type", "application/json", "If-None-Match", "*");
-            printCampaign(
-                    requestCampaign(client, "PUT", "?" + highPrice.formatParameter(), headers, campaign.toString()));
+            // The version shows that this creation follows any earlier pause of its id.
+            String query =
+                    "?" + highPrice.formatParameter() + formatParameter("list_version", client.fetchListVersion());
+            printCampaign(requestCampaign(client, "PUT", query, headers, campaign.toString()));
         }
     }
 
@@ -74,10 +76,15 @@ final class CampaignEditCommands {
                 names = "--if-match",
                 paramLabel = "VERSION",
                 description = "Fail unless the campaign still has the version that 'campaign get' showed.")
-        private @Nullable Long expectedVersion;
+        private @Nullable String expectedVersion;
 
         @Override
         void runCommand(AdminClient client) throws IOException {
+            if (expectedVersion != null && !expectedVersion.matches("\\d+(\\.\\d+)?")) {
+                throw new UsageException(
+                        "--if-match=%s must be a version that 'campaign get' showed, such as 12 or 12.3"
+                                .formatted(expectedVersion));
+            }
             VersionedCampaign current = getCampaign(client);
             ObjectNode campaign = fields.applyOptions((ObjectNode) current.fields());
             String entityTag = '"' + Objects.toString(expectedVersion, current.version()) + '"';
@@ -100,12 +107,13 @@ final class CampaignEditCommands {
 
     @Command(
             name = "resume",
-            description = "Let a paused campaign bid again.",
+            description = "Let a paused campaign bid again. Fails rather than undo a concurrent pause.",
             footer = {"", "Example:", "  saltmarsh campaign resume spring-sale"})
     static final class Resume extends SingleCampaignCommand {
         @Override
         void runCommand(AdminClient client) throws IOException {
-            printCampaign(requestCampaign(client, "POST", ":resume", Map.of(), ""));
+            String entityTag = '"' + getCampaign(client).version() + '"';
+            printCampaign(requestCampaign(client, "POST", ":resume", Map.of("If-Match", entityTag), ""));
         }
     }
 }

@@ -114,6 +114,12 @@ final class CampaignFileCommands {
                         "%d skipped, to keep changes made since the export (--overwrite undoes them): %s%n",
                         skippedIds.size(), CampaignText.formatValue("id", skippedIds));
             }
+            JsonNode pausedIds = result.path("paused_campaign_ids");
+            if (!pausedIds.isEmpty()) {
+                output.printf(
+                        "%d created paused, because a pause arrived during the import: %s%n",
+                        pausedIds.size(), CampaignText.formatValue("id", pausedIds));
+            }
         }
 
         private JsonNode sendFile(AdminClient client) throws IOException {
@@ -129,8 +135,12 @@ final class CampaignFileCommands {
             try (var _ = new ElapsedTimePrinter("Importing %,d bytes".formatted(content.length))) {
                 return AdminClient.readJson(client.sendRequest(
                         "POST",
-                        "/v1/campaigns:import?dry_run=%s&overwrite=%s&%s"
-                                .formatted(isDryRun, shouldOverwrite, highPrice.formatParameter()),
+                        "/v1/campaigns:import?dry_run=%s&overwrite=%s&list_version=%s&%s"
+                                .formatted(
+                                        isDryRun,
+                                        shouldOverwrite,
+                                        client.fetchListVersion(),
+                                        highPrice.formatParameter()),
                         Map.of("Content-Type", contentType),
                         BodyPublishers.ofByteArray(content)));
             } catch (AdminApiException exception) {

@@ -3,7 +3,6 @@ package com.saltmarsh.cli;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.saltmarsh.admin.client.AdminClient;
 import java.io.IOException;
-import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -65,10 +64,7 @@ final class NodeCommand {
 
         @Override
         void runCommand(AdminClient client) throws IOException {
-            printNodes(client.sendJson(
-                    "DELETE",
-                    "/v1/nodes/" + AdminClient.encodeComponent(name) + (isErased ? "?confirm_erased=true" : ""),
-                    Map.of()));
+            printNodes(client.removeNode(name, isErased));
         }
     }
 }

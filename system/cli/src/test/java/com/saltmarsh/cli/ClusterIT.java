@@ -127,7 +127,7 @@ class ClusterIT {
         long spentMicros = awaitBidFromEachGateway("binding.example");
         selectWallet().sendRequest("POST", "/v1/campaigns/binding:pause", "").expectStatus(200);
         expectNoBidFromEachGateway("binding.example");
-        selectWallet().sendRequest("POST", "/v1/campaigns/binding:resume", "").expectStatus(200);
+        selectWallet().editCampaign("POST", "/v1/campaigns/binding:resume", "").expectStatus(200);
         spentMicros += awaitBidFromEachGateway("binding.example");
         selectWallet()
                 .putCampaign("binding", "binding.example", spentMicros + 2_499, 2_500)

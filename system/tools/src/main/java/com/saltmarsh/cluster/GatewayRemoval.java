@@ -6,7 +6,6 @@ import com.saltmarsh.admin.client.AdminClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 
 /** Stops and unregisters one gateway, once neither a lease nor a receipt depends on its disk. */
@@ -75,7 +74,7 @@ final class GatewayRemoval {
 
     private void unregisterGateway() throws IOException {
         try {
-            var _ = client.sendJson("DELETE", "/v1/nodes/" + gateway.name(), Map.of());
+            var _ = client.removeNode(gateway.name(), /* isErased= */ false);
         } catch (AdminApiException exception) {
             if (exception.getStatus() != 404) {
                 throw exception;

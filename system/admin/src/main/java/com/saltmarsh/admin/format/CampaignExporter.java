@@ -35,7 +35,7 @@ public final class CampaignExporter {
     static ExportVersion getVersion(CampaignTable campaigns, int index) {
         Accounts accounts = campaigns.getAccounts();
         return ExportVersion.of(
-                accounts.get(index, Field.VERSION),
+                campaigns.getWriteVersion(index),
                 campaigns.getDefinition(index),
                 accounts.get(index, Field.REQUESTED_BUDGET),
                 campaigns.getVersionSuffix());

@@ -1,6 +1,7 @@
 package com.saltmarsh.admin.format;
 
 import com.saltmarsh.campaign.CampaignCodec;
+import com.saltmarsh.protocol.ledger.WriteVersion;
 import com.saltmarsh.protocol.model.CampaignDefinition;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
@@ -11,19 +12,20 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The state of a campaign when it was exported. The number shows whether the campaign has changed since, and the
+ * The state of a campaign when it was exported. The version shows whether it was written since, and the
  * checksum whether the exported copy has been edited. Its text starts with a letter, so no spreadsheet reformats it.
  *
- * @param number the campaign's version in the audit log
  * @param suffix identifies a restored ledger, which reuses numbers
  */
-public record ExportVersion(long number, int checksum, String suffix) {
+public record ExportVersion(WriteVersion version, int checksum, String suffix) {
     static final String FIELD_NAME = "version";
     private static final Pattern TEXT =
-            Pattern.compile("v(\\d{1,18})-(\\p{XDigit}{8})((?:\\d{10})?)", Pattern.CASE_INSENSITIVE);
+            Pattern.compile("v(\\d{1,18})-(\\p{XDigit}{8})((?:\\d{10})?)(?:\\.(\\d{1,18}))?", Pattern.CASE_INSENSITIVE);
 
-    public static ExportVersion of(long number, CampaignDefinition definition, long budgetMicros, String suffix) {
-        return new ExportVersion(number, computeChecksum(definition.matchingBytes(), definition, budgetMicros), suffix);
+    public static ExportVersion of(
+            WriteVersion version, CampaignDefinition definition, long budgetMicros, String suffix) {
+        return new ExportVersion(
+                version, computeChecksum(definition.matchingBytes(), definition, budgetMicros), suffix);
     }
 
     /** Returns whether the export, which release 0.2.0 may have written, had these values. */
@@ -47,7 +49,9 @@ public record ExportVersion(long number, int checksum, String suffix) {
         Matcher matcher = TEXT.matcher(text);
         return matcher.matches()
                 ? new ExportVersion(
-                        Long.parseLong(matcher.group(1)),
+                        new WriteVersion(
+                                Long.parseLong(matcher.group(1)),
+                                matcher.group(4) == null ? 0 : Long.parseLong(matcher.group(4))),
                         HexFormat.fromHexDigits(matcher.group(2)),
                         matcher.group(3).toLowerCase(Locale.ROOT))
                 : null;
@@ -55,6 +59,7 @@ public record ExportVersion(long number, int checksum, String suffix) {
 
     @Override
     public String toString() {
-        return "v" + number + "-" + HexFormat.of().toHexDigits(checksum) + suffix;
+        return "v" + version.number() + "-" + HexFormat.of().toHexDigits(checksum) + suffix
+                + (version.touchNumber() == 0 ? "" : "." + version.touchNumber());
     }
 }

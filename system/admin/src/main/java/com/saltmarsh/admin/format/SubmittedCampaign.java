@@ -1,7 +1,7 @@
 package com.saltmarsh.admin.format;
 
 import com.saltmarsh.protocol.ledger.CampaignState;
-import com.saltmarsh.protocol.ledger.CampaignTable;
+import com.saltmarsh.protocol.ledger.WriteVersion;
 import com.saltmarsh.protocol.model.CampaignDefinition;
 import org.jspecify.annotations.Nullable;
 
@@ -17,48 +17,59 @@ public record SubmittedCampaign(
         CampaignDefinition definition,
         long budgetMicros,
         @Nullable ExportVersion exportVersion) {
-    /** Whether storing a submitted campaign would undo a change that was made after its export. */
+    /** How the version of a submitted campaign relates to a stored campaign with other values. */
     public enum Freshness {
-        /** It would not. */
+        /** It has no version. */
+        UNVERSIONED,
+        /** No write has followed the export. */
         CURRENT,
-        /** It would, and the exported copy has not been edited. */
+        /** Only writes that changed nothing have followed the export. */
+        TOUCHED,
+        /** The campaign has changed since the export, and the exported copy has not been edited. */
         STALE,
-        /** It would, and the exported copy has been edited too. */
+        /** The campaign has changed since the export, and the exported copy has been edited too. */
         CONFLICTING,
         /** The version is of another ledger, as after a restore, so either state may be the newer one. */
         UNKNOWN
     }
 
-    public Freshness checkFreshness(CampaignTable campaigns) {
-        int index = campaigns.findIndex(definition.id());
-        return checkFreshness(index < 0 ? null : campaigns.getState(index), campaigns.getVersionSuffix());
+    public boolean hasSameContent(CampaignState stored) {
+        return budgetMicros == stored.budgetMicros() && definition.hasSameContent(stored.definition());
     }
 
     /** May parse markup, so it must not run on the wallet's event loop. */
-    public Freshness checkFreshness(@Nullable CampaignState stored, String versionSuffix) {
-        // A repeated import finds its own edits.
-        if (exportVersion == null
-                || stored == null
-                || (budgetMicros == stored.budgetMicros() && definition.hasSameContent(stored.definition()))) {
-            return Freshness.CURRENT;
+    public Freshness checkFreshness(CampaignState stored, WriteVersion storedVersion, String versionSuffix) {
+        if (exportVersion == null) {
+            return Freshness.UNVERSIONED;
         }
-        if (!exportVersion.suffix().equals(versionSuffix) || exportVersion.number() > stored.version()) {
+        WriteVersion version = exportVersion.version();
+        if (!exportVersion.suffix().equals(versionSuffix) || version.number() > storedVersion.number()) {
             return Freshness.UNKNOWN;
         }
-        if (exportVersion.number() == stored.version()) {
-            return exportVersion.matchesContent(stored.definition(), stored.budgetMicros())
-                    ? Freshness.CURRENT
-                    : Freshness.UNKNOWN;
+        if (version.number() < storedVersion.number()) {
+            return exportVersion.matchesContent(definition, budgetMicros) ? Freshness.STALE : Freshness.CONFLICTING;
         }
-        return exportVersion.matchesContent(definition, budgetMicros) ? Freshness.STALE : Freshness.CONFLICTING;
+        if (!exportVersion.matchesContent(stored.definition(), stored.budgetMicros())) {
+            return Freshness.UNKNOWN;
+        }
+        return version.equals(storedVersion) ? Freshness.CURRENT : Freshness.TOUCHED;
     }
 
     public String describeConflict(Freshness freshness) {
-        if (freshness == Freshness.UNKNOWN) {
-            return "campaign %s differs from version=%s, which was exported before a restore, or from another cluster; export it again or, if the export is the newer one, import it with overwrite=true (--overwrite)"
-                    .formatted(definition.id(), exportVersion);
-        }
-        return "campaign %s has changed since version=%s was exported; export it again and repeat the edit"
-                .formatted(definition.id(), exportVersion);
+        return switch (freshness) {
+            case UNVERSIONED ->
+                "campaign %s exists with other values, so the write needs the version that it replaces: the ETag of a GET as If-Match of a PUT, the version field of an export, or the list_version of a dry run. overwrite=true replaces any version"
+                        .formatted(definition.id());
+            case TOUCHED ->
+                "a write, such as an earlier import of this file, has confirmed the values of campaign %s since version=%s was exported; export it again, or send the list_version of a dry run"
+                        .formatted(definition.id(), exportVersion);
+            case UNKNOWN ->
+                "campaign %s differs from version=%s, which was exported before a restore, or from another cluster; export it again or, if the export is the newer one, import it with overwrite=true (--overwrite)"
+                        .formatted(definition.id(), exportVersion);
+            case STALE, CONFLICTING ->
+                "campaign %s has changed since version=%s was exported; export it again and repeat the edit"
+                        .formatted(definition.id(), exportVersion);
+            case CURRENT -> throw new IllegalArgumentException("freshness=CURRENT is no conflict");
+        };
     }
 }

@@ -19,7 +19,6 @@ import java.nio.charset.StandardCharsets;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -37,14 +36,12 @@ public final class AdminClient implements AutoCloseable {
     private static final Duration RESPONSE_TIMEOUT = Duration.ofMinutes(5);
 
     private static final Duration READ_TIMEOUT = Duration.ofMinutes(1);
-    private static final int MAX_WRITE_ATTEMPTS = 20;
 
     private final List<String> walletUrls;
     private final String token;
     private final Duration readTimeout;
     private final HttpClient httpClient;
     private volatile @Nullable String selectedUrl;
-    private volatile boolean ordersWrites;
 
     public AdminClient(List<String> walletUrls, String token) {
         this(walletUrls, token, null);
@@ -71,15 +68,6 @@ public final class AdminClient implements AutoCloseable {
             builder.sslContext(sslContext);
         }
         httpClient = builder.build();
-    }
-
-    /**
-     * Makes every write conditional on the ledger's write count before it is sent, so that it cannot overwrite a later
-     * write however long a proxy or the network delays it. Returns this client.
-     */
-    public AdminClient enableWriteOrder() {
-        ordersWrites = true;
-        return this;
     }
 
     /** Percent-encodes a path segment or a query value. */
@@ -111,6 +99,29 @@ public final class AdminClient implements AutoCloseable {
                 BodyPublishers.ofByteArray(ApiJson.MAPPER.writeValueAsBytes(body))));
     }
 
+    /** Sends a write without a body, which fails unless its target still has {@code version}. */
+    public JsonNode sendConditional(String method, String target, String version) throws IOException {
+        return readJson(sendRequest(method, target, Map.of("If-Match", '"' + version + '"'), BodyPublishers.noBody()));
+    }
+
+    /** Returns the version that a write names to show that it follows every campaign write so far. */
+    public String fetchListVersion() throws IOException {
+        return getJson("/v1/campaigns?page_size=1").required("list_version").asText();
+    }
+
+    /** Unregisters a node, unless it starts again first. Returns the cluster's description. */
+    public JsonNode removeNode(String name, boolean isErased) throws IOException {
+        // No node has version 0, so the server refuses a name that is not listed.
+        String version = getJson("/v1/cluster")
+                .path("nodes")
+                .valueStream()
+                .filter(node -> node.path("name").asText().equals(name))
+                .map(node -> node.required("version").asText())
+                .findFirst()
+                .orElse("0");
+        return sendConditional("DELETE", "/v1/nodes/" + encodeComponent(name) + "?confirm_erased=" + isErased, version);
+    }
+
     /**
      * Sends one request and returns its 2xx response.
      *
@@ -119,36 +130,7 @@ public final class AdminClient implements AutoCloseable {
      */
     public HttpResponse<InputStream> sendRequest(
             String method, String target, Map<String, String> headers, BodyPublisher body) throws IOException {
-        // All attempts use one replica: a probe of a silent one takes longer than other writes wait for a retry.
         String url = selectUrl();
-        // These calls on replicas write nothing to the ledger, and must work while it cannot be read.
-        if (!ordersWrites
-                || method.equals("GET")
-                || target.startsWith("/v1/replicas:override-vote-filter")
-                || target.startsWith("/v1/replicas:transfer-leadership")) {
-            return sendOnce(url, method, target, headers, body);
-        }
-        Map<String, String> orderedHeaders = new HashMap<>(headers);
-        for (int attempt = 1; ; attempt++) {
-            JsonNode count =
-                    readJson(sendOnce(url, "GET", "/v1/cluster/write-count", Map.of(), BodyPublishers.noBody()));
-            orderedHeaders.put("X-Write-Count", count.path("write_count").asText());
-            try {
-                return sendOnce(url, method, target, orderedHeaders, body);
-            } catch (AdminApiException exception) {
-                if (!exception.getProblem().path("superseded").asBoolean() || attempt == MAX_WRITE_ATTEMPTS) {
-                    throw exception;
-                }
-                orderedHeaders.compute(
-                        "X-Retry-Id",
-                        (_, _) -> exception.getProblem().path("retry_id").textValue());
-            }
-        }
-    }
-
-    private HttpResponse<InputStream> sendOnce(
-            String url, String method, String target, Map<String, String> headers, BodyPublisher body)
-            throws IOException {
         HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(url + target))
                 .method(method, body)
                 .timeout(RESPONSE_TIMEOUT)
