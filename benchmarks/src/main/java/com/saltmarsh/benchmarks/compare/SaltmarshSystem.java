@@ -122,7 +122,7 @@ final class SaltmarshSystem implements SystemUnderTest {
         if (!lines.isEmpty()) {
             AdminClient.readJson(client.sendRequest(
                     "POST",
-                    "/v1/campaigns:import",
+                    "/v1/campaigns:import?list_version=" + client.fetchListVersion(),
                     Map.of("Content-Type", "application/x-ndjson"),
                     BodyPublishers.ofString(lines.toString())));
         }

@@ -114,7 +114,7 @@ class RestoreChangesTest extends RestoreFixture {
                             .replace("\n", " ")
                             .replaceFirst("(\"markup\": *\")", "$1" + "x".repeat(20_000)))
                     .collect(Collectors.joining("\n"));
-            admin.sendRequest("POST", "/v1/campaigns:import", lines).expectStatus(200);
+            admin.importCampaigns("", lines, "application/x-ndjson").expectStatus(200);
         }
         JsonNode expected = listCampaigns();
         assertThat(findCampaignFile().length()).isBetween(1_000_000L, 4_200_000L);

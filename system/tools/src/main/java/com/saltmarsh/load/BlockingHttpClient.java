@@ -15,9 +15,13 @@ import java.util.concurrent.TimeoutException;
 /** Makes the calls other than bids. Failures are expected during a run, so they are results rather than exceptions. */
 final class BlockingHttpClient implements AutoCloseable {
     /** A response. If none arrived, {@code status} is 0 and {@code body} names the cause. */
-    record Reply(int status, byte[] body, boolean hasTimedOut) {
+    record Reply(int status, byte[] body, boolean hasTimedOut, String entityTag) {
         Reply(int status, byte[] body) {
             this(status, body, false);
+        }
+
+        Reply(int status, byte[] body, boolean hasTimedOut) {
+            this(status, body, hasTimedOut, "");
         }
 
         boolean isSuccess() {
@@ -48,7 +52,11 @@ final class BlockingHttpClient implements AutoCloseable {
         Future<HttpResponse<byte[]>> future = client.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray());
         try {
             HttpResponse<byte[]> response = future.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
-            return new Reply(response.statusCode(), response.body());
+            return new Reply(
+                    response.statusCode(),
+                    response.body(),
+                    false,
+                    response.headers().firstValue("ETag").orElse(""));
         } catch (ExecutionException | TimeoutException exception) {
             String cause = "no response from %s: %s"
                     .formatted(request.uri(), Objects.requireNonNullElse(exception.getCause(), exception));

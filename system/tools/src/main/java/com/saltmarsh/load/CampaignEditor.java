@@ -54,7 +54,8 @@ final class CampaignEditor {
     private Status putUntilDecided(Campaign campaign) throws InterruptedException {
         do {
             Reply reply = wallet.putCampaign(campaign);
-            if (!reply.isServerFailure()) {
+            // Status 412 shows that an earlier attempt has committed, but not that it binds.
+            if (!reply.isServerFailure() && reply.status() != 412) {
                 return reply.isSuccess() ? Status.ACKNOWLEDGED : Status.REFUSED;
             }
             Thread.sleep(RETRY_INTERVAL);

@@ -91,11 +91,18 @@ final class WalletClient {
                 .toList();
     }
 
+    /** Replaces the current version, so an attempt that is delayed cannot undo a later edit. */
     Reply putCampaign(Campaign campaign) throws InterruptedException {
+        String path = "/v1/campaigns/" + campaign.id();
+        Reply current = getResource(path, CALL_TIMEOUT);
+        if (!current.isSuccess()) {
+            return current;
+        }
         HttpRequest.Builder request = HttpRequest.newBuilder()
                 .header("Content-Type", "application/json")
+                .header("If-Match", current.entityTag())
                 .PUT(BodyPublishers.ofString(CampaignJson.format(campaign)));
-        return sendRequest(request, "/v1/campaigns/" + campaign.id(), CALL_TIMEOUT);
+        return sendRequest(request, path, CALL_TIMEOUT);
     }
 
     private Reply getResource(String path, Duration timeoutPerReplica) throws InterruptedException {
