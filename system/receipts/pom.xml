@@ -30,6 +30,14 @@
       <artifactId>aws-lightweight-client-java</artifactId>
     </dependency>
     <dependency>
+      <groupId>software.amazon.awssdk</groupId>
+      <artifactId>profiles</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.failsafe</groupId>
+      <artifactId>failsafe</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.saltmarsh</groupId>
       <artifactId>saltmarsh-protocol</artifactId>
       <version>${project.version}</version>

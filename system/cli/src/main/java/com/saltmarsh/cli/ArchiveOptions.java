@@ -2,6 +2,7 @@ package com.saltmarsh.cli;
 
 import com.saltmarsh.process.UsageException;
 import com.saltmarsh.receipt.archive.ArchiveConfig;
+import com.saltmarsh.receipt.archive.S3Credentials;
 import com.saltmarsh.receipt.archive.S3ObjectStore;
 import com.saltmarsh.receipt.storage.DirectoryObjectStore;
 import java.io.IOException;
@@ -16,7 +17,7 @@ final class ArchiveOptions {
             names = "--archive",
             paramLabel = "DIR|URL",
             description =
-                    "Move old receipts to a directory that all nodes share, or to S3-compatible storage:%nhttps://HOST/BUCKET[/PREFIX]%nGive every gateway and wallet replica of one cluster the same value. Default: keep all receipts on the nodes.")
+                    "Move old receipts to a directory that all nodes share, or to S3-compatible storage:%nhttps://HOST/BUCKET[/PREFIX]%nGive every gateway and wallet replica the same value. Default: keep all receipts on the nodes.")
     private @Nullable String location;
 
     @Option(
@@ -32,6 +33,14 @@ final class ArchiveOptions {
             description =
                     "For S3: a file with the lines aws_access_key_id=... and aws_secret_access_key=..., which may change while the node runs.")
     private @Nullable Path credentialsFile;
+
+    @Option(
+            names = "--archive-profile",
+            paramLabel = "NAME",
+            defaultValue = S3Credentials.DEFAULT_PROFILE,
+            description =
+                    "For S3: the section of the credentials file, which has the format of ~/.aws/credentials. Default: ${DEFAULT-VALUE}.")
+    private String profileName;
 
     @Option(
             names = "--archive-region",
@@ -52,7 +61,8 @@ final class ArchiveOptions {
                 throw new UsageException(
                         "--archive with a URL, of the form https://HOST/BUCKET[/PREFIX], needs --archive-credentials");
             }
-            return new ArchiveConfig(new S3ObjectStore(location, region, credentialsFile), minimumAge);
+            return new ArchiveConfig(
+                    new S3ObjectStore(location, region, new S3Credentials(credentialsFile, profileName)), minimumAge);
         }
         if (credentialsFile != null) {
             throw new UsageException("--archive-credentials needs --archive=https://HOST/BUCKET[/PREFIX]");

@@ -8,12 +8,12 @@ import com.github.davidmoten.aws.lw.client.ResponseInputStream;
 import com.github.davidmoten.aws.lw.client.internal.Clock;
 import com.github.davidmoten.aws.lw.client.internal.auth.AwsSignatureVersion4;
 import com.github.davidmoten.aws.lw.client.xml.XmlElement;
+import com.saltmarsh.receipt.archive.S3Retries.TemporaryFailure;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
-import java.io.Reader;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -25,17 +25,18 @@ import java.security.DigestInputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.Properties;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 
 /** Keeps objects in an S3 bucket. It contacts only the given endpoint, and takes credentials only from the given file. */
 public final class S3ObjectStore implements ObjectStore {
@@ -54,15 +55,16 @@ public final class S3ObjectStore implements ObjectStore {
     private final String keyPrefix;
 
     private final String region;
-    private final Path credentialsFile;
+    private final S3Credentials credentialSource;
     private final Duration uploadTimeout;
 
     /** Checks the arguments without contacting the server. {@code url} has the form {@code https://HOST/BUCKET/PREFIX}. */
-    public S3ObjectStore(String url, String region, Path credentialsFile) throws IOException {
-        this(url, region, credentialsFile, UPLOAD_TIMEOUT);
+    public S3ObjectStore(String url, String region, S3Credentials credentialSource) throws IOException {
+        this(url, region, credentialSource, UPLOAD_TIMEOUT);
     }
 
-    S3ObjectStore(String url, String region, Path credentialsFile, Duration uploadTimeout) throws IOException {
+    S3ObjectStore(String url, String region, S3Credentials credentialSource, Duration uploadTimeout)
+            throws IOException {
         Matcher parts = URL.matcher(url);
         if (!parts.matches()) {
             throw new IllegalArgumentException(
@@ -79,16 +81,20 @@ public final class S3ObjectStore implements ObjectStore {
         this.uploadTimeout = uploadTimeout;
         keyPrefix = (parts.group(2) + "/").substring(1);
         this.region = region;
-        this.credentialsFile = credentialsFile;
-        readCredentials();
+        this.credentialSource = credentialSource;
+        credentialSource.readCredentials();
     }
 
-    /** The library sends only byte arrays, so it only signs this request, and the JDK streams the file. */
     @Override
     public void putObject(String directory, String name, Path source) throws IOException {
         URI uri = URI.create(bucketUrl + "/" + formatKey(directory, name));
-        Credentials credentials = readCredentials();
         String contentHash = computeSha256(source);
+        S3Retries.runWithRetries(() -> sendUpload(uri, source, contentHash)).close();
+    }
+
+    /** The library sends only byte arrays, so it only signs this request, and the JDK streams the file. */
+    private InputStream sendUpload(URI uri, Path source, String contentHash) throws IOException {
+        Credentials credentials = credentialSource.readCredentials();
         Map<String, String> headers = new HashMap<>(Map.of("x-amz-content-sha256", contentHash));
         credentials.sessionToken().ifPresent(token -> headers.put("x-amz-security-token", token));
         // This also adds the date and the host to the headers.
@@ -117,13 +123,12 @@ public final class S3ObjectStore implements ObjectStore {
                             HttpResponse.BodyHandlers.limiting(
                                     HttpResponse.BodyHandlers.ofByteArray(), MAX_UPLOAD_RESPONSE_BYTES))
                     .get(uploadTimeout.toMillis(), TimeUnit.MILLISECONDS);
-            requireSuccess(response.statusCode(), new ByteArrayInputStream(response.body()))
-                    .close();
+            return requireSuccess(response.statusCode(), new ByteArrayInputStream(response.body()));
         } catch (ExecutionException exception) {
-            throw new IOException(
+            throw new TemporaryFailure(
                     "cannot upload to bucket=%s: %s".formatted(bucketUrl, exception.getCause()), exception);
         } catch (TimeoutException exception) {
-            throw new IOException(
+            throw new TemporaryFailure(
                     "bucket=%s did not finish an upload within timeoutMillis=%d"
                             .formatted(bucketUrl, uploadTimeout.toMillis()),
                     exception);
@@ -137,7 +142,7 @@ public final class S3ObjectStore implements ObjectStore {
 
     @Override
     public InputStream openObject(String directory, String name) throws IOException {
-        return sendRequest(createClient().path(formatKey(directory, name)));
+        return S3Retries.runWithRetries(() -> sendRequest(createClient().path(formatKey(directory, name))));
     }
 
     @Override
@@ -146,6 +151,7 @@ public final class S3ObjectStore implements ObjectStore {
         long deadlineNanos = System.nanoTime() + LISTING_TIMEOUT.toNanos();
         try {
             XmlElement page = fetchPage(prefix, "start-after", prefix + afterName);
+            Set<String> usedTokens = new HashSet<>();
             // Only IsTruncated marks the end: a page that covers only delete markers has no keys.
             while (page.childrenWithName("Contents").isEmpty()
                     && !page.content("IsTruncated").equals("false")) {
@@ -153,32 +159,65 @@ public final class S3ObjectStore implements ObjectStore {
                     throw new IOException("bucket=%s returned only empty pages of prefix=%s for timeoutMillis=%d"
                             .formatted(bucketUrl, prefix, LISTING_TIMEOUT.toMillis()));
                 }
-                page = fetchPage(prefix, "continuation-token", page.content("NextContinuationToken"));
+                String token = page.content("NextContinuationToken");
+                if (!usedTokens.add(token)) {
+                    throw createListingFailure("repeated continuation-token=" + token);
+                }
+                page = fetchPage(prefix, "continuation-token", token);
             }
-            return page.childrenWithName("Contents").stream()
-                    .map(entry -> entry.content("Key").substring(prefix.length()))
-                    .toList();
+            return readNames(page, prefix, afterName);
         } catch (RuntimeException exception) {
             throw new IOException(
                     "bucket=%s did not return an S3 object list: %s".formatted(bucketUrl, exception), exception);
         }
     }
 
+    /** Requires ascending keys, because a caller continues after the last one, and would otherwise never reach the end. */
+    private List<String> readNames(XmlElement page, String prefix, String afterName) throws IOException {
+        List<String> names = new ArrayList<>();
+        String previousKey = prefix + afterName;
+        for (XmlElement entry : page.childrenWithName("Contents")) {
+            String key = entry.content("Key");
+            if (!key.startsWith(prefix) || key.compareTo(previousKey) <= 0) {
+                throw createListingFailure(
+                        "listed key=%s after key=%s for prefix=%s".formatted(key, previousKey, prefix));
+            }
+            names.add(key.substring(prefix.length()));
+            previousKey = key;
+        }
+        return names;
+    }
+
+    private IOException createListingFailure(String observation) {
+        return new IOException(
+                "bucket=%s %s; the archive needs a server with ListObjectsV2, which honors start-after and lists keys in order"
+                        .formatted(bucketUrl, observation));
+    }
+
     private XmlElement fetchPage(String prefix, String cursorName, String cursor) throws IOException {
+        return XmlElement.parse(S3Retries.runWithRetries(() -> sendListRequest(prefix, cursorName, cursor)));
+    }
+
+    private String sendListRequest(String prefix, String cursorName, String cursor) throws IOException {
         Request request = createClient()
                 .url(bucketUrl)
                 .query("list-type", "2")
                 .query("max-keys", Integer.toString(PAGE_SIZE))
                 .query("prefix", prefix)
                 .query(cursorName, cursor);
-        try (InputStream body = sendRequest(request)) {
-            return XmlElement.parse(new String(body.readAllBytes(), StandardCharsets.UTF_8));
+        InputStream body = sendRequest(request);
+        try (body) {
+            return new String(body.readAllBytes(), StandardCharsets.UTF_8);
+        } catch (IOException exception) {
+            throw new TemporaryFailure(
+                    "cannot read a listing of bucket=%s: %s".formatted(bucketUrl, exception), exception);
         }
     }
 
     @Override
     public void deleteObject(String directory, String name) throws IOException {
-        sendRequest(createClient().path(formatKey(directory, name)).method(HttpMethod.DELETE))
+        S3Retries.runWithRetries(() -> sendRequest(
+                        createClient().path(formatKey(directory, name)).method(HttpMethod.DELETE)))
                 .close();
     }
 
@@ -195,11 +234,11 @@ public final class S3ObjectStore implements ObjectStore {
         return keyPrefix + directory + "/" + name;
     }
 
-    /** Reads the credentials each time, so that they can be rotated. The callers repeat failed work later or elsewhere. */
+    /** The library's retries are off, because they would not cover uploads. {@link S3Retries} covers every request. */
     private Client createClient() throws IOException {
         return Client.s3()
                 .region(region)
-                .credentials(readCredentials())
+                .credentials(credentialSource.readCredentials())
                 .baseUrlFactory((_, _) -> bucketUrl)
                 .connectTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS)
                 .readTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS)
@@ -208,34 +247,14 @@ public final class S3ObjectStore implements ObjectStore {
                 .build();
     }
 
-    private Credentials readCredentials() throws IOException {
-        var properties = new Properties();
-        try (Reader reader = Files.newBufferedReader(credentialsFile)) {
-            properties.load(reader);
-        } catch (IOException | IllegalArgumentException exception) {
-            throw new IOException(
-                    "cannot read credentials file=%s: %s".formatted(credentialsFile, exception), exception);
-        }
-        String accessKey = properties.getProperty("aws_access_key_id", "").strip();
-        String secretKey = properties.getProperty("aws_secret_access_key", "").strip();
-        String sessionToken = properties.getProperty("aws_session_token", "").strip();
-        if (accessKey.isEmpty() || secretKey.isEmpty()) {
-            throw new IOException(
-                    "credentials file=%s must have the lines aws_access_key_id=... and aws_secret_access_key=..."
-                            .formatted(credentialsFile));
-        }
-        return sessionToken.isEmpty()
-                ? Credentials.of(accessKey, secretKey)
-                : Credentials.of(accessKey, secretKey, sessionToken);
-    }
-
     /** Returns the body of a successful response. */
     private InputStream sendRequest(Request request) throws IOException {
         ResponseInputStream response;
         try {
             response = request.responseInputStream();
         } catch (RuntimeException exception) {
-            throw new IOException("cannot reach bucket=%s: %s".formatted(bucketUrl, exception.getMessage()), exception);
+            throw new TemporaryFailure(
+                    "cannot reach bucket=%s: %s".formatted(bucketUrl, exception.getMessage()), exception);
         }
         return requireSuccess(response.statusCode(), response);
     }
@@ -244,13 +263,23 @@ public final class S3ObjectStore implements ObjectStore {
         if (status / 100 == 2) {
             return body;
         }
+        List<String> fields = readErrorFields(body);
+        String message = "bucket=%s answered status=%d %s".formatted(bucketUrl, status, String.join(": ", fields));
+        throw S3Retries.isTemporaryError(status, fields.isEmpty() ? "" : fields.getFirst())
+                ? new TemporaryFailure(message, null)
+                : new IOException(message);
+    }
+
+    /** Returns the code and the message of an error. Without a readable body, the status alone describes it. */
+    private static List<String> readErrorFields(InputStream body) {
         try (body) {
-            String detail = ERROR_FIELD
+            return ERROR_FIELD
                     .matcher(new String(body.readNBytes(MAX_ERROR_BYTES), StandardCharsets.UTF_8))
                     .results()
                     .map(field -> field.group(1))
-                    .collect(Collectors.joining(": "));
-            throw new IOException("bucket=%s answered status=%d %s".formatted(bucketUrl, status, detail));
+                    .toList();
+        } catch (IOException _) {
+            return List.of();
         }
     }
 }

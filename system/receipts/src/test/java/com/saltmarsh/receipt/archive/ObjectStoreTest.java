@@ -49,10 +49,17 @@ class ObjectStoreTest {
     void storesObjectsOnS3ServerAndNamesItsErrors() throws IOException {
         ObjectStore store;
         try (var server = new MinioServer(directory)) {
-            store = new S3ObjectStore(server.bucketUrl, "us-east-1", server.credentialsFile);
+            store = new S3ObjectStore(
+                    server.bucketUrl, "us-east-1", new S3Credentials(server.credentialsFile, "default"));
             assertContract(store);
-            assertContract(new S3ObjectStore(server.bucketUrl + "/cluster-a/b/", "us-east-1", server.credentialsFile));
-            assertThatThrownBy(() -> new S3ObjectStore(server.bucketUrl + "-typo", "us-east-1", server.credentialsFile)
+            assertContract(new S3ObjectStore(
+                    server.bucketUrl + "/cluster-a/b/",
+                    "us-east-1",
+                    new S3Credentials(server.credentialsFile, "default")));
+            assertThatThrownBy(() -> new S3ObjectStore(
+                                    server.bucketUrl + "-typo",
+                                    "us-east-1",
+                                    new S3Credentials(server.credentialsFile, "default"))
                             .listNames("lease-1", ""))
                     .hasMessageContaining("NoSuchBucket");
             Files.writeString(server.credentialsFile, "aws_secret_access_key = rotated\n", StandardOpenOption.APPEND);
@@ -68,10 +75,11 @@ class ObjectStoreTest {
     void refusesInvalidSettingsWithoutOtherSourcesOfCredentials() throws IOException {
         Path file = Files.writeString(directory.resolve("credentials"), "");
         for (String url : List.of("s3://bucket/prefix", "http://127.0.0.1", "http://key:secret@127.0.0.1/bucket")) {
-            assertThatThrownBy(() -> new S3ObjectStore(url, "us-east-1", file))
+            assertThatThrownBy(() -> new S3ObjectStore(url, "us-east-1", new S3Credentials(file, "default")))
                     .hasMessageContaining("HOST[:PORT]/BUCKET");
         }
-        assertThatThrownBy(() -> new S3ObjectStore("http://127.0.0.1/bucket", "us-east-1", file))
+        assertThatThrownBy(() ->
+                        new S3ObjectStore("http://127.0.0.1/bucket", "us-east-1", new S3Credentials(file, "default")))
                 .hasMessageContaining("aws_access_key_id");
     }
 }
