@@ -321,6 +321,7 @@ paths:
       summary: Add and remove replicas in one step. The response follows the commit.
       security: [{adminToken: []}]
       parameters:
+        - {name: If-Match, in: header, required: true, schema: {type: string}, description: "The version in /v1/replicas, in quotation marks, or *"}
         - {name: add, in: query, schema: {type: array, items: {$ref: "#/components/schemas/RaftAddress"}}}
         - {name: remove, in: query, schema: {type: array, items: {$ref: "#/components/schemas/RaftAddress"}}}
       responses:
@@ -344,6 +345,7 @@ paths:
       summary: Let a restarted replica vote without its peers. With an emptied or restored disk, this can overspend.
       security: [{adminToken: []}]
       parameters:
+        - {name: If-Match, in: header, required: true, schema: {type: string}, description: "The replica's last_log_index in /v1/replicas, in quotation marks, or *"}
         - {name: replica, in: query, required: true, schema: {$ref: "#/components/schemas/RaftAddress"}}
       responses:
         "200": {$ref: "#/components/responses/Replicas"}
@@ -533,6 +535,10 @@ paths:
       parameters:
         - $ref: "#/components/parameters/DryRun"
         - $ref: "#/components/parameters/AllowIncomplete"
+        - name: If-Match
+          in: header
+          description: "The restore_version in /v1/cluster, in quotation marks, or *. Required with allow_incomplete or confirm_gateways, except in a dry run."
+          schema: {type: string}
         - name: confirm_gateways
           in: query
           description: The comma-separated names of all gateways that have bid since the backup. A 409 asks for them if no reachable node can prove the list.
@@ -637,6 +643,7 @@ components:
             type: object
             required: [replicas]
             properties:
+              version: {type: string, description: Changes at each election and each attempted change of the members. Absent without a leader.}
               replicas: {type: array, items: {$ref: "#/components/schemas/Replica"}}
     RefusedBid:
       description: The request is malformed (400), unauthenticated (401), too large (413) or not JSON (415)
@@ -803,6 +810,7 @@ components:
         leader: {type: [string, "null"]}
         lease_ttl_ms: {type: integer}
         restore_pending: {type: boolean, description: The ledger is restored from a backup and cannot bid yet}
+        restore_version: {type: string, description: "Identifies the latest restore, or is 0"}
         campaign_count: {type: integer}
         catalog_version: {type: integer}
         nodes:
@@ -997,9 +1005,7 @@ components:
         detail: {type: string}
         missing_extents: {$ref: "#/components/schemas/Extents", description: On no reachable node}
         campaign_ids: {type: array, items: {type: string}, description: The changes that are pending or refused}
-        in_progress: {type: boolean, description: "A change of the replicas continues, and the same request waits for it"}
-        superseded: {type: boolean, description: "The write is not in effect, because another one reached its target first"}
-        retry_id: {type: string, description: "The value for X-Retry-Id, if the superseded write is repeated at once"}
+        in_progress: {type: boolean, description: "A change of the replicas continues, and the same request with the new version waits for it"}
         errors:
           type: array
           items:

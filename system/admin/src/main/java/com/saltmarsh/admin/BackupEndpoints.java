@@ -50,10 +50,19 @@ final class BackupEndpoints {
                 .write(exchange.openResponseStream(200, "application/octet-stream"));
     }
 
-    void finishRestore(HttpExchange exchange, OrderedWrite write) throws IOException {
+    void finishRestore(HttpExchange exchange) throws IOException {
         boolean isDryRun = Exchanges.getBoolean(exchange, "dry_run");
         boolean allowIncomplete = Exchanges.getBoolean(exchange, "allow_incomplete");
         Ledger restoredLedger = copyRestoredLedger();
+        // These overrides are the operator's judgement of one restore, and must not finish a later one.
+        if (exchange.getHeader("If-Match") != null
+                || (!isDryRun && (allowIncomplete || exchange.getQueryParameter("confirm_gateways") != null))) {
+            EntityTags.requireVersion(
+                    exchange,
+                    "the pending restore",
+                    ClusterEndpoints.formatRestoreVersion(restoredLedger),
+                    "restore_version from GET /v1/cluster");
+        }
         scans.sendResult(exchange, context -> {
             Ledger ledger = ledgerClient.getHistory().addArchivedStreams(copyRestoredLedger());
             List<String> problems = new ArrayList<>();
@@ -113,7 +122,7 @@ final class BackupEndpoints {
                 // An object that the listing lacks stays in the index, because the archive may be only unavailable.
                 LedgerClient.awaitProposal(ledgerClient.startProposal(
                         new AdminCommand.UpdateArchive(restoredLedger, planner.listArchivedExtents(), List.of())));
-                write.proposeCommand(stageCampaigns(command));
+                ledgerClient.commitCommand(stageCampaigns(command));
                 LOG.warn("Finished the restore: problems={} token_name={}", problems, exchange.getTokenName());
             }
             ObjectNode result = describeCommand(command)

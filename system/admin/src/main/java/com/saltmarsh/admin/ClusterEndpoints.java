@@ -42,6 +42,7 @@ final class ClusterEndpoints {
                 .put("leader", wallet.findLeaderName().orElse(null))
                 .put("lease_ttl_ms", timeouts.leaseTtl().toMillis())
                 .put("restore_pending", ledger.getPendingRestore().isPending())
+                .put("restore_version", formatRestoreVersion(ledger))
                 .put("campaign_count", ledger.getCampaigns().size())
                 .put("catalog_version", ledger.getCampaigns().getCatalog().getVersion());
         ArrayNode nodes = body.putArray("nodes");
@@ -87,6 +88,10 @@ final class ClusterEndpoints {
                 .orElseThrow(() -> new HttpProblem(404, "node %s is not registered".formatted(name)));
         EntityTags.requireVersion(exchange, "node " + name, formatVersion(node), "its version from GET /v1/cluster");
         applyCommand(exchange, new AdminCommand.RemoveNode(name, keepsLastGateway, node.incarnation()));
+    }
+
+    static String formatRestoreVersion(Ledger ledger) {
+        return Long.toUnsignedString(ledger.getLeaseTable().getRestoreId());
     }
 
     /** Each start of a node gives it a new version. */

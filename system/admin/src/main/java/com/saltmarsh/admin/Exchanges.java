@@ -82,11 +82,4 @@ final class Exchanges {
         }
         return value;
     }
-
-    /** A caller that has disconnected may have sent a later write, which this one must not overwrite. */
-    static void requireCaller(HttpExchange exchange) {
-        if (!exchange.isCallerConnected()) {
-            throw new HttpProblem(503, "the caller has disconnected, so the change is not in effect");
-        }
-    }
 }

@@ -7,7 +7,6 @@ import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.raft.RaftRequestException;
 import java.time.Duration;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -42,10 +41,6 @@ public final class LedgerClient {
                 .join();
     }
 
-    WriteNumberer getWriteNumberer() {
-        return wallet.getWriteNumberer();
-    }
-
     LedgerHistory getHistory() {
         return wallet.getHistory();
     }
@@ -78,8 +73,7 @@ public final class LedgerClient {
                 case IMPORT_INCOMPLETE, SUPERSEDED -> 503;
                 default -> 409;
             };
-            throw new HttpProblem(
-                    status, detail, reason == CommandResult.Reason.SUPERSEDED ? Map.of("superseded", true) : Map.of());
+            throw new HttpProblem(status, detail);
         }
         return result;
     }

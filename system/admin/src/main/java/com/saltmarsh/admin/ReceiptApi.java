@@ -6,7 +6,6 @@ import static com.saltmarsh.security.Scope.READ_ONLY;
 import com.saltmarsh.http.Router;
 import com.saltmarsh.protocol.Clock;
 import com.saltmarsh.protocol.Timeouts;
-import com.saltmarsh.protocol.ledger.WriteOrder.TargetKind;
 import com.saltmarsh.receipt.replication.StoreClients;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -90,7 +89,7 @@ public final class ReceiptApi {
                         "POST",
                         "/v1/receipts:prune{?before,dry_run,allow_incomplete,progress}",
                         ADMIN,
-                        OrderedWrite.createHandler(ledgerClient, TargetKind.CLUSTER, receipts::pruneReceipts))
+                        receipts::pruneReceipts)
                 .addRoute(
                         "POST", "/v1/receipts:rescan-archive{?allow_incomplete,progress}", ADMIN, archive::handleRescan)
                 .addRoute("GET", "/v1/wallet:backup", ADMIN, backups::getBackup)
@@ -98,6 +97,6 @@ public final class ReceiptApi {
                         "POST",
                         "/v1/wallet:finish-restore{?dry_run,allow_incomplete,confirm_gateways,progress}",
                         ADMIN,
-                        OrderedWrite.createHandler(ledgerClient, TargetKind.CLUSTER, backups::finishRestore));
+                        backups::finishRestore);
     }
 }

@@ -178,7 +178,7 @@ final class ReceiptEndpoints {
                 exchange, context -> ApiJson.MAPPER.valueToTree(Reconciliation.reconcileReceipts(ledger, context)));
     }
 
-    void pruneReceipts(HttpExchange exchange, OrderedWrite write) throws IOException {
+    void pruneReceipts(HttpExchange exchange) throws IOException {
         long beforeMillis = getTimeMillis(exchange, "before", Long.MAX_VALUE);
         if (beforeMillis > clock.getEpochMillis()) {
             throw new HttpProblem(
@@ -211,7 +211,7 @@ final class ReceiptEndpoints {
             plan.skippedLeaseIds().forEach(result.putArray("skipped_lease_ids")::add);
             if (!isDryRun) {
                 rollup.runRollup(context, plan.loss());
-                write.proposeCommand(plan.command());
+                ledgerClient.commitCommand(plan.command());
                 LOG.warn("Pruned receipts: result={} token_name={}", result, exchange.getTokenName());
             }
             return result;

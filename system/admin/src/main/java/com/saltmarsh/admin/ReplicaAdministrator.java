@@ -1,6 +1,7 @@
 package com.saltmarsh.admin;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.saltmarsh.http.ApiJson;
 import com.saltmarsh.raft.ClusterIdentity;
 import com.saltmarsh.raft.ClusterSelector;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Administers the wallet replicas through their Raft ports, for both the HTTP API and the command line. */
@@ -69,13 +71,20 @@ public final class ReplicaAdministrator {
                             status.lastLogId().index(),
                             status.awaitedPeers()));
         }
-        return ApiJson.MAPPER.valueToTree(Map.of("replicas", rows.values()));
+        ObjectNode group = ApiJson.MAPPER.valueToTree(Map.of("replicas", rows.values()));
+        RaftClient.selectLeader(statuses).ifPresent(leader -> group.put("version", formatVersion(leader)));
+        return group;
     }
 
-    /** Runs {@code callerCheck} after the read that orders the change, so it can cancel one whose caller has left. */
-    public void changeReplicas(MemberChange change, Runnable callerCheck) throws InterruptedException {
+    /** Every election, and every change that the leader starts, gives the group a new version. */
+    private static String formatVersion(ReplicaStatus leader) {
+        return leader.term() + "." + leader.memberChangeCount();
+    }
+
+    /** {@code versionCheck} gets the group's version, and may throw. The leader applies the change only to that version. */
+    public void changeReplicas(MemberChange change, Consumer<String> versionCheck) throws InterruptedException {
         ReplicaStatus leader = client.findLeader(knownAddresses);
-        callerCheck.run();
+        versionCheck.accept(formatVersion(leader));
         client.changeMembers(
                 leader,
                 change.added().stream().map(Address::toString).toList(),
@@ -87,8 +96,11 @@ public final class ReplicaAdministrator {
         var _ = client.transferLeadership(knownAddresses, Objects.toString(target, ""));
     }
 
-    public void overrideVoteFilter(Address replica) {
-        client.overrideVoteFilter(replica.toString());
+    /** {@code versionCheck} gets the replica's last log index, which an emptied or restored disk lowers, and may throw. */
+    public void overrideVoteFilter(Address replica, Consumer<String> versionCheck) {
+        client.overrideVoteFilter(
+                replica.toString(),
+                status -> versionCheck.accept(Long.toString(status.lastLogId().index())));
     }
 
     private static String describeState(ReplicaStatus status, @Nullable ReplicaStatus newest) {

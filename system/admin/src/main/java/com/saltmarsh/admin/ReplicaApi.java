@@ -9,8 +9,6 @@ import com.saltmarsh.http.HttpExchange;
 import com.saltmarsh.http.HttpHandler;
 import com.saltmarsh.http.HttpProblem;
 import com.saltmarsh.http.Router;
-import com.saltmarsh.protocol.ledger.AdminCommand;
-import com.saltmarsh.protocol.ledger.WriteOrder.TargetKind;
 import com.saltmarsh.raft.RaftRequestException;
 import com.saltmarsh.transport.Address;
 import java.io.IOException;
@@ -38,15 +36,7 @@ public final class ReplicaApi {
 
     public void addRoutes(Router router) {
         router.addRoute("GET", "/v1/replicas", READ_ONLY, this::sendReplicas)
-                .addRoute(
-                        "POST",
-                        "/v1/replicas:change{?add,remove}",
-                        ADMIN,
-                        OrderedWrite.createHandler(
-                                ledgerClient,
-                                TargetKind.CLUSTER,
-                                (exchange, write) -> createHandler(_ -> changeReplicas(exchange, write))
-                                        .handle(exchange)))
+                .addRoute("POST", "/v1/replicas:change{?add,remove}", ADMIN, createHandler(this::changeReplicas))
                 .addRoute(
                         "POST", "/v1/replicas:transfer-leadership{?to}", ADMIN, createHandler(this::transferLeadership))
                 .addRoute(
@@ -64,16 +54,14 @@ public final class ReplicaApi {
         }
     }
 
-    private void changeReplicas(HttpExchange exchange, OrderedWrite write) throws InterruptedException {
+    private void changeReplicas(HttpExchange exchange) throws InterruptedException {
         MemberChange change = Exchanges.parseInput(
                 () -> new MemberChange(parseAddresses(exchange, "add"), parseAddresses(exchange, "remove")));
         confirmAuthorization();
-        // The search for the leader can outlast the caller, so the ledger orders each change by its request's arrival.
-        var command = new AdminCommand.RecordWrite(
-                TargetKind.CLUSTER,
-                List.of("the wallet's members"),
-                write.getRequest().writeId());
-        administrator.changeReplicas(change, () -> write.proposeCommand(command));
+        administrator.changeReplicas(
+                change,
+                version -> EntityTags.requireVersion(
+                        exchange, "the group of replicas", version, "version from GET /v1/replicas"));
     }
 
     private void transferLeadership(HttpExchange exchange) throws InterruptedException {
@@ -88,7 +76,10 @@ public final class ReplicaApi {
         // This call must work without a quorum.
         revocationFetcher.fetchRevocations();
         CallerAuthorization.repeatCheck();
-        administrator.overrideVoteFilter(replica);
+        administrator.overrideVoteFilter(
+                replica,
+                version -> EntityTags.requireVersion(
+                        exchange, "replica " + replica, version, "its last_log_index from GET /v1/replicas"));
     }
 
     /** The leader trusts this replica's certificate, even if this replica was removed and has missed a revocation. */

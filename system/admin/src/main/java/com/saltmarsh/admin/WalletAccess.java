@@ -23,13 +23,6 @@ public interface WalletAccess {
      */
     long getLastQuorumMillis();
 
-    WriteNumberer getWriteNumberer();
-
-    /** Returns the peer addresses of the other members. It is a hint, and may be stale. */
-    List<String> listPeerAddresses();
-
-    CompletableFuture<PendingWrites.Report> requestPendingWrites(String peerAddress);
-
     /** Runs {@code reader} on the thread that owns this replica's ledger, without a barrier. */
     <T> CompletableFuture<T> readLedger(Function<Ledger, T> reader);
 

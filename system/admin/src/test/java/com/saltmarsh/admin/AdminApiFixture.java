@@ -1,7 +1,6 @@
 package com.saltmarsh.admin;
 
 import com.saltmarsh.admin.ApiCaller.Reply;
-import com.saltmarsh.http.ArrivalClock;
 import com.saltmarsh.http.HttpBinding;
 import com.saltmarsh.http.HttpServer;
 import com.saltmarsh.http.Router;
@@ -37,10 +36,7 @@ abstract class AdminApiFixture {
         var router = new Router();
         api.addRoutes(router);
         var binding = new HttpBinding(new Address("127.0.0.1", 0), null);
-        var arrivalClock = ArrivalClock.start(group.next());
-        wallet.pendingWrites.setSocketDrainer(arrivalClock::drainSockets);
-        int port = HttpServer.startWithArrivalClock(
-                        arrivalClock, binding, router, new TokenStore(tokenFile.readTokens()))
+        int port = HttpServer.start(group, binding, router, new TokenStore(tokenFile.readTokens()))
                 .getPort();
         admin = new ApiCaller("http://127.0.0.1:" + port, token);
         putBudget(BUDGET_MICROS).expectStatus(201);

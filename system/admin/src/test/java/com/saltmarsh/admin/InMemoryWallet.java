@@ -15,16 +15,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /** A real ledger without Raft. The test acts as the leader and as one cell, which deals in campaign index 0. */
 final class InMemoryWallet implements WalletAccess, Clock {
@@ -34,13 +29,11 @@ final class InMemoryWallet implements WalletAccess, Clock {
     volatile long lastQuorumMillis;
     /** How far each call of {@link #getNanos} advances it. By default timeouts expire without waiting. */
     volatile Duration clockStep = Duration.ofSeconds(1);
-    /** How much later than in reality a write counts as applied. By default no stall of a test supersedes a write. */
-    volatile Duration writeDelay = Duration.ofHours(-1);
     /** Runs at each read barrier and after each admin command. */
     volatile Consumer<Ledger> ledgerListener = _ -> {};
     /** Receives the result of each read of the ledger. */
     volatile Consumer<Object> readListener = _ -> {};
-    /** Runs once, after the next admin command that neither opens nor drops a write. */
+    /** Runs once, after the next admin command. */
     volatile Runnable afterNextProposal = () -> {};
 
     // These two run without the wallet's lock, so they may call the API.
@@ -49,13 +42,6 @@ final class InMemoryWallet implements WalletAccess, Clock {
 
     volatile LedgerHistory history = new LedgerHistory(Path.of("unused"), _ -> {}, _ -> {});
 
-    private final WriteCountHistory writeCounts = new WriteCountHistory();
-    final PendingWrites pendingWrites = new PendingWrites(writeCounts);
-    /** The source of each other replica's reports, by peer address. */
-    final Map<String, Supplier<CompletableFuture<PendingWrites.Report>>> peers = new ConcurrentHashMap<>();
-
-    private final List<PendingWrites> replicas = new CopyOnWriteArrayList<>(List.of(pendingWrites));
-    private final WriteNumberer writeNumberer = new WriteNumberer(this, pendingWrites, this);
     private Ledger ledger = new Ledger(LedgerSnapshot.createEmpty());
     private long nanos;
     private boolean restartsLog;
@@ -72,9 +58,6 @@ final class InMemoryWallet implements WalletAccess, Clock {
     synchronized CommandResult applyCommand(Command command) {
         CommandResult result = ledger.applyCommand(restartsLog ? 1 : ledger.getAppliedIndex() + 1, 1, command);
         restartsLog = false;
-        writeCounts.recordCount(
-                System.nanoTime() + writeDelay.toNanos(), ledger.getWriteOrder().getWriteCount());
-        replicas.forEach(replica -> replica.onCommandApplied(ledger.getWriteOrder(), command));
         if (command instanceof AdminCommand.StoreDaySegment || command instanceof LeaderCommand) {
             history.onCommandApplied(ledger, command, result);
         }
@@ -86,21 +69,12 @@ final class InMemoryWallet implements WalletAccess, Clock {
         restartsLog = true;
     }
 
-    /** Returns the pending writes of another replica, which applies each command together with this one. */
-    PendingWrites addReplica() {
-        var replica = new PendingWrites(writeCounts);
-        replicas.add(replica);
-        return replica;
-    }
-
     synchronized void advanceClock(long millis) {
         epochMillis += millis;
     }
 
     synchronized void restoreSnapshot(LedgerSnapshot snapshot) {
         ledger = new Ledger(snapshot);
-        writeCounts.recordCount(
-                System.nanoTime() + writeDelay.toNanos(), ledger.getWriteOrder().getWriteCount());
     }
 
     synchronized long openCell(long sliceMicros) {
@@ -145,10 +119,8 @@ final class InMemoryWallet implements WalletAccess, Clock {
         return requestReadBarrier(timeout).thenApply(_ -> {
             CommandResult result = applyCommand(command);
             ledgerListener.accept(ledger);
-            if (!(command instanceof AdminCommand.OpenWrites || command instanceof AdminCommand.DropWrite)) {
-                afterNextProposal.run();
-                afterNextProposal = () -> {};
-            }
+            afterNextProposal.run();
+            afterNextProposal = () -> {};
             return result;
         });
     }
@@ -167,21 +139,6 @@ final class InMemoryWallet implements WalletAccess, Clock {
     @Override
     public LedgerHistory getHistory() {
         return history;
-    }
-
-    @Override
-    public WriteNumberer getWriteNumberer() {
-        return writeNumberer;
-    }
-
-    @Override
-    public List<String> listPeerAddresses() {
-        return List.copyOf(peers.keySet());
-    }
-
-    @Override
-    public CompletableFuture<PendingWrites.Report> requestPendingWrites(String peerAddress) {
-        return Objects.requireNonNull(peers.get(peerAddress)).get();
     }
 
     @Override

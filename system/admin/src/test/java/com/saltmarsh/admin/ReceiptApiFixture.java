@@ -179,7 +179,8 @@ abstract class ReceiptApiFixture {
     }
 
     JsonNode sendPost(String target, int expectedStatus) {
-        return admin.sendRequest("POST", target, "").expectStatus(expectedStatus);
+        String[] headers = target.startsWith(FINISH_RESTORE + "?") ? new String[] {"If-Match", "*"} : new String[0];
+        return admin.sendRequest("POST", target, "", headers).expectStatus(expectedStatus);
     }
 
     /** Pruning before the first receipt runs a rollup, and deletes nothing. */

@@ -9,6 +9,7 @@ import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -99,6 +100,13 @@ final class BackupCommands {
                 description =
                         "State that the backup is this cluster's, and that no other gateway has bid since. Needed only if the command asks for it.")
         private @Nullable String confirmedGateways;
+
+        @Override
+        Map<String, String> fetchPreconditions(AdminClient client) throws IOException {
+            String version =
+                    client.getJson("/v1/cluster").required("restore_version").asText();
+            return Map.of("If-Match", '"' + version + '"');
+        }
 
         @Override
         void runCommand(AdminClient client) throws IOException {

@@ -13,10 +13,15 @@ import java.util.Map;
 abstract class ReceiptScanCommand extends AdminApiCommand {
     abstract void printText(JsonNode result);
 
+    /** Returns the conditional headers of the request. */
+    Map<String, String> fetchPreconditions(AdminClient client) throws IOException {
+        return Map.of();
+    }
+
     /** Prints and returns the result. {@code parameters} is empty or starts with an ampersand. */
     JsonNode runScan(AdminClient client, String method, String path, String parameters) throws IOException {
         String target = path + "?progress=true" + parameters;
-        try (InputStream body = client.sendRequest(method, target, Map.of(), BodyPublishers.noBody())
+        try (InputStream body = client.sendRequest(method, target, fetchPreconditions(client), BodyPublishers.noBody())
                         .body();
                 MappingIterator<JsonNode> lines =
                         ApiJson.MAPPER.readerFor(JsonNode.class).readValues(body)) {

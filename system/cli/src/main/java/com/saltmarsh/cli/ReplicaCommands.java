@@ -9,6 +9,7 @@ import com.saltmarsh.admin.client.AdminClient;
 import com.saltmarsh.process.DataDirectory;
 import com.saltmarsh.process.UsageException;
 import com.saltmarsh.raft.ClusterIdentity;
+import com.saltmarsh.raft.RaftAddresses;
 import com.saltmarsh.raft.RaftRequestException;
 import com.saltmarsh.raft.RaftTransport;
 import com.saltmarsh.security.ClusterTls;
@@ -141,10 +142,6 @@ final class ReplicaCommands {
             }
             output.print(table);
         }
-
-        static JsonNode postChange(AdminClient client, String verb, String parameters) throws IOException {
-            return client.sendJson("POST", "/v1/replicas:" + verb + "?" + parameters, Map.of());
-        }
     }
 
     @Command(
@@ -193,7 +190,10 @@ final class ReplicaCommands {
             removed.forEach(address -> parameters.append(formatParameter("remove", address.toString())));
             while (true) {
                 try {
-                    return postChange(client, "change", parameters.toString());
+                    // Without a leader there is no version, and the request gets that error.
+                    String version =
+                            client.getJson("/v1/replicas").path("version").asText();
+                    return client.sendConditional("POST", "/v1/replicas:change?" + parameters, version);
                 } catch (AdminApiException exception) {
                     if (!exception.getProblem().path("in_progress").asBoolean()) {
                         throw exception;
@@ -207,7 +207,7 @@ final class ReplicaCommands {
         void callRaftPorts(ReplicaAdministrator administrator) throws InterruptedException {
             while (true) {
                 try {
-                    administrator.changeReplicas(new MemberChange(added, removed), () -> {});
+                    administrator.changeReplicas(new MemberChange(added, removed), _ -> {});
                     return;
                 } catch (RaftRequestException exception) {
                     if (!exception.isInProgress()) {
@@ -242,8 +242,11 @@ final class ReplicaCommands {
 
         @Override
         JsonNode callApi(AdminClient client) throws IOException {
-            return postChange(
-                    client, "transfer-leadership", formatParameter("to", target == null ? null : target.toString()));
+            return client.sendJson(
+                    "POST",
+                    "/v1/replicas:transfer-leadership?"
+                            + formatParameter("to", target == null ? null : target.toString()),
+                    Map.of());
         }
 
         @Override
@@ -267,12 +270,24 @@ final class ReplicaCommands {
 
         @Override
         JsonNode callApi(AdminClient client) throws IOException {
-            return postChange(client, "override-vote-filter", formatParameter("replica", address.toString()));
+            String normalizedAddress = RaftAddresses.normalize(address.toString());
+            String lastLogIndex = client.getJson("/v1/replicas")
+                    .path("replicas")
+                    .valueStream()
+                    .filter(replica -> replica.path("address").asText().equals(normalizedAddress))
+                    .map(replica -> replica.path("last_log_index").asText())
+                    .findFirst()
+                    .orElseThrow(() -> new IOException(
+                            "replica=%s is not listed by 'saltmarsh wallet status'".formatted(address)));
+            return client.sendConditional(
+                    "POST",
+                    "/v1/replicas:override-vote-filter?" + formatParameter("replica", address.toString()),
+                    lastLogIndex);
         }
 
         @Override
         void callRaftPorts(ReplicaAdministrator administrator) {
-            administrator.overrideVoteFilter(address);
+            administrator.overrideVoteFilter(address, _ -> {});
         }
     }
 }

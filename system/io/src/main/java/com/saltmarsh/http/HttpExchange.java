@@ -16,8 +16,6 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.QueryStringDecoder;
-import io.netty.util.Attribute;
-import io.netty.util.AttributeKey;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -34,22 +32,19 @@ public final class HttpExchange {
 
     private final Channel channel;
     private final HttpRequest request;
-    private final ArrivalTime arrivalTime;
     private final QueryStringDecoder uri;
     private final HttpHeaders responseHeaders = new DefaultHttpHeaders();
     private Map<String, String> pathParameters = Map.of();
     private String tokenName = "";
     private byte[] body = new byte[0];
     private Runnable authorizationCheck = () -> {};
-    private Runnable cancellationListener = () -> {};
     private @Nullable OutputStream responseStream;
     private boolean isResponseStarted;
     private boolean isCloseDelimited;
 
-    HttpExchange(Channel channel, HttpRequest request, ArrivalTime arrivalTime) {
+    HttpExchange(Channel channel, HttpRequest request) {
         this.channel = channel;
         this.request = request;
-        this.arrivalTime = arrivalTime;
         this.uri = RequestTarget.parse(request.uri());
     }
 
@@ -82,25 +77,6 @@ public final class HttpExchange {
     /** Returns the name of the caller's token, which is empty on a public route. */
     public String getTokenName() {
         return tokenName;
-    }
-
-    public ArrivalTime getArrivalTime() {
-        return arrivalTime;
-    }
-
-    /** Returns state that the requests of this connection share. Their handlers run one at a time. */
-    public <T> Attribute<T> getConnectionAttribute(AttributeKey<T> key) {
-        return channel.attr(key);
-    }
-
-    /** Returns false once the caller has closed the connection, as it does after a timeout. */
-    public boolean isCallerConnected() {
-        return channel.isActive();
-    }
-
-    /** Sets what runs instead of a prepared handler if the body is incomplete or refused. It must not block. */
-    public void setCancellationListener(Runnable cancellationListener) {
-        this.cancellationListener = cancellationListener;
     }
 
     /** Sets a response header, which is also sent with a problem that the handler throws later. */
@@ -158,10 +134,6 @@ public final class HttpExchange {
 
     void setAuthorizationCheck(Runnable authorizationCheck) {
         this.authorizationCheck = authorizationCheck;
-    }
-
-    void cancelRequest() {
-        cancellationListener.run();
     }
 
     void setBody(byte[] body) {

@@ -9,7 +9,6 @@ import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
 import io.netty.handler.flow.FlowControlHandler;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
-import org.jspecify.annotations.Nullable;
 
 /** The HTTP/1.1 server of the admin API and the health endpoints. */
 public final class HttpServer {
@@ -23,24 +22,7 @@ public final class HttpServer {
     /** Blocks until the server listens. */
     public static ServerSocket start(EventLoopGroup group, HttpBinding binding, Router router, TokenStore tokens)
             throws IOException {
-        return start(group, binding, router, tokens, null);
-    }
-
-    /** Starts a server on the loop of {@code clock}, whose {@link HttpExchange#getArrivalTime} also holds after a pause. */
-    public static ServerSocket startWithArrivalClock(
-            ArrivalClock clock, HttpBinding binding, Router router, TokenStore tokens) throws IOException {
-        return start(clock.getLoop(), binding, router, tokens, clock);
-    }
-
-    private static ServerSocket start(
-            EventLoopGroup group, HttpBinding binding, Router router, TokenStore tokens, @Nullable ArrivalClock clock)
-            throws IOException {
         return binding.listen(group, pipeline -> {
-            ArrivalClock.InputTracker tracker = clock == null ? null : clock.trackConnection(pipeline.channel());
-            if (tracker != null) {
-                pipeline.addFirst(tracker);
-            }
-            var dispatcher = new RequestDispatcher(router, tokens, tracker);
             pipeline.addLast(
                     new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS),
                     // Reading pauses while a request is served, which bounds the depth. The codec would close the
@@ -48,10 +30,9 @@ public final class HttpServer {
                     new HttpServerCodec(
                             new HttpDecoderConfig().setMaxHeaderSize(MAX_HEADER_BYTES),
                             /* maxPipelineDepth= */ Integer.MAX_VALUE),
-                    dispatcher.createPreparer(),
                     new FlowControlHandler(),
                     new HttpServerKeepAliveHandler(),
-                    dispatcher);
+                    new RequestDispatcher(router, tokens));
         });
     }
 }

@@ -4,9 +4,7 @@ import com.saltmarsh.http.Router.Route;
 import com.saltmarsh.security.TokenStore;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
@@ -19,8 +17,6 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.timeout.IdleStateEvent;
 import java.io.ByteArrayOutputStream;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,30 +29,20 @@ import org.slf4j.LoggerFactory;
 final class RequestDispatcher extends SimpleChannelInboundHandler<HttpObject> {
     private static final Logger LOG = LoggerFactory.getLogger(RequestDispatcher.class);
 
-    private sealed interface PreparedRequest {
-        HttpExchange exchange();
-    }
-
     private record AcceptedRequest(
-            HttpExchange exchange, Route route, ContentCoding coding, HttpHandler handler, ByteArrayOutputStream body)
-            implements PreparedRequest {}
-
-    private record RefusedRequest(HttpExchange exchange, HttpProblem problem) implements PreparedRequest {}
+            HttpExchange exchange, Route route, ContentCoding coding, ByteArrayOutputStream body) {}
 
     private final Router router;
     private final TokenStore tokens;
-    private final ArrivalClock.@Nullable InputTracker inputTracker;
-    private final Queue<PreparedRequest> preparedRequests = new ArrayDeque<>();
     private @Nullable AcceptedRequest acceptedRequest;
 
     /** Sends the refusal of the current request once its body has ended. */
     private @Nullable Runnable pendingRefusal;
 
-    RequestDispatcher(Router router, TokenStore tokens, ArrivalClock.@Nullable InputTracker inputTracker) {
+    RequestDispatcher(Router router, TokenStore tokens) {
         super(HttpObject.class);
         this.router = router;
         this.tokens = tokens;
-        this.inputTracker = inputTracker;
     }
 
     @Override
@@ -68,13 +54,6 @@ final class RequestDispatcher extends SimpleChannelInboundHandler<HttpObject> {
         } else {
             readContent(context, (HttpContent) message);
         }
-    }
-
-    @Override
-    public void channelInactive(ChannelHandlerContext context) {
-        cancelAcceptedRequest();
-        preparedRequests.forEach(request -> request.exchange().cancelRequest());
-        context.fireChannelInactive();
     }
 
     @Override
@@ -90,51 +69,22 @@ final class RequestDispatcher extends SimpleChannelInboundHandler<HttpObject> {
         context.close();
     }
 
-    /** Returns the handler that prepares each request as it is decoded, even while an earlier one is served. */
-    ChannelHandler createPreparer() {
-        return new ChannelInboundHandlerAdapter() {
-            @Override
-            public void channelRead(ChannelHandlerContext context, Object message) {
-                if (message instanceof HttpRequest request) {
-                    preparedRequests.add(prepareRequest(context, request));
-                }
-                context.fireChannelRead(message);
-            }
-        };
-    }
-
-    private PreparedRequest prepareRequest(ChannelHandlerContext context, HttpRequest request) {
-        var exchange = new HttpExchange(
-                context.channel(),
-                request,
-                inputTracker == null ? ArrivalTime.createCurrent() : inputTracker.getArrivalTime(context.channel()));
+    private void readHeaders(ChannelHandlerContext context, HttpRequest request) {
+        var exchange = new HttpExchange(context.channel(), request);
+        boolean isContinueExpected = HttpUtil.is100ContinueExpected(request);
         try {
             Route route = selectRoute(exchange, request);
-            ContentCoding coding = ContentCoding.parseHeader(exchange);
-            return new AcceptedRequest(
-                    exchange, route, coding, route.handler().prepareRequest(exchange), new ByteArrayOutputStream());
-        } catch (HttpProblem problem) {
-            return new RefusedRequest(exchange, problem);
-        }
-    }
-
-    private void readHeaders(ChannelHandlerContext context, HttpRequest request) {
-        boolean isContinueExpected = HttpUtil.is100ContinueExpected(request);
-        switch (preparedRequests.remove()) {
-            case AcceptedRequest accepted -> {
-                acceptedRequest = accepted;
-                if (isContinueExpected) {
-                    context.writeAndFlush(
-                            new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
-                }
+            acceptedRequest = new AcceptedRequest(
+                    exchange, route, ContentCoding.parseHeader(exchange), new ByteArrayOutputStream());
+            if (isContinueExpected) {
+                context.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
             }
-            case RefusedRequest(var exchange, var problem) -> {
-                if (isContinueExpected || request.decoderResult().isFailure()) {
-                    exchange.setHeader("Connection", "close");
-                    exchange.sendProblem(problem);
-                } else {
-                    refuseAfterBody(context, exchange, problem);
-                }
+        } catch (HttpProblem problem) {
+            if (isContinueExpected || request.decoderResult().isFailure()) {
+                exchange.setHeader("Connection", "close");
+                exchange.sendProblem(problem);
+            } else {
+                refuseAfterBody(context, exchange, problem);
             }
         }
     }
@@ -186,34 +136,22 @@ final class RequestDispatcher extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     private void refuseAfterBody(ChannelHandlerContext context, HttpExchange exchange, HttpProblem problem) {
-        cancelAcceptedRequest();
+        acceptedRequest = null;
         pendingRefusal = () -> resumeReadingAfter(context, exchange.sendProblem(problem));
-    }
-
-    private void cancelAcceptedRequest() {
-        if (acceptedRequest != null) {
-            acceptedRequest.exchange().cancelRequest();
-            acceptedRequest = null;
-        }
     }
 
     private ChannelFuture runHandler(ChannelHandlerContext context, AcceptedRequest request) {
         HttpExchange exchange = request.exchange();
         try {
             Runnable authorizationCheck = () -> router.selectRoute(exchange, tokens);
-            try {
-                exchange.setBody(request.coding()
-                        .decodeBody(
-                                request.body().toByteArray(), request.route().maxBodyBytes()));
-                authorizationCheck.run();
-            } catch (HttpProblem problem) {
-                exchange.cancelRequest();
-                throw problem;
-            }
+            exchange.setBody(request.coding()
+                    .decodeBody(request.body().toByteArray(), request.route().maxBodyBytes()));
+            authorizationCheck.run();
+
             exchange.setAuthorizationCheck(authorizationCheck);
             return ScopedValue.where(CallerAuthorization.CHECK, authorizationCheck)
                     .call(() -> {
-                        request.handler().handle(exchange);
+                        request.route().handler().handle(exchange);
                         return exchange.finishResponse();
                     });
         } catch (HttpProblem problem) {
@@ -227,12 +165,8 @@ final class RequestDispatcher extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     private void resumeReadingAfter(ChannelHandlerContext context, ChannelFuture response) {
-        response.addListener(_ -> context.executor().execute(() -> {
-            context.channel().config().setAutoRead(true);
-            if (inputTracker != null) {
-                inputTracker.recordResumption(context.channel(), !preparedRequests.isEmpty());
-            }
-        }));
+        response.addListener(
+                _ -> context.executor().execute(() -> context.channel().config().setAutoRead(true)));
     }
 
     private static HttpProblem createTooLargeProblem(Route route) {

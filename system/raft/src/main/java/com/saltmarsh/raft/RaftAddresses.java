@@ -12,13 +12,13 @@ import java.util.Set;
 import java.util.regex.Pattern;
 
 /** A replica's identity in the group is the text of its Raft address, {@code host:port}. */
-final class RaftAddresses {
+public final class RaftAddresses {
     private static final Pattern BRACKETED_HOST = Pattern.compile("\\[.*]");
     private static final char ESCAPED_COLON = ';';
 
     private RaftAddresses() {}
 
-    static String normalize(String address) {
+    public static String normalize(String address) {
         return Address.parse(address.toLowerCase(Locale.ROOT)).toString();
     }
 

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Probes and administers a Raft group through its Raft ports. Every method blocks. */
@@ -126,17 +127,25 @@ public final class RaftClient {
 
     /** Lets a replica participate without the peers that it waits for. See {@link VoteFilter#override}. */
     public void overrideVoteFilter(String address) {
+        overrideVoteFilter(address, _ -> {});
+    }
+
+    /** Like {@link #overrideVoteFilter(String)}, unless {@code statusCheck} throws for the replica's current status. */
+    public void overrideVoteFilter(String address, Consumer<ReplicaStatus> statusCheck) {
         ReplicaStatus status = fetchNamedStatus(RaftAddresses.normalize(address));
+        statusCheck.accept(status);
         sendCommand(status, RequestType.OVERRIDE_VOTE_FILTER, new byte[0], 2 * timeoutMillis);
     }
 
     public ReplicaStatus findLeader(Collection<String> replicas) {
-        List<ReplicaStatus> statuses = probeReplicas(replicas);
+        return selectLeader(probeReplicas(replicas)).orElseThrow(RaftRequestException::createNotLeader);
+    }
+
+    public static Optional<ReplicaStatus> selectLeader(List<ReplicaStatus> statuses) {
         return ClusterSelector.findNewestStatus(statuses)
                 .flatMap(newest -> statuses.stream()
                         .filter(status -> status.isLeader() && status.hasIdentityOf(newest))
-                        .max(Comparator.comparingLong(ReplicaStatus::term)))
-                .orElseThrow(RaftRequestException::createNotLeader);
+                        .max(Comparator.comparingLong(ReplicaStatus::term)));
     }
 
     /** A new replica accepts entries only after it has probed its peers. */

@@ -1,12 +1,7 @@
 package com.saltmarsh.node.wallet;
 
 import com.saltmarsh.admin.LedgerHistory;
-import com.saltmarsh.admin.PendingWriteService;
-import com.saltmarsh.admin.PendingWrites;
 import com.saltmarsh.admin.WalletAccess;
-import com.saltmarsh.admin.WriteCountHistory;
-import com.saltmarsh.admin.WriteNumberer;
-import com.saltmarsh.http.ArrivalTime;
 import com.saltmarsh.node.EventRecorder;
 import com.saltmarsh.node.Halt;
 import com.saltmarsh.node.ProtocolDriver;
@@ -19,7 +14,6 @@ import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.LeaderCommand;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.LedgerSnapshot;
-import com.saltmarsh.protocol.ledger.WriteOrder;
 import com.saltmarsh.protocol.message.Message;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.TokenTable;
@@ -32,7 +26,6 @@ import com.saltmarsh.raft.ReplicaStatus;
 import com.saltmarsh.raft.StateMachine;
 import com.saltmarsh.transport.ConnectionListener;
 import com.saltmarsh.transport.EventLoops;
-import com.saltmarsh.transport.Transport;
 import com.saltmarsh.wire.WireReader;
 import com.saltmarsh.wire.WireWriter;
 import io.netty.channel.EventLoop;
@@ -68,11 +61,6 @@ final class ReplicatedWallet implements WalletAccess {
     private final Message.ReplicaIdentity identity = new Message.ReplicaIdentity(random.nextLong());
     private final Map<Long, CompletableFuture<CommandResult>> pendingProposals = new ConcurrentHashMap<>();
     private final AtomicLong lastQuorumMillis = new AtomicLong();
-    private final WriteCountHistory writeCounts = new WriteCountHistory();
-    private final PendingWrites pendingWrites = new PendingWrites(writeCounts);
-    private final PendingWriteService pendingWriteService;
-    private final WriteNumberer writeNumberer;
-    private final String serviceAddress;
     private final Clock clock;
     private final Consumer<TokenTable> tokenListener;
     private final EventRecorder events;
@@ -82,21 +70,16 @@ final class ReplicatedWallet implements WalletAccess {
     private final AppendBatcher appendBatcher;
     private final ProtocolDriver driver;
     private final WalletMetrics metrics;
-    private volatile List<String> peerAddresses = List.of();
 
     ReplicatedWallet(
             RaftConfig config,
             RaftTransport transport,
-            Transport peerTransport,
             Timeouts timeouts,
             Clock clock,
             PrometheusRegistry registry,
             Consumer<TokenTable> tokenListener) {
         this.clock = clock;
         this.tokenListener = tokenListener;
-        serviceAddress = config.serviceAddress();
-        pendingWriteService = new PendingWriteService(peerTransport);
-        writeNumberer = new WriteNumberer(this, pendingWrites, clock);
         history = new LedgerHistory(
                 config.dataDirectory(),
                 Executors.newSingleThreadExecutor(
@@ -128,10 +111,6 @@ final class ReplicatedWallet implements WalletAccess {
                 TimeUnit.SECONDS);
     }
 
-    PendingWrites getPendingWrites() {
-        return pendingWrites;
-    }
-
     RaftLog getLog() {
         return log;
     }
@@ -160,30 +139,13 @@ final class ReplicatedWallet implements WalletAccess {
                         return CompletableFuture.<CommandResult>completedFuture(
                                 new CommandResult.Refused(CommandResult.Reason.WRONG_STATE, detail));
                     }
-                    return proposeRegistration(node, timeout);
+                    // A registration that is delayed must not replace that of a later process.
+                    long expectedIncarnation = (holder == null ? node : holder).incarnation();
+                    return CompletableFuture.supplyAsync(() ->
+                                    proposeCommand(new AdminCommand.RegisterNode(node, expectedIncarnation), timeout))
+                            .thenCompose(Function.identity());
                 }))
                 .thenCompose(Function.identity());
-    }
-
-    /** A registration is numbered as a request is, so that it supersedes an earlier removal that is still delayed. */
-    private CompletableFuture<CommandResult> proposeRegistration(NodeInfo node, Duration timeout) {
-        long writeId = random.nextLong(1, Long.MAX_VALUE);
-        return writeNumberer
-                .openWrite(
-                        new AdminCommand.WriteRequest(writeId, WriteOrder.TargetKind.NODE, "", 0),
-                        ArrivalTime.createCurrent())
-                .thenComposeAsync(numbering -> proposeCommand(
-                        new AdminCommand.Conditional(
-                                numbering.readWriteCount(),
-                                new AdminCommand.RegisterNode(node),
-                                Long.MAX_VALUE,
-                                writeId),
-                        timeout))
-                .whenComplete((result, _) -> {
-                    if (!(result instanceof CommandResult.Applied)) {
-                        writeNumberer.dropWrite(writeId);
-                    }
-                });
     }
 
     /** A replica may take the name of one that it has replaced. */
@@ -217,25 +179,6 @@ final class ReplicatedWallet implements WalletAccess {
     @Override
     public LedgerHistory getHistory() {
         return history;
-    }
-
-    @Override
-    public WriteNumberer getWriteNumberer() {
-        return writeNumberer;
-    }
-
-    @Override
-    public List<String> listPeerAddresses() {
-        return peerAddresses;
-    }
-
-    @Override
-    public CompletableFuture<PendingWrites.Report> requestPendingWrites(String peerAddress) {
-        return pendingWriteService.requestReport(peerAddress);
-    }
-
-    private void recordWriteCount(long nanos) {
-        writeCounts.recordCount(nanos, replica.getLedger().getWriteOrder().getWriteCount());
     }
 
     @Override
@@ -337,10 +280,7 @@ final class ReplicatedWallet implements WalletAccess {
 
         @Override
         public void applyEntry(long index, long term, LogEntry entry) {
-            long startNanos = System.nanoTime();
             CommandResult result = replica.applyCommand(index, term, entry.formatVersion(), entry.command());
-            recordWriteCount(startNanos);
-            pendingWrites.onCommandApplied(replica.getLedger().getWriteOrder(), entry.command());
             tokenListener.accept(replica.getLedger().getTokens());
             history.onCommandApplied(replica.getLedger(), entry.command(), result);
             CompletableFuture<CommandResult> proposal = pendingProposals.get(entry.proposalId());
@@ -365,9 +305,6 @@ final class ReplicatedWallet implements WalletAccess {
         @Override
         public void setServiceAddresses(List<String> addresses) {
             replica.setMemberAddresses(addresses);
-            peerAddresses = addresses.stream()
-                    .filter(address -> !address.equals(serviceAddress))
-                    .toList();
         }
 
         @Override
@@ -404,8 +341,6 @@ final class ReplicatedWallet implements WalletAccess {
         @Override
         public void restoreSnapshot(LedgerSnapshot snapshot) {
             replica.restoreSnapshot(snapshot);
-            recordWriteCount(System.nanoTime());
-            pendingWrites.onSnapshotRestored(replica.getLedger().getWriteOrder());
             tokenListener.accept(replica.getLedger().getTokens());
             history.getAuditArchive()
                     .archiveSegments(replica.getLedger().getCampaigns().getAuditLog());

@@ -1,7 +1,6 @@
 package com.saltmarsh.node.wallet;
 
 import com.saltmarsh.admin.AdminApi;
-import com.saltmarsh.admin.PendingWriteService;
 import com.saltmarsh.admin.ReceiptApi;
 import com.saltmarsh.admin.ReplicaAdministrator;
 import com.saltmarsh.admin.ReplicaApi;
@@ -11,7 +10,6 @@ import com.saltmarsh.admin.RevocationFile;
 import com.saltmarsh.admin.TokenApi;
 import com.saltmarsh.admin.TokenService;
 import com.saltmarsh.admin.WalletBackup;
-import com.saltmarsh.http.ArrivalClock;
 import com.saltmarsh.http.HealthEndpoints;
 import com.saltmarsh.http.HttpServer;
 import com.saltmarsh.http.Router;
@@ -98,7 +96,7 @@ public final class WalletNode {
         int peerThreadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 3, 1, 4);
         var transport = new Transport(EventLoops.createLowLatencyGroup("peer-io", peerThreadCount), process.getTls());
         var wallet = new ReplicatedWallet(
-                raftConfig, raftTransport, transport, timeouts, clock, process.getRegistry(), tokens::setLedgerTokens);
+                raftConfig, raftTransport, timeouts, clock, process.getRegistry(), tokens::setLedgerTokens);
         var receipts =
                 ReceiptNode.openOnWallet(options.getDataDirectory(), archive, process.getTls(), process.getRegistry());
         var node = new WalletNode(wallet, receipts);
@@ -118,8 +116,6 @@ public final class WalletNode {
                         wallet::createPeerListener,
                         ReceiptNode.SERVICE,
                         receipts::createListener,
-                        PendingWriteService.SERVICE,
-                        () -> PendingWriteService.createListener(wallet.getPendingWrites()),
                         TokenService.SERVICE,
                         () -> tokenService));
 
@@ -138,9 +134,7 @@ public final class WalletNode {
         revocationFetcher.startFetching();
         new ReplicaApi(new ReplicaAdministrator(raftTransport, raftConfig.replicas()), wallet, revocationFetcher)
                 .addRoutes(router);
-        var arrivalClock = ArrivalClock.start(EventLoops.createLoop("http"));
-        wallet.getPendingWrites().setSocketDrainer(arrivalClock::drainSockets);
-        HttpServer.startWithArrivalClock(arrivalClock, process.getHttpBinding(), router, process.getTokens());
+        HttpServer.start(EventLoops.createLoop("http"), process.getHttpBinding(), router, process.getTokens());
 
         receipts.startRepair(wallet::readLeaderLedger);
         if (node.detectOutage(clock)) {

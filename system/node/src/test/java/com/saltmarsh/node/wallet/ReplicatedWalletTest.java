@@ -159,13 +159,7 @@ class ReplicatedWalletTest {
                 3_600);
         var transport = new RaftTransport(tls);
         var wallet = new ReplicatedWallet(
-                config,
-                transport,
-                new Transport(loop, tls),
-                Timeouts.DEFAULT,
-                new SystemClock(),
-                new PrometheusRegistry(),
-                _ -> {});
+                config, transport, Timeouts.DEFAULT, new SystemClock(), new PrometheusRegistry(), _ -> {});
         transportsByWallet.put(wallet, transport);
         wallet.getLog().start(Address.parse(config.address()));
         return wallet;
