@@ -34,7 +34,7 @@ public abstract class BidExchange {
 
     /** Sends status 200 with a copy of the first {@code length} bytes of {@code json}. */
     public final void sendBidResponse(byte[] json, int length) {
-        sendResponse(ResponseHead.BID, length, json, length);
+        sendResponse(ResponseHead.forBid(), length, json, length);
     }
 
     public final void sendNoBid(NoBidReason reason) {

@@ -83,6 +83,24 @@ class BidServerTest {
     }
 
     @Test
+    void sendsCurrentDateWithEveryResponse() throws Exception {
+        for (int round = 0; round < 2; round++) {
+            Thread.sleep(round * 1000);
+            for (String request : List.of(
+                    formatRequest("", "{}"),
+                    formatRequest("", "delay"),
+                    formatRequest("", "reject"),
+                    "GET /healthz HTTP/1.1\r\nHost: a\r\n\r\n")) {
+                long startMillis = System.currentTimeMillis();
+                var headers = client.sendRequest(request).headers();
+
+                assertThat(headers.get("Date")).matches("\\w{3}, \\d\\d \\w{3} \\d{4} [\\d:]{8} GMT");
+                assertThat(headers.getTimeMillis("Date")).isBetween(startMillis - 999, System.currentTimeMillis());
+            }
+        }
+    }
+
+    @Test
     void acceptsIncompressibleGzipBody() throws IOException {
         byte[] bytes = new byte[200_000];
         new Random(1).nextBytes(bytes);

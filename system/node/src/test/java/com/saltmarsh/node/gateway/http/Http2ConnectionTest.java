@@ -144,6 +144,7 @@ class Http2ConnectionTest {
 
         assertThat(readiness.version()).isEqualTo(HttpClient.Version.HTTP_2);
         assertThat(readiness.body()).isEqualTo("ready\n");
+        assertThat(readiness.headers().firstValue("Date").orElseThrow()).endsWith(" GMT");
         assertThat(heldResponse).isNotDone();
         releaseExchange();
         assertThat(heldResponse.get(30, SECONDS).headers().firstValue("X-No-Bid-Reason"))
