@@ -27,12 +27,14 @@ class ParserDifferentialTest {
     private static final String SEED_BODY = """
             {"id":"r","tmax":120,"test":0,"cur":["USD"],"wseat":["a"],"bcat":["IAB1"],"badv":["a.example"],"cattax":1,
              "imp":[{"id":"1","bidfloor":0.5,"bidfloorcur":"USD","secure":1,"qty":{"multiplier":1.0},
+             "ext":{"billing_id":[1,"2"]},
              "banner":{"w":300,"h":250,"format":[{"w":1,"h":2}],"battr":[1,2],"api":3,"ext":{"a":[{},[],-1e5,null]}},
              "video":{"mimes":["video\\/mp4"],"protocols":[2],"rqddurs":[15],"podid":"p","skip":true,
              "mincpmpersec":"0.1","durfloors":[{"mindur":1,"bidfloor":2}]},
              "pmp":{"private_auction":1,"deals":[{"id":"d","at":3,"bidfloor":1.25,"wadomain":["b.example"]}]}}],
-             "site":{"domain":"c.example","page":"https://c.example/"},"regs":{"coppa":0,"ext":{"gdpr":1}},
-             "device":{"ua":"Mozilla/5.0 \\"x\\"","geo":{"country":"USA"},"devicetype":2},
+             "site":{"domain":"c.example","page":"https://c.example/"},
+             "regs":{"coppa":0,"ext":{"gdpr":1,"gpc":"0","dsa":{"dsarequired":1}}},
+             "device":{"ua":"Mozilla/5.0 \\"x\\"","geo":{"country":"USA"},"devicetype":2,"ext":{"atts":3}},
              "user":{"data":[{"segment":[{"id":"s"}]}]}}""";
     private static final List<MatchResult> TOKENS = Pattern.compile("\"([^\"\\\\]|\\\\.)*\"|[-\\w.]+|\\[[^\\[\\]{]*]")
             .matcher(SEED_BODY)

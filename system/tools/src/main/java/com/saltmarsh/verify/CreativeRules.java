@@ -67,10 +67,15 @@ final class CreativeRules {
     /** An API framework that a request does not list is unsupported, even if it lists none. */
     private static boolean allowsMetadata(Restrictions restrictions, CreativeMetadata metadata) {
         return Collections.disjoint(restrictions.blockedAttributes(), metadata.attributes())
-                && !restrictions.blockedApps().contains(metadata.appBundle())
+                && !containsApp(restrictions.blockedApps(), metadata.appBundle())
                 && restrictions.apiFrameworks().containsAll(metadata.apiFrameworks())
                 && (restrictions.allowedLanguages().isEmpty()
                         || restrictions.allowedLanguages().contains(metadata.language()));
+    }
+
+    /** Only requests write an iOS store id with its prefix. */
+    private static boolean containsApp(List<String> apps, String bundle) {
+        return !apps.isEmpty() && !bundle.isEmpty() && (apps.contains(bundle) || apps.contains("id" + bundle));
     }
 
     private static boolean allowsCategories(AdPlacement placement, List<String> categories) {

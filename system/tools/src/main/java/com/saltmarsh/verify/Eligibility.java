@@ -27,7 +27,7 @@ final class Eligibility {
     static long computePriceMicros(Campaign campaign, GeneratedRequest request, String dealId) {
         AdPlacement placement = request.placement();
         Deal deal = findDeal(placement, dealId);
-        if (deal == null) {
+        if (deal == null || forbidsEveryBid(placement.restrictions().extension())) {
             return INELIGIBLE;
         }
         long priceMicros = computeDealPriceMicros(campaign, placement, deal);
@@ -62,6 +62,13 @@ final class Eligibility {
     static boolean acceptsCreative(AdPlacement placement, String dealId, Creative creative) {
         Deal deal = findDeal(placement, dealId);
         return deal != null && CreativeRules.acceptsCreative(placement, deal, creative);
+    }
+
+    private static boolean forbidsEveryBid(Restrictions.Extension extension) {
+        return switch (extension) {
+            case NONE, DSA_OPTIONAL, ONE_BILLING_ID -> false;
+            case DSA_REQUIRED, TWO_BILLING_IDS, DIRECTED_AT_MINORS, PRODUCT_FEED -> true;
+        };
     }
 
     private static boolean isTargeted(Targeting targeting, GeneratedRequest request, String dealId) {

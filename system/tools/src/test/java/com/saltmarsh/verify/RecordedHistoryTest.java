@@ -63,6 +63,13 @@ class RecordedHistoryTest {
                 "coppa",
                 "lmt",
                 "gdpr",
+                "gpc",
+                "lgpd",
+                "atts",
+                "dsarequired",
+                "s22580",
+                "prodfeed",
+                "billing_id",
                 "protocols",
                 "linearity",
                 "minbitrate",
@@ -72,6 +79,16 @@ class RecordedHistoryTest {
         var run = new SimulatedRun(
                 WorkloadSpec.createZipf(1, 4_000, 5_000, 1).withDemand(0, false).withRestrictions(1, 1));
         run.requestFilter = json -> json.replace('"' + field + '"', "\"ignored\"");
+
+        assertThat(run.verifyRun(directory).formatText()).containsPattern("Answers +VIOLATED");
+    }
+
+    @Test
+    void reportsBidsThatIgnorePrefixedStoreId() throws Exception {
+        var run = new SimulatedRun(WorkloadSpec.createZipf(1, 4_000, 20_000, 1)
+                .withDemand(0, false)
+                .withRestrictions(1, 1));
+        run.requestFilter = json -> json.replaceAll("\"id(\\d+)\"", "\"ignored$1\"");
 
         assertThat(run.verifyRun(directory).formatText()).containsPattern("Answers +VIOLATED");
     }

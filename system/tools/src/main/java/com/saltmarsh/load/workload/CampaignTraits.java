@@ -63,7 +63,7 @@ record CampaignTraits(String seat, CreativeMetadata metadata, MarkupStyle style)
                 : createPlain(spec).style();
         SplittableRandom random = Sampling.createRandom(spec.seed(), Sampling.Purpose.METADATA, 0, campaignIndex);
         return drawBoolean(random, spec.metadataShare())
-                ? new CampaignTraits(drawSeat(random), drawMetadata(random), style)
+                ? new CampaignTraits(drawSeat(random), drawMetadata(random, spec.revision()), style)
                 : new CampaignTraits("", CreativeMetadata.NONE, style);
     }
 
@@ -75,8 +75,10 @@ record CampaignTraits(String seat, CreativeMetadata metadata, MarkupStyle style)
         return drawBoolean(random, 0.6) ? HOUSE_LANGUAGE : drawElement(random, List.of("de", "es", "fr", "ja", "pt"));
     }
 
-    static String drawAppBundle(SplittableRandom random) {
-        return "com.example.game" + random.nextInt(20);
+    static String drawAppBundle(SplittableRandom random, int revision) {
+        int appIndex = random.nextInt(20);
+        boolean isIosApp = revision >= 3 && appIndex % 2 == 1;
+        return (isIosApp ? "9876543" : "com.example.game") + appIndex;
     }
 
     static int drawAttribute(SplittableRandom random) {
@@ -101,11 +103,11 @@ record CampaignTraits(String seat, CreativeMetadata metadata, MarkupStyle style)
                 drawElement(random, List.of(400, 900, 1_500, 2_500, 5_000)));
     }
 
-    private static CreativeMetadata drawMetadata(SplittableRandom random) {
+    private static CreativeMetadata drawMetadata(SplittableRandom random, int revision) {
         return new CreativeMetadata(
                 drawDistinct(drawBoolean(random, 0.3) ? 2 : 0, () -> drawAttribute(random)),
                 drawLanguage(random),
-                drawBoolean(random, 0.15) ? drawAppBundle(random) : "",
+                drawBoolean(random, 0.15) ? drawAppBundle(random, revision) : "",
                 List.of(drawImageType(random)),
                 drawBoolean(random, 0.05) ? List.of(drawElement(random, List.of(5, 6, 7))) : List.of(),
                 CreativeMetadata.DEFAULT_TAXONOMY);

@@ -61,8 +61,7 @@ final class Market {
         restrictedPlacements = spec.restrictedShare() == 0
                 ? List.of()
                 : placements.stream()
-                        .map(placement ->
-                                new RestrictionSampler(spec.seed(), this, placement).drawRestrictedPlacement())
+                        .map(placement -> new RestrictionSampler(spec, this, placement).drawRestrictedPlacement())
                         .toList();
     }
 

@@ -45,13 +45,19 @@ final class RequestJsonWriter {
                         + "\",\"ip\":\"198.51.100." + (request.id() & 0xFF)
                         + "\",\"language\":\"en\",\"js\":1,\"dnt\":0,\"connectiontype\":2,\"devicetype\":"
                         + request.deviceType()
-                        + (request.placement().restrictions().privacy() == Privacy.LIMIT_AD_TRACKING
-                                ? ",\"lmt\":1"
-                                : "")
+                        + formatDeviceSignal(request.placement().restrictions().privacy())
                         + ",\"geo\":{\"type\":2,\"country\":\"" + request.country() + "\"}},\"user\":{\"id\":\"u-" + id
                         + "\",\"data\":[{\"id\":\"audiences.example\",\"segment\":[{\"id\":\""
                         + String.join("\"},{\"id\":\"", request.segments()) + "\"}]}]}}",
                 output);
+    }
+
+    private static String formatDeviceSignal(Privacy privacy) {
+        return switch (privacy) {
+            case LIMIT_AD_TRACKING -> ",\"lmt\":1";
+            case TRACKING_DENIED -> ",\"ext\":{\"atts\":2}";
+            default -> "";
+        };
     }
 
     private static void writeText(String text, WireWriter output) {
@@ -86,12 +92,30 @@ final class RequestJsonWriter {
                     .put("gdpr", restrictions.privacy() == Privacy.GDPR_EXTENSION ? 1 : 0)
                     .put("us_privacy", "1YNN");
         }
+        if (restrictions.privacy() == Privacy.GLOBAL_PRIVACY_CONTROL) {
+            regulations.withObjectProperty("ext").put("gpc", "1");
+        } else if (restrictions.privacy() == Privacy.LGPD) {
+            regulations.withObjectProperty("ext").put("lgpd", true);
+        }
+        putExtension(request, restrictions.extension());
         putList(request, "wseat", restrictions.allowedSeats());
         putList(request, "bseat", restrictions.blockedSeats());
         putList(request, "wlang", restrictions.allowedLanguages());
         putList(request, "acat", restrictions.allowedCategories());
         putList(request, "bapp", restrictions.blockedApps());
         return request;
+    }
+
+    private static void putExtension(ObjectNode request, Restrictions.Extension extension) {
+        switch (extension) {
+            case NONE -> {}
+            case DSA_OPTIONAL -> request.withObject("/regs/ext/dsa").put("dsarequired", 1);
+            case DSA_REQUIRED -> request.withObject("/regs/ext/dsa").put("dsarequired", 2);
+            case ONE_BILLING_ID -> putList(request.withObject("/imp/0/ext"), "billing_id", List.of("101"));
+            case TWO_BILLING_IDS -> putList(request.withObject("/imp/0/ext"), "billing_id", List.of("101", "102"));
+            case DIRECTED_AT_MINORS -> request.withObject("/regs/ext").put("s22580", 1);
+            case PRODUCT_FEED -> request.putObject("prodfeed").put("domain", "store.example");
+        }
     }
 
     private static void fillImpression(ObjectNode impression, AdPlacement placement) {

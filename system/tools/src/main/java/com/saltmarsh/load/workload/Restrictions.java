@@ -14,6 +14,7 @@ import java.util.List;
  */
 public record Restrictions(
         Privacy privacy,
+        Extension extension,
         boolean isSecure,
         boolean omitsSiteDomain,
         List<String> allowedSeats,
@@ -32,6 +33,7 @@ public record Restrictions(
     /** Only {@code imp.secure}. */
     public static final Restrictions DEFAULT = new Restrictions(
             Privacy.NONE,
+            Extension.NONE,
             true,
             false,
             List.of(),
@@ -47,7 +49,7 @@ public record Restrictions(
             0,
             0);
 
-    /** The privacy signal that is 1. */
+    /** The privacy signal that is set. */
     public enum Privacy {
         NONE,
         /** {@code regs.coppa}. */
@@ -57,6 +59,27 @@ public record Restrictions(
         /** {@code regs.gdpr}, as in OpenRTB 2.6. */
         GDPR,
         /** {@code regs.ext.gdpr}, as in OpenRTB 2.5. */
-        GDPR_EXTENSION
+        GDPR_EXTENSION,
+        /** {@code regs.ext.gpc}. */
+        GLOBAL_PRIVACY_CONTROL,
+        /** {@code regs.ext.lgpd}. */
+        LGPD,
+        /** {@code device.ext.atts}, which is 2. */
+        TRACKING_DENIED
+    }
+
+    /** An extension that can forbid every bid. */
+    public enum Extension {
+        NONE,
+        /** {@code regs.ext.dsa.dsarequired} is 1. */
+        DSA_OPTIONAL,
+        /** {@code regs.ext.dsa.dsarequired} is 2. */
+        DSA_REQUIRED,
+        ONE_BILLING_ID,
+        TWO_BILLING_IDS,
+        /** {@code regs.ext.s22580} is 1. */
+        DIRECTED_AT_MINORS,
+        /** {@code prodfeed}. */
+        PRODUCT_FEED
     }
 }

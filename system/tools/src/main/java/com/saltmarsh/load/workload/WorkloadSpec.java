@@ -15,8 +15,9 @@ import java.util.function.Consumer;
  * @param restrictedShare the share of the requests under Zipf demand that have {@link Restrictions}. Above 0, markup
  *     also varies in what they restrict.
  * @param metadataShare the share of those campaigns that declare a seat and creative metadata
- * @param revision of the generator; 0 in the records of release 0.1.0, whose VAST documents state no linearity, and
- *     1 in those of 0.2.0, whose edited budgets ignore the phase's traffic share
+ * @param revision of the generator; 0 in the records of release 0.1.0, whose VAST documents state no linearity,
+ *     1 in those of 0.2.0, whose edited budgets ignore the phase's traffic share, and 2 in those of 0.3.0, which has no
+ *     {@link Restrictions.Extension} and no iOS store ids
  */
 public record WorkloadSpec(
         long seed,
@@ -33,7 +34,7 @@ public record WorkloadSpec(
         double metadataShare,
         int revision) {
 
-    public static final int CURRENT_REVISION = 2;
+    public static final int CURRENT_REVISION = 3;
 
     /** The default of {@code saltmarsh load} for both shares. */
     public static final double DEFAULT_RESTRICTED_SHARE = 0.5;

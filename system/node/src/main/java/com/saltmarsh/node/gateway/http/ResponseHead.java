@@ -24,8 +24,9 @@ public final class ResponseHead {
     private static final Pattern UNPRINTABLE = Pattern.compile("[^ -~]");
 
     // Threads may race to replace a cached head, which is safe because all its fields are final.
-    private static final ResponseHead[] NO_BID_HEADS =
-            Arrays.stream(NoBidReason.values()).map(ResponseHead::createNoBidHead).toArray(ResponseHead[]::new);
+    private static final ResponseHead[] NO_BID_HEADS = Arrays.stream(NoBidReason.values())
+            .map(ResponseHead::createNoBidHead)
+            .toArray(ResponseHead[]::new);
     private static ResponseHead bidHead = createBidHead();
 
     /** The HTTP/1.1 form, up to the value of {@code Content-Length} or else to the end of the last header's value. */
