@@ -51,7 +51,7 @@ final class CampaignFileCommands {
 
         boolean isCsv(String file) {
             return format == null
-                    ? !file.toLowerCase(Locale.ROOT).matches(".*\\.(ndjson|jsonl?)")
+                    ? !file.toLowerCase(Locale.ROOT).matches(".*\\.(ndjson|jsonl?)(\\.gz)?")
                     : format == Format.CSV;
         }
     }
@@ -66,7 +66,9 @@ final class CampaignFileCommands {
                 "  printf 'id,budget_usd\\nspring-sale,750\\n' | saltmarsh campaign import -"
             })
     static final class Import extends FileCommand {
-        @Parameters(paramLabel = "FILE", description = "The file, or - for standard input.")
+        @Parameters(
+                paramLabel = "FILE",
+                description = "The file, which is gzipped if its name ends in .gz, or - for standard input.")
         private String file;
 
         @Option(names = "--dry-run", description = "Show the differences, and change nothing.")
@@ -132,6 +134,7 @@ final class CampaignFileCommands {
                         "%s exceeds %d MiB; split it".formatted(file, CampaignBatch.MAX_FILE_BYTES >> 20));
             }
             String contentType = isCsv(file) ? "text/csv; charset=" + encoding : "application/x-ndjson";
+            String contentEncoding = file.toLowerCase(Locale.ROOT).endsWith(".gz") ? "gzip" : "identity";
             try (var _ = new ElapsedTimePrinter("Importing %,d bytes".formatted(content.length))) {
                 return AdminClient.readJson(client.sendRequest(
                         "POST",
@@ -141,7 +144,7 @@ final class CampaignFileCommands {
                                         shouldOverwrite,
                                         client.fetchListVersion(),
                                         highPrice.formatParameter()),
-                        Map.of("Content-Type", contentType),
+                        Map.of("Content-Type", contentType, "Content-Encoding", contentEncoding),
                         BodyPublishers.ofByteArray(content)));
             } catch (AdminApiException exception) {
                 JsonNode errors = exception.getProblem().path("errors");

@@ -1,5 +1,6 @@
 package com.saltmarsh.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.saltmarsh.process.LoopbackPorts;
@@ -9,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -19,6 +21,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commands use or refuse each of their arguments and environment variables. */
 class CommandInputIT {
+    private static final String NEW_CAMPAIGN_CSV = """
+            id,advertiser_id,budget_usd,bid_cpm_usd,end_time,countries,creative_id,width,height,markup
+            new,acme,5,2,2099-01-31,US,new-1,300,250,x
+            """;
+    private static final String NEW_CAMPAIGN_JSON = """
+            {"id": "new", "advertiser_id": "acme", "budget_micros": 5000000, "bid_price_micros": 2000, \
+            "end_time": "2099-02-01T00:00:00Z", "targeting": {"countries": ["US"]}, \
+            "creatives": [{"id": "new-1", "width": 300, "height": 250, "markup": "x"}]}
+            """;
+
     @TempDir
     private static Path directory;
 
@@ -96,6 +108,41 @@ class CommandInputIT {
         assertThat(runCommand("campaign import", Files.writeString(file, export))
                         .expectSuccess())
                 .contains("1 unchanged");
+    }
+
+    @Test
+    void createsCreativeWithIdOfItsCampaignAndWarnsOfEmptyAdvertiserDomain() throws IOException {
+        String options = " --advertiser second --budget 5 --bid-cpm 2 --size 300x250 --markup x --json";
+
+        CommandRun withoutDomain = runCommand("campaign create first-ad" + options);
+        CommandRun withDomain = runCommand("campaign create second-ad --advertiser-domain a.example" + options);
+
+        assertThat(withoutDomain.expectSuccess()).contains("\"creatives\":[{\"id\":\"first-ad\"");
+        assertThat(withoutDomain.errors()).contains("--advertiser-domain");
+        assertThat(withDomain.expectSuccess()).contains("\"creatives\":[{\"id\":\"second-ad\"");
+        assertThat(withDomain.errors()).isEmpty();
+    }
+
+    @Test
+    void listsDeliveryInJsonThatCanBeImported() throws IOException {
+        String lines = runCommand("campaign list --advertiser acme --json").expectSuccess();
+        Path file = Files.writeString(directory.resolve("list.ndjson"), lines);
+
+        assertThat(lines).contains("\"delivery\":{", "\"state\":", "\"spent_micros\":0");
+        assertThat(runCommand("campaign import", file).expectSuccess()).contains("0 created, 0 updated");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"csv", "ndjson"})
+    void showsEveryFieldOfNewCampaignInDryRunOfGzipFile(String format) throws IOException {
+        Path file = directory.resolve("new." + format + ".gz");
+        try (var output = new GZIPOutputStream(Files.newOutputStream(file))) {
+            output.write((format.equals("csv") ? NEW_CAMPAIGN_CSV : NEW_CAMPAIGN_JSON).getBytes(UTF_8));
+        }
+
+        assertThat(runCommand("campaign import --dry-run", file).expectSuccess())
+                .contains("budget: $5.00", "end_time: 2099-02-01T00:00:00Z", "countries: US", "width: 300")
+                .doesNotContain("segments");
     }
 
     @Test
