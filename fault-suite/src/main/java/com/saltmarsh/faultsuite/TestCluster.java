@@ -86,6 +86,7 @@ final class TestCluster implements AutoCloseable {
                         JvmCommand.createCommand("wallet").stream(),
                         Stream.of(
                                 "format",
+                                "--secrets-dir=" + getSecretsDirectory(),
                                 "--data-dir=" + nodes.getFirst().dataDirectory(),
                                 "--replicas=" + joinWallets(Node::getRaftPort)))
                 .toArray());

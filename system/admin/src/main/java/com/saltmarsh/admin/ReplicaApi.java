@@ -4,12 +4,12 @@ import static com.saltmarsh.security.Scope.ADMIN;
 import static com.saltmarsh.security.Scope.READ_ONLY;
 
 import com.saltmarsh.admin.ReplicaAdministrator.MemberChange;
-import com.saltmarsh.http.CallerAuthorization;
 import com.saltmarsh.http.HttpExchange;
 import com.saltmarsh.http.HttpHandler;
 import com.saltmarsh.http.HttpProblem;
 import com.saltmarsh.http.Router;
 import com.saltmarsh.raft.RaftRequestException;
+import com.saltmarsh.security.RecoverySecret;
 import com.saltmarsh.transport.Address;
 import java.io.IOException;
 import java.time.Duration;
@@ -26,11 +26,9 @@ public final class ReplicaApi {
 
     private final ReplicaAdministrator administrator;
     private final LedgerClient ledgerClient;
-    private final RevocationFetcher revocationFetcher;
 
-    public ReplicaApi(ReplicaAdministrator administrator, WalletAccess wallet, RevocationFetcher revocationFetcher) {
+    public ReplicaApi(ReplicaAdministrator administrator, WalletAccess wallet) {
         this.ledgerClient = new LedgerClient(wallet);
-        this.revocationFetcher = revocationFetcher;
         this.administrator = administrator;
     }
 
@@ -73,9 +71,10 @@ public final class ReplicaApi {
 
     private void overrideVoteFilter(HttpExchange exchange) {
         Address replica = parseAddress(Exchanges.requireParameter(exchange, "replica"));
-        // This call must work without a quorum.
-        revocationFetcher.fetchRevocations();
-        CallerAuthorization.repeatCheck();
+        // This call must work without a quorum, and then only the recovery secret is known to be valid.
+        if (!exchange.getTokenName().equals(RecoverySecret.TOKEN_NAME)) {
+            confirmAuthorization();
+        }
         administrator.overrideVoteFilter(
                 replica,
                 version -> EntityTags.requireVersion(

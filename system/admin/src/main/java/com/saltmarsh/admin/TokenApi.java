@@ -15,7 +15,6 @@ import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.TokenTable;
 import com.saltmarsh.security.Scope;
 import com.saltmarsh.security.Token;
-import com.saltmarsh.security.TokenFile;
 import com.saltmarsh.transport.Addressee;
 import com.saltmarsh.transport.Transport;
 import java.time.Duration;
@@ -36,18 +35,16 @@ public final class TokenApi {
     private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration CONFIRMATION_INTERVAL = Duration.ofMillis(50);
 
-    private final ReplicaTokens replicaTokens;
     private final LedgerClient ledgerClient;
     private final Transport transport;
 
-    public TokenApi(WalletAccess wallet, Transport transport, ReplicaTokens replicaTokens) {
-        this.replicaTokens = replicaTokens;
+    public TokenApi(WalletAccess wallet, Transport transport) {
         this.ledgerClient = new LedgerClient(wallet);
         this.transport = transport;
     }
 
     /** Returns the JSON form of a token, without its secret. */
-    public static ObjectNode describeToken(String name, Scope scope) {
+    private static ObjectNode describeToken(String name, Scope scope) {
         return JsonNodeFactory.instance.objectNode().put("name", name).put("scope", scope.getLabel());
     }
 
@@ -67,7 +64,8 @@ public final class TokenApi {
                     describeToken(token.name(), Scope.parse(token.scope())).put("secret_sha256", token.digest());
             ArrayNode missingOn = description.putArray("missing_on");
             replies.forEach((nodeName, reply) -> {
-                if (reply.error().isEmpty() && !reply.tokens().entries().contains(token)) {
+                if (reply.error().isEmpty()
+                        && !reply.report().tokens().entries().contains(token)) {
                     missingOn.add(nodeName);
                 }
             });
@@ -80,10 +78,10 @@ public final class TokenApi {
     }
 
     private void addToken(HttpExchange exchange) throws InterruptedException {
-        Token token = Exchanges.parseInput(() -> TokenFile.generateToken(
+        Token token = Exchanges.parseInput(() -> Token.generate(
                 Exchanges.requireParameter(exchange, "name"),
                 Scope.parse(Exchanges.requireParameter(exchange, "scope"))));
-        TokenTable.Entry entry = TokenFileEdits.createEntry(token);
+        TokenTable.Entry entry = NodeTokens.createEntry(token);
         long revocationCount = Exchanges.parseInteger(
                 "revocation_count",
                 Objects.requireNonNullElse(exchange.getQueryParameter("revocation_count"), "0"),
@@ -91,9 +89,8 @@ public final class TokenApi {
                 Long.MAX_VALUE);
         List<NodeInfo> nodes = listNodes();
         commitCommand(new AdminCommand.AddToken(entry, revocationCount));
-        replicaTokens.recordChange(List.of(token));
         // A node that does not confirm gets the token when it is back.
-        var _ = waitForNodes(nodes, reply -> reply.tokens().entries().contains(entry));
+        var _ = waitForNodes(nodes, report -> report.tokens().entries().contains(entry));
         LOG.warn("Added {} token_name={}", token, exchange.getTokenName());
         exchange.setHeader("Cache-Control", "no-store");
         Exchanges.sendJson(
@@ -101,7 +98,7 @@ public final class TokenApi {
     }
 
     private void revokeToken(HttpExchange exchange) throws InterruptedException {
-        String name = exchange.getPathParameter("name");
+        String name = Exchanges.parseInput(() -> Token.requireValidName(exchange.getPathParameter("name")));
         if (name.equals(exchange.getTokenName())) {
             throw new HttpProblem(409, "token name=%s cannot revoke itself; use another admin token".formatted(name));
         }
@@ -113,17 +110,16 @@ public final class TokenApi {
             throw new HttpProblem(404, "no token has name=" + name);
         }
         LOG.warn("Revoked token name={} token_name={}", name, exchange.getTokenName());
-        replicaTokens.recordChange(List.of());
         List<String> digests = tokens.revokedDigests();
         List<String> errors = waitForNodes(
                 nodes,
-                reply -> reply.tokens().revokedDigests().containsAll(digests)
-                        && reply.storageError().isEmpty());
+                report -> report.tokens().revokedDigests().containsAll(digests)
+                        && report.storedTokens().revokedDigests().containsAll(digests));
         if (!errors.isEmpty()) {
             throw new HttpProblem(
                     503,
                     String.join("; ", errors)
-                            + "; the token is revoked, but a listed node that is running accepts it until it reaches the wallet, and a restore can undo a revocation that no gateway has stored");
+                            + "; the token is revoked, but a listed node that is running can accept it for one lease TTL, and a restore can undo a revocation that a gateway has not stored; repeat the call");
         }
         Exchanges.sendJson(exchange, 200, JsonNodeFactory.instance.objectNode().put("revoked", name));
     }
@@ -150,7 +146,8 @@ public final class TokenApi {
     }
 
     /** Returns an error for each node that is unreachable, or whose reply does not meet {@code condition} in time. */
-    private List<String> waitForNodes(List<NodeInfo> nodes, Predicate<Reply> condition) throws InterruptedException {
+    private List<String> waitForNodes(List<NodeInfo> nodes, Predicate<TokenService.Report> condition)
+            throws InterruptedException {
         long startNanos = System.nanoTime();
         List<String> errors = new ArrayList<>();
         List<NodeInfo> pendingNodes = new ArrayList<>(nodes);
@@ -159,12 +156,14 @@ public final class TokenApi {
             Thread.sleep(CONFIRMATION_INTERVAL);
             replies = queryNodes(pendingNodes);
             errors.addAll(listErrors(replies));
-            replies.values().removeIf(reply -> !reply.error().isEmpty() || condition.test(reply));
+            replies.values().removeIf(reply -> !reply.error().isEmpty() || condition.test(reply.report()));
             Set<String> pendingNames = replies.keySet();
             pendingNodes.removeIf(node -> !pendingNames.contains(node.name()));
         }
         replies.forEach((nodeName, reply) -> errors.add(nodeName + ": "
-                + (reply.storageError().isEmpty() ? "the change has not arrived" : reply.storageError())));
+                + (reply.report().storageError().isEmpty()
+                        ? "the change has not arrived"
+                        : reply.report().storageError())));
         return errors;
     }
 

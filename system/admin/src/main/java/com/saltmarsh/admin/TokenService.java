@@ -10,8 +10,6 @@ import com.saltmarsh.wire.Codec;
 import com.saltmarsh.wire.Codecs;
 import com.saltmarsh.wire.WireFormatException;
 import com.saltmarsh.wire.WireReader;
-import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -24,34 +22,29 @@ public final class TokenService implements ConnectionListener {
     private static final int TIMEOUT_SECONDS = 5;
     private static final Codec<Report> CODEC = Codecs.deriveCodec(Report.class);
 
-    /** The tokens that a node applies. {@code storageError} is empty unless it has failed to store their revocations. */
-    public record Report(TokenTable tokens, String storageError) {}
+    /**
+     * @param tokens the tokens that the node applies
+     * @param storedTokens a gateway's {@link TokenCopy}, or a replica's ledger
+     * @param storageError empty unless a gateway has failed to write its copy
+     */
+    public record Report(TokenTable tokens, TokenTable storedTokens, String storageError) {}
 
     /** A node's {@link Report}. {@code error} is empty on success. */
-    record Reply(TokenTable tokens, String storageError, String error) {
+    record Reply(Report report, String error) {
         static Reply createFailure(String error) {
-            return new Reply(TokenTable.EMPTY, "", error);
+            return new Reply(new Report(TokenTable.EMPTY, TokenTable.EMPTY, ""), error);
         }
     }
 
     private final Supplier<Report> reportSupplier;
 
     public TokenService(NodeTokens tokens) {
-        this(() -> new Report(tokens.getTable(), ""));
+        this(() -> new Report(tokens.getTable(), tokens.getTable(), ""));
     }
 
     /** {@code reportSupplier} may block. A reply confirms a revocation, so a gateway stores that first. */
     public TokenService(Supplier<Report> reportSupplier) {
         this.reportSupplier = reportSupplier;
-    }
-
-    /** Returns the revoked digests of the node at {@code peerAddress}, if it answers and has received the tokens. Blocks. */
-    public static Optional<List<String>> fetchRevocations(Transport transport, String peerAddress) {
-        return Optional.of(requestTokens(transport, Addressee.ofAdvertisedAddress(peerAddress))
-                        .join()
-                        .tokens())
-                .filter(table -> !table.entries().isEmpty())
-                .map(TokenTable::revokedDigests);
     }
 
     /** Asks {@code addressee}. A failure completes the result with an error reply. */
@@ -61,7 +54,7 @@ public final class TokenService implements ConnectionListener {
             @Override
             public void onFrame(FramedConnection source, byte[] bytes, int offset, int length) {
                 Report report = CODEC.read(new WireReader(bytes, offset, length));
-                reply.complete(new Reply(report.tokens(), report.storageError(), ""));
+                reply.complete(new Reply(report, ""));
             }
 
             @Override

@@ -19,9 +19,13 @@ import java.util.zip.ZipException;
 import org.apache.commons.io.function.Uncheck;
 
 /** The content of a backup file. The file is gzipped, whose trailer detects truncation and corruption. */
-public record WalletBackup(long timeMillis, LedgerSnapshot snapshot, List<Path> historyFiles) {
+public record WalletBackup(long timeMillis, LedgerSnapshot snapshot, List<Path> historyFiles, int formatVersion) {
     private static final String FORMAT_NAME = "saltmarsh-wallet-backup";
     private static final int BUFFER_BYTES = 64 << 10;
+
+    public WalletBackup(long timeMillis, LedgerSnapshot snapshot, List<Path> historyFiles) {
+        this(timeMillis, snapshot, historyFiles, LedgerSnapshot.FORMAT_VERSION);
+    }
 
     public void write(OutputStream destination) throws IOException {
         // A failure must not write the trailer, so the stream is closed only after success.
@@ -63,7 +67,7 @@ public record WalletBackup(long timeMillis, LedgerSnapshot snapshot, List<Path> 
                         StandardOpenOption.CREATE_NEW,
                         StandardOpenOption.DSYNC));
             }
-            return new WalletBackup(timeMillis, snapshot, historyFiles);
+            return new WalletBackup(timeMillis, snapshot, historyFiles, content.getFormatVersion());
         } catch (ZipException | EOFException | WireFormatException exception) {
             String reason = exception instanceof EOFException ? "unexpected end of file" : exception.getMessage();
             throw new IOException("the file is damaged, truncated or not a wallet backup: " + reason, exception);

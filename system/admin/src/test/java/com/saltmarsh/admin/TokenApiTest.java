@@ -1,10 +1,13 @@
 package com.saltmarsh.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.saltmarsh.admin.ApiCaller.Reply;
+import com.saltmarsh.http.HealthEndpoints;
 import com.saltmarsh.http.HttpBinding;
+import com.saltmarsh.http.HttpProblem;
 import com.saltmarsh.http.HttpServer;
 import com.saltmarsh.http.Router;
 import com.saltmarsh.protocol.Timeouts;
@@ -16,6 +19,7 @@ import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.TokenTable;
 import com.saltmarsh.raft.RaftTransport;
 import com.saltmarsh.security.ClusterTls;
+import com.saltmarsh.security.RecoverySecret;
 import com.saltmarsh.security.Scope;
 import com.saltmarsh.security.SecretsDirectory;
 import com.saltmarsh.security.Token;
@@ -26,10 +30,10 @@ import com.saltmarsh.transport.EventLoops;
 import com.saltmarsh.transport.ServerSocket;
 import com.saltmarsh.transport.Transport;
 import io.netty.channel.EventLoopGroup;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,17 +46,17 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A wallet replica and a gateway that follow one ledger. */
 class TokenApiTest {
+    private static final Duration LEASE_TTL = Duration.ofMinutes(10);
+
     private final EventLoopGroup group = EventLoops.createGroup("token-test", 1);
     private final InMemoryWallet wallet = new InMemoryWallet();
     private final Router router = new Router();
     private final List<TokenStore> stores = new ArrayList<>();
     private final NodeTokens walletTokens = new NodeTokens();
     private final NodeTokens gatewayTokens = new NodeTokens();
-    private ReplicaTokens replicaTokens;
     private ServerSocket gatewaySocket;
     private Transport transport;
     private RaftTransport raftTransport;
@@ -65,21 +69,20 @@ class TokenApiTest {
     void startNodes() throws IOException {
         SecretsDirectory.initialize(directory);
         transport = new Transport(group, ClusterTls.load(directory));
-        replicaTokens = new ReplicaTokens(copySecrets("wallet-0"), walletTokens);
         wallet.ledgerListener = ledger -> {
-            replicaTokens.setLedgerTokens(ledger.getTokens());
+            walletTokens.setTokens(ledger.getTokens());
             gatewayTokens.mergeTokens(ledger.getTokens());
         };
-        syncReplica(replicaTokens);
+        wallet.applyCommand(
+                new AdminCommand.InitializeTokens(NodeTokens.createTable(new TokenFile(directory).readTokens())));
+        createReplica(walletTokens, LEASE_TTL, new RestoredTokens(wallet, transport))
+                .renewLease();
+        gatewayTokens.getStore().extendLease(System.nanoTime() + LEASE_TTL.toNanos());
         startNode("wallet-0", walletTokens);
         gatewaySocket = startNode("gateway-0", gatewayTokens);
-        new TokenApi(wallet, transport, replicaTokens).addRoutes(router);
+        new TokenApi(wallet, transport).addRoutes(router);
         raftTransport = new RaftTransport(ClusterTls.load(directory));
-        new ReplicaApi(
-                        new ReplicaAdministrator(raftTransport, List.of()),
-                        wallet,
-                        new RevocationFetcher(wallet, transport, walletTokens))
-                .addRoutes(router);
+        new ReplicaApi(new ReplicaAdministrator(raftTransport, List.of()), wallet).addRoutes(router);
         int port = HttpServer.start(
                         group, new HttpBinding(new Address("127.0.0.1", 0), null), router, stores.getFirst())
                 .getPort();
@@ -178,20 +181,6 @@ class TokenApiTest {
     }
 
     @Test
-    void refusesRevokedTokenOnReplicaWithOriginalSecrets() throws IOException {
-        revokeToken("read-only", 200);
-        var tokens = new NodeTokens();
-        var replica = new ReplicaTokens(copySecrets("wallet-1"), tokens);
-        assertThat(isAccepted(tokens, readInitialSecret(Scope.READ_ONLY))).isFalse();
-
-        replica.setLedgerTokens(gatewayTokens.getTable());
-        syncReplica(replica);
-
-        assertThat(isAccepted(tokens, readInitialSecret(Scope.READ_ONLY))).isFalse();
-        assertThat(isAccepted(tokens, readInitialSecret(Scope.ADMIN))).isTrue();
-    }
-
-    @Test
     void ignoresDelayedAndDuplicatedWrites() {
         TokenTable initialTokens = gatewayTokens.getTable();
         revokeToken("bid", 200);
@@ -215,7 +204,8 @@ class TokenApiTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"change?remove=127.0.0.1:1", "transfer-leadership"})
+    @ValueSource(
+            strings = {"change?remove=127.0.0.1:1", "transfer-leadership", "override-vote-filter?replica=127.0.0.1:1"})
     void changesReplicasOnlyAfterConfirmingTokenWithQuorum(String operation) {
         wallet.applyCommand(new AdminCommand.MergeTokens(createRevocation("admin")));
 
@@ -230,17 +220,6 @@ class TokenApiTest {
     }
 
     @Test
-    void refusesVoteFilterOverrideWithTokenThatAnotherReplicaRevoked() throws IOException {
-        var peerTokens = new NodeTokens();
-        peerTokens.mergeTokens(createRevocation("admin"));
-        int peerPort = startNode("wallet-1", peerTokens).getPort();
-        wallet.hasQuorum = false;
-
-        admin.sendRequest("POST", "/v1/replicas:override-vote-filter?replica=127.0.0.1:" + peerPort, "")
-                .expectStatus(401);
-    }
-
-    @Test
     void refusesLocalSpendToCallerWhoseRevocationArrivesWithTheReadBarrier() {
         new AdminApi(wallet, wallet, Timeouts.DEFAULT).addRoutes(router);
         admin.putCampaign("sale", "news.example", 1_000_000, 2_500).expectStatus(201);
@@ -248,69 +227,6 @@ class TokenApiTest {
 
         admin.sendRequest("GET", "/v1/campaigns/sale/spend?allow_stale=local", "")
                 .expectStatus(401);
-    }
-
-    @Test
-    void acceptsNewFileTokenWithoutQuorum() throws IOException {
-        var tokens = new NodeTokens();
-        TokenFile file = copySecrets("wallet-1");
-        var replica = new ReplicaTokens(file, tokens);
-
-        Token token = file.addToken("repair", Scope.ADMIN);
-        replica.readFile();
-
-        assertThat(isAccepted(tokens, token.secret())).isTrue();
-        assertThat(isAccepted(tokens, readInitialSecret(Scope.ADMIN))).isFalse();
-    }
-
-    @Test
-    void commitsEditsOfStoppedReplicaButNotItsOutdatedTokens() throws IOException {
-        TokenFile file = copySecrets("wallet-1");
-        Files.writeString(
-                directory.resolve("wallet-1/tokens"), "outdated bid 0123456789abcdef\n", StandardOpenOption.APPEND);
-        file.addToken("exchange", Scope.BID);
-        file.revokeToken("bid");
-
-        syncReplica(new ReplicaTokens(file, new NodeTokens()));
-
-        assertThat(listNames()).containsExactly("read-only", "admin", "exchange");
-    }
-
-    @Test
-    void revokesDeletedLineButNotTokenThatCopiedFileNeverHad() throws IOException {
-        addToken("name=exchange&scope=bid", 201);
-        syncReplica(replicaTokens);
-
-        Files.writeString(
-                directory.resolve("wallet-0/tokens"),
-                Files.readString(directory.resolve("tokens")).replaceAll("bid bid .*", ""));
-        syncReplica(replicaTokens);
-
-        assertThat(listNames()).containsExactly("read-only", "admin", "exchange");
-    }
-
-    @Test
-    void lowersScopeOnEveryNodeAndNeverRaisesItAgain() throws IOException {
-        String header = "Bearer "
-                + addToken("name=agency&scope=admin", 201).path("secret").asText();
-        syncReplica(replicaTokens);
-
-        for (String scope : List.of("read-only", "admin")) {
-            editTokenFile("(?m)^agency \\S+", "agency " + scope);
-            syncReplica(replicaTokens);
-
-            assertThat(stores).map(store -> store.authenticate(header).scope()).containsOnly(Scope.READ_ONLY);
-            assertThat(directory.resolve("wallet-0/tokens")).content().contains("agency read-only");
-        }
-    }
-
-    @Test
-    void revokesTokenWhoseScopeIsChangedToDisjointOneWhileReplicaIsStopped() throws IOException {
-        editTokenFile("read-only read-only", "read-only bid");
-
-        restartReplica();
-
-        assertThat(listNames()).containsExactly("bid", "admin");
     }
 
     @Test
@@ -329,81 +245,10 @@ class TokenApiTest {
     }
 
     @Test
-    void keepsUncommittedDeletionAfterRestart() throws IOException {
-        editTokenFile("(?m)^read-only .*", "");
-        replicaTokens.readFile();
-        replicaTokens.writeFile();
-
-        restartReplica();
-
-        assertThat(listNames()).containsExactly("bid", "admin");
-    }
-
-    @Test
-    void revokesTokenOfAnotherReplicaWithoutQuorum() throws IOException {
-        Token token = TokenFile.generateToken("leaked", Scope.ADMIN);
-        wallet.proposeCommand(new AdminCommand.AddToken(TokenFileEdits.createEntry(token), 0), Duration.ZERO)
-                .join();
-        syncReplica(replicaTokens);
-        assertThat(isAccepted(walletTokens, token.secret())).isTrue();
-
-        new TokenFile(directory.resolve("wallet-0")).revokeToken("leaked");
-        replicaTokens.readFile();
-
-        assertThat(isAccepted(walletTokens, token.secret())).isFalse();
-    }
-
-    @Test
-    void revokesTokenThatIsDeletedWithItsMark() throws IOException {
-        addToken("name=agency&scope=admin", 201);
-        addToken("name=exchange&scope=bid", 201);
-        syncReplica(replicaTokens);
-
-        editTokenFile("(?m)^(agency|# added) .*", "");
-        syncReplica(replicaTokens);
-
-        assertThat(listNames()).containsExactly("bid", "read-only", "admin", "exchange");
-    }
-
-    @Test
-    void keepsUncommittedDeletionAfterRestartWithoutWritingFile() throws IOException {
-        editTokenFile("(?m)^read-only .*", "");
-        replicaTokens.readFile();
-        RevocationFile.open(directory, walletTokens).writeRevocations();
-
-        restartReplica();
-
-        assertThat(listNames()).containsExactly("bid", "admin");
-    }
-
-    @Test
-    void startsWithDamagedRevocationFile() throws IOException {
-        Files.writeString(directory.resolve(RevocationFile.FILE_NAME), "damaged");
-
-        restartReplica();
-
-        assertThat(listNames()).containsExactly("bid", "read-only", "admin");
-    }
-
-    @Test
-    void keepsTokensWhoseCommentsAreDeleted() throws IOException {
-        addToken("name=agency&scope=admin", 201);
-        Token token = TokenFile.generateToken("exchange", Scope.BID);
-        wallet.proposeCommand(new AdminCommand.AddToken(TokenFileEdits.createEntry(token), 0), Duration.ZERO)
-                .join();
-        syncReplica(replicaTokens);
-
-        editTokenFile("(?m)^# .*", "");
-        syncReplica(replicaTokens);
-
-        assertThat(listNames()).contains("agency", "exchange");
-    }
-
-    @Test
     void confirmsRevocationOnlyOnceTheGatewayHasStoredIt() throws IOException {
         String secret = readInitialSecret(Scope.BID);
         Path temporaryPath =
-                Files.createDirectory(directory.resolve("data-gateway-0").resolve(RevocationFile.FILE_NAME + ".tmp"));
+                Files.createDirectory(directory.resolve("data-gateway-0").resolve(TokenCopy.FILE_NAME + ".tmp"));
 
         assertThat(revokeToken("bid", 503).path("detail").asText()).startsWith("gateway-0: cannot write file=");
 
@@ -414,93 +259,129 @@ class TokenApiTest {
     }
 
     @Test
-    void keepsRevocationAfterRestoreWithOriginalSecrets() throws IOException {
-        LedgerSnapshot backup = wallet.readLedger(Ledger::captureSnapshot).join();
-        revokeToken("bid", 200);
-        var restoredTokens = new NodeTokens();
-        var replica = new ReplicaTokens(copySecrets("wallet-1"), restoredTokens);
-        wallet.ledgerListener = ledger -> replica.setLedgerTokens(ledger.getTokens());
-        wallet.restoreSnapshot(PendingRestore.prepareSnapshot(backup, wallet.epochMillis, 1));
-        var restartedGatewayTokens = new NodeTokens();
-        startNode("gateway-0", restartedGatewayTokens);
-
-        new RevocationFetcher(wallet, transport, restoredTokens).fetchGatewayRevocations();
-        syncReplica(replica);
-
-        assertThat(wallet.readLedger(Ledger::getTokens).join().entries())
-                .map(TokenTable.Entry::name)
-                .containsExactly("read-only", "admin");
-    }
-
-    @Test
-    @ExpectedToFail(
-            "A removed replica that reaches no other node cannot tell that from a lost quorum, in which it must serve this call")
-    void refusesRevokedTokenOnRemovedReplicaThatIsCutOff() throws IOException {
+    void refusesRevokedTokenOnRemovedReplicaThatIsCutOff() throws Exception {
         var removedWallet = new InMemoryWallet();
         removedWallet.restoreSnapshot(wallet.readLedger(Ledger::captureSnapshot).join());
         var removedTokens = new NodeTokens();
-        var replica = new ReplicaTokens(copySecrets("wallet-1"), removedTokens);
-        replica.setLedgerTokens(gatewayTokens.getTable());
-        replica.commitEdits(new LedgerClient(removedWallet));
+        removedWallet.ledgerListener = ledger -> removedTokens.setTokens(ledger.getTokens());
+        Duration leaseTtl = Duration.ofMillis(300);
+        var replica = new ReplicaTokens(
+                removedWallet,
+                removedTokens,
+                leaseTtl,
+                TokenMigration.open(directory, directory),
+                new RestoredTokens(removedWallet, transport));
         var removedRouter = new Router();
-        new AdminApi(removedWallet, removedWallet, Timeouts.DEFAULT).addRoutes(removedRouter);
-        int port = HttpServer.start(
-                        group,
-                        new HttpBinding(new Address("127.0.0.1", 0), null),
-                        removedRouter,
-                        removedTokens.getStore())
-                .getPort();
-
-        new ApiCaller("http://127.0.0.1:" + port, admin.token())
-                .putCampaign("sale", "news.example", 1_000_000, 2_500)
-                .expectStatus(201);
+        new HealthEndpoints(new PrometheusRegistry(), () -> true).addRoutes(removedRouter);
+        Token recoveryToken = RecoverySecret.replaceSecret(directory);
+        removedTokens.getStore().setRecoveryToken(recoveryToken);
+        String url = "http://127.0.0.1:"
+                + HttpServer.start(
+                                group,
+                                new HttpBinding(new Address("127.0.0.1", 0), null),
+                                removedRouter,
+                                removedTokens.getStore())
+                        .getPort();
+        replica.renewLease();
         removedWallet.hasQuorum = false;
 
         revokeToken("read-only", 200);
-        removedWallet.advanceClock(Duration.ofDays(1).toMillis());
+        Thread.sleep(leaseTtl);
+        assertThatThrownBy(replica::renewLease).isInstanceOf(HttpProblem.class);
 
-        var caller = new ApiCaller("http://127.0.0.1:" + port, readInitialSecret(Scope.READ_ONLY));
-        assertThat(caller.sendGet("/v1/campaigns/sale/spend?allow_stale=local").getStatus())
-                .isIn(401, 503);
+        assertThat(new ApiCaller(url, readInitialSecret(Scope.READ_ONLY))
+                        .sendRequest("GET", "/metrics", "")
+                        .getStatus())
+                .isEqualTo(503);
+        assertThat(new ApiCaller(url, recoveryToken.secret())
+                        .sendRequest("GET", "/metrics", "")
+                        .getStatus())
+                .isEqualTo(200);
     }
 
     @Test
-    void revokesTokenThatIsDeletedWithEveryComment() throws IOException {
-        addToken("name=agency&scope=admin", 201);
-        syncReplica(replicaTokens);
-
-        editTokenFile("(?m)^(agency|#) .*", "");
-        syncReplica(replicaTokens);
-
-        assertThat(listNames()).doesNotContain("agency");
-    }
-
-    @Test
-    void keepsRotationAfterRestoreOfOlderBackup() throws IOException {
+    void confirmsNoTokenAfterRestoreUntilOneGatewayHasSuppliedTheRotation() throws IOException {
+        startNode("gateway-1", new NodeTokens()).close();
         LedgerSnapshot backup = wallet.readLedger(Ledger::captureSnapshot).join();
         addToken("name=exchange&scope=bid", 201);
+        revokeToken("bid", 503);
+        gatewaySocket.close();
+        RestoredReplica restored = restoreBackup(backup);
+
+        assertThat(restored.tryConfirmTokens()).isFalse();
+
+        startNode("gateway-0", new NodeTokens());
+        assertThat(restored.tryConfirmTokens()).isTrue();
+        assertThat(restored.listNames()).containsExactly("read-only", "admin", "exchange");
+    }
+
+    @Test
+    void waitsAfterRestoreForAnotherGatewayIfTheFirstHasLostItsCopy() throws IOException {
+        ServerSocket secondSocket = startNode("gateway-1", gatewayTokens);
+        LedgerSnapshot backup = wallet.readLedger(Ledger::captureSnapshot).join();
         revokeToken("bid", 200);
-
-        wallet.restoreSnapshot(PendingRestore.prepareSnapshot(backup, wallet.epochMillis, 1));
-        syncReplica(new ReplicaTokens(new TokenFile(directory.resolve("wallet-0")), new NodeTokens()));
-
-        assertThat(listNames()).containsExactly("read-only", "admin", "exchange");
-    }
-
-    private static boolean isAccepted(NodeTokens tokens, String secret) {
-        return tokens.getStore().authenticate("Bearer " + secret) != null;
-    }
-
-    private void editTokenFile(String regex, String replacement) throws IOException {
-        Path file = directory.resolve("wallet-0/tokens");
-        Files.writeString(file, Files.readString(file).replaceAll(regex, replacement));
-    }
-
-    private void restartReplica() throws IOException {
+        gatewaySocket.close();
+        secondSocket.close();
+        Files.writeString(directory.resolve("data-gateway-0").resolve(TokenCopy.FILE_NAME), "damaged");
+        RestoredReplica restored = restoreBackup(backup);
         var restartedTokens = new NodeTokens();
-        RevocationFile.open(directory, restartedTokens);
-        replicaTokens = new ReplicaTokens(new TokenFile(directory.resolve("wallet-0")), restartedTokens);
-        syncReplica(replicaTokens);
+        restartedTokens.mergeTokens(backup.tokens());
+
+        startNode("gateway-0", restartedTokens);
+        assertThat(restored.tryConfirmTokens()).isFalse();
+
+        startNode("gateway-1", new NodeTokens());
+        assertThat(restored.tryConfirmTokens()).isTrue();
+        assertThat(restored.listNames()).containsExactly("read-only", "admin");
+    }
+
+    @Test
+    void exchangesNoTokenWithTheBackupOfAnotherCluster() throws IOException {
+        revokeToken("bid", 200);
+        var otherWallet = new InMemoryWallet();
+        TokenTable otherTokens = NodeTokens.createTable(List.of(Token.generate("other", Scope.ADMIN)));
+        otherWallet.applyCommand(new AdminCommand.InitializeTokens(otherTokens));
+        RestoredReplica restored =
+                restoreBackup(otherWallet.readLedger(Ledger::captureSnapshot).join());
+        var restartedTokens = new NodeTokens();
+        startNode("gateway-0", restartedTokens);
+
+        assertThat(restored.tryConfirmTokens()).isTrue();
+        restartedTokens.mergeTokens(otherTokens);
+        restartedTokens.getStore().extendLease(System.nanoTime() + LEASE_TTL.toNanos());
+
+        assertThat(restored.listNames()).containsExactly("other");
+        TokenService.Report report = TokenCopy.open(directory.resolve("data-gateway-0"), restartedTokens)
+                .flushTokens();
+        assertThat(report.storageError()).contains("another cluster's tokens");
+        assertThat(report.storedTokens().entries()).map(TokenTable.Entry::name).containsExactly("read-only", "admin");
+    }
+
+    private record RestoredReplica(NodeTokens tokens, RestoredTokens restoredTokens, ReplicaTokens replicaTokens) {
+        boolean tryConfirmTokens() throws IOException {
+            restoredTokens.mergeCopies();
+            replicaTokens.renewLease();
+            return tokens.getStore().isConfirmed(System.nanoTime());
+        }
+
+        List<String> listNames() {
+            return tokens.getTable().entries().stream()
+                    .map(TokenTable.Entry::name)
+                    .toList();
+        }
+    }
+
+    private RestoredReplica restoreBackup(LedgerSnapshot backup) throws IOException {
+        var tokens = new NodeTokens();
+        wallet.ledgerListener = ledger -> tokens.setTokens(ledger.getTokens());
+        wallet.restoreSnapshot(PendingRestore.prepareSnapshot(backup, wallet.epochMillis, 1));
+        var restoredTokens = new RestoredTokens(wallet, transport);
+        return new RestoredReplica(tokens, restoredTokens, createReplica(tokens, LEASE_TTL, restoredTokens));
+    }
+
+    private ReplicaTokens createReplica(NodeTokens tokens, Duration leaseTtl, RestoredTokens restoredTokens)
+            throws IOException {
+        return new ReplicaTokens(wallet, tokens, leaseTtl, TokenMigration.open(directory, directory), restoredTokens);
     }
 
     private TokenTable createRevocation(String name) {
@@ -511,27 +392,13 @@ class TokenApiTest {
         return admin.getJson("/v1/tokens").findValuesAsText("name");
     }
 
-    private void syncReplica(ReplicaTokens replica) throws IOException {
-        replica.readFile();
-        replica.commitEdits(new LedgerClient(wallet));
-        replica.writeFile();
-        replica.readFile();
-    }
-
-    private TokenFile copySecrets(String name) throws IOException {
-        Path secretsDirectory = Files.createDirectory(directory.resolve(name));
-        for (String fileName : List.of("ca.pem", "tokens")) {
-            Files.copy(directory.resolve(fileName), secretsDirectory.resolve(fileName));
-        }
-        return new TokenFile(secretsDirectory);
-    }
-
     private ServerSocket startNode(String name, NodeTokens tokens) throws IOException {
         stores.add(tokens.getStore());
-        var service = name.startsWith("wallet")
-                ? new TokenService(tokens)
-                : new TokenService(RevocationFile.open(
-                        Files.createDirectories(directory.resolve("data-" + name)), tokens)::flushTokens);
+        var service =
+                name.startsWith("wallet")
+                        ? new TokenService(tokens)
+                        : new TokenService(TokenCopy.open(
+                                Files.createDirectories(directory.resolve("data-" + name)), tokens)::flushTokens);
         ServerSocket socket =
                 transport.listen(new Address("127.0.0.1", 0), name, Map.of(TokenService.SERVICE, () -> service));
         NodeInfo.Role role = name.startsWith("wallet") ? NodeInfo.Role.WALLET : NodeInfo.Role.GATEWAY;

@@ -13,6 +13,7 @@ import java.io.InputStream;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
@@ -49,6 +50,10 @@ abstract class AdminApiCommand implements Callable<Integer> {
     /** Returns false if {@link #downloadResource} must write binary data unchanged to standard output. */
     boolean isDownloadText() {
         return true;
+    }
+
+    Optional<Path> findClusterDirectory() {
+        return clientOptions.findClusterDirectory();
     }
 
     boolean hasAddressOption() {

@@ -44,6 +44,18 @@ final class AdminClientOptions {
         return walletUrls != null || clusterDirectory != null;
     }
 
+    /** Returns the local cluster that {@link #createClient} calls, if it calls one. */
+    Optional<Path> findClusterDirectory() {
+        if (walletUrls != null
+                || (clusterDirectory == null
+                        && getVariable("SALTMARSH_WALLET_URL").isPresent())) {
+            return Optional.empty();
+        }
+        return Optional.ofNullable(clusterDirectory)
+                .or(() -> getVariable("SALTMARSH_DATA_DIR"))
+                .map(Path::of);
+    }
+
     AdminClient createClient() throws IOException {
         if (walletUrls != null && clusterDirectory != null) {
             throw new UsageException("--wallet-url and --data-dir are mutually exclusive");
@@ -59,11 +71,10 @@ final class AdminClientOptions {
                     token.orElseThrow(
                             () -> new UsageException("no token; set SALTMARSH_ADMIN_TOKEN, or give --token-file")));
         }
-        String directory = Optional.ofNullable(clusterDirectory)
-                .or(() -> getVariable("SALTMARSH_DATA_DIR"))
+        Path directory = findClusterDirectory()
                 .orElseThrow(() -> new UsageException(
                         "no wallet address; set SALTMARSH_WALLET_URL, or give --wallet-url or --data-dir"));
-        ClusterManifest manifest = ClusterManifest.read(Path.of(directory));
+        ClusterManifest manifest = ClusterManifest.read(directory);
         return createClient(manifest.getHttpUrls(NodeRole.WALLET), token.orElse(manifest.adminToken()));
     }
 

@@ -103,7 +103,8 @@ final class BidderCommand implements NodeStartCommand {
         boolean hasCrashed = incarnationFile.exists();
         incarnationFile.writeIncarnation(bidder.getIncarnation());
         var router = new Router();
-        new HealthEndpoints(process.getRegistry(), bidder::isReady).addRoutes(router, bidder::confirmAuthorization);
+        new HealthEndpoints(process.getRegistry(), bidder::isReady)
+                .addRoutes(router, process.getTokens(), context.tokenRequester()::confirmTokens);
         HttpServer.start(EventLoops.createLoop("http"), process.getHttpBinding(), router, process.getTokens());
         bidder.setWarmingUp(true);
         process.drainOnSigterm(() -> {

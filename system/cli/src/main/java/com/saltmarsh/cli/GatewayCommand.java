@@ -1,6 +1,6 @@
 package com.saltmarsh.cli;
 
-import com.saltmarsh.admin.RevocationFile;
+import com.saltmarsh.admin.TokenCopy;
 import com.saltmarsh.admin.TokenService;
 import com.saltmarsh.node.NativeLibraries;
 import com.saltmarsh.node.NodeContext;
@@ -125,9 +125,10 @@ final class GatewayCommand implements NodeStartCommand {
         ReceiptNode receipts =
                 ReceiptNode.open(nodeOptions.getDataDirectory(), archive, process.getTls(), process.getRegistry());
         var cell = new CellNode(context, config, receipts::startLog);
-        var revocations = RevocationFile.open(nodeOptions.getDataDirectory(), process.getNodeTokens());
-        revocations.startWriting();
-        var tokenService = new TokenService(revocations::flushTokens);
+        var tokenCopy = TokenCopy.open(nodeOptions.getDataDirectory(), process.getNodeTokens());
+        tokenCopy.startWriting();
+        context.tokenRequester().startRenewing();
+        var tokenService = new TokenService(tokenCopy::flushTokens);
         var serverIdentity = new ServerIdentity(
                 nodeOptions.getName(), config.terms().gateway().peerAddress());
         context.transport()

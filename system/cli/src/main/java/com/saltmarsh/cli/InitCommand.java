@@ -2,6 +2,7 @@ package com.saltmarsh.cli;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.saltmarsh.security.SecretsDirectory;
+import com.saltmarsh.security.TokenFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -28,11 +29,13 @@ final class InitCommand implements Callable<Integer> {
         if (isJson) {
             System.out.println(JsonNodeFactory.instance.objectNode().put("created", isCreated));
         } else if (isCreated) {
-            System.out.println("Created certificates and the tokens bid, read-only and admin in " + directory);
+            System.out.println("Created the cluster's certificates. Copy only these to every machine: "
+                    + directory.resolve("*.pem"));
             System.out.println(
-                    "Copy this directory to every machine. The tokens are in " + directory.resolve("tokens"));
+                    "The first tokens are in %s. 'saltmarsh wallet format' reads it once, and no node needs it."
+                            .formatted(new TokenFile(directory).getPath()));
         } else {
-            System.out.println(directory + " already holds certificates and tokens; nothing was changed.");
+            System.out.println(directory + " already holds certificates; nothing was changed.");
         }
         return 0;
     }

@@ -6,19 +6,29 @@ import com.saltmarsh.admin.ReplicaAdministrator;
 import com.saltmarsh.admin.ReplicaAdministrator.MemberChange;
 import com.saltmarsh.admin.client.AdminApiException;
 import com.saltmarsh.admin.client.AdminClient;
-import com.saltmarsh.process.DataDirectory;
+import com.saltmarsh.cluster.ClusterManifest;
+import com.saltmarsh.cluster.NodeRole;
+import com.saltmarsh.node.wallet.WalletNode;
+import com.saltmarsh.os.TemporaryDirectory;
+import com.saltmarsh.process.LoopbackPorts;
 import com.saltmarsh.process.UsageException;
 import com.saltmarsh.raft.ClusterIdentity;
 import com.saltmarsh.raft.RaftAddresses;
 import com.saltmarsh.raft.RaftRequestException;
 import com.saltmarsh.raft.RaftTransport;
 import com.saltmarsh.security.ClusterTls;
+import com.saltmarsh.security.Scope;
+import com.saltmarsh.security.Token;
+import com.saltmarsh.security.TokenFile;
 import com.saltmarsh.transport.Address;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -48,14 +58,21 @@ final class ReplicaCommands {
     @Command(
             name = "format",
             description = {
-                "Create a new cluster with an empty ledger.",
+                "Create a new cluster, whose ledger has the tokens of the file 'tokens' in --secrets-dir.",
                 "Run it once, on one replica, before its first start. The other replicas copy the cluster id from it, "
                         + "as does a replica that has lost its disk."
             },
-            footer = {"", "Example:", "  saltmarsh wallet format --data-dir wallet-0 --replicas 127.0.0.1:7402"})
+            footer = {
+                "",
+                "Example:",
+                "  saltmarsh wallet format --data-dir wallet-0 --secrets-dir secrets --replicas 127.0.0.1:7402"
+            })
     static final class Format implements Callable<Integer> {
         @Mixin
         private ReplicasOption replicas;
+
+        @Mixin
+        private SecretsDirectoryOption secretsDirectory;
 
         @Option(
                 names = "--data-dir",
@@ -68,17 +85,39 @@ final class ReplicaCommands {
         private boolean isJson;
 
         @Override
-        public Integer call() throws IOException {
-            try (var _ = DataDirectory.lock(dataDirectory)) {
-                ClusterIdentity identity = ClusterIdentity.format(dataDirectory, replicas.listAddresses());
-                String clusterId = Long.toString(identity.clusterId());
-                System.out.println(
-                        isJson
-                                ? JsonNodeFactory.instance.objectNode().put("cluster_id", clusterId)
-                                : "Created cluster %s with replicas %s."
-                                        .formatted(clusterId, identity.initialMembers()));
-            }
+        public Integer call() throws IOException, InterruptedException {
+            List<Token> tokens = readFirstTokens();
+            TemporaryDirectory.requireExecutable();
+            ClusterIdentity identity = WalletNode.formatLedger(dataDirectory, replicas.listAddresses(), tokens);
+            String clusterId = Long.toString(identity.clusterId());
+            System.out.println(
+                    isJson
+                            ? JsonNodeFactory.instance.objectNode().put("cluster_id", clusterId)
+                            : "Created cluster %s with replicas %s and tokens %s."
+                                    .formatted(
+                                            clusterId,
+                                            identity.initialMembers(),
+                                            tokens.stream().map(Token::name).toList()));
             return 0;
+        }
+
+        private List<Token> readFirstTokens() throws IOException {
+            var file = new TokenFile(secretsDirectory.getPath());
+            List<Token> tokens = file.readTokens();
+            if (Token.findSecret(tokens, Scope.ADMIN).isEmpty()) {
+                throw new IOException(
+                        "%s has no token with scope=admin; add a line 'NAME admin SECRET'".formatted(file.getPath()));
+            }
+            Set<String> names = new HashSet<>();
+            Set<String> secrets = new HashSet<>();
+            for (Token token : tokens) {
+                if (!names.add(token.name()) || !secrets.add(token.secret())) {
+                    throw new IOException(
+                            "token name=%s repeats the name or the secret of an earlier line of %s; make both unique"
+                                    .formatted(token.name(), file.getPath()));
+                }
+            }
+            return tokens;
         }
     }
 
@@ -104,6 +143,11 @@ final class ReplicaCommands {
 
         abstract void callRaftPorts(ReplicaAdministrator administrator) throws InterruptedException;
 
+        /** A token cannot be checked without a quorum, so the other commands reach a local cluster through its Raft ports. */
+        boolean needsQuorum() {
+            return true;
+        }
+
         @Override
         void runCommand(AdminClient client) throws IOException {
             printReplicas(callApi(client));
@@ -112,7 +156,14 @@ final class ReplicaCommands {
         @Override
         boolean tryRunWithoutApi() throws IOException, InterruptedException {
             if (raftAddresses.isEmpty() || hasAddressOption()) {
-                return false;
+                Optional<Path> clusterDirectory = findClusterDirectory();
+                if (needsQuorum() || clusterDirectory.isEmpty()) {
+                    return false;
+                }
+                secretsDirectory = clusterDirectory.get().resolve(ClusterManifest.SECRETS_DIRECTORY_NAME);
+                raftAddresses = ClusterManifest.read(clusterDirectory.get()).getNodes(NodeRole.WALLET).stream()
+                        .map(node -> new Address(LoopbackPorts.HOST, node.getRaftPort()).toString())
+                        .toList();
             }
             if (secretsDirectory == null) {
                 throw new UsageException("--replicas needs --secrets-dir; or give --wallet-url");
@@ -149,6 +200,11 @@ final class ReplicaCommands {
             description = "Show each replica's state. Exits with 1 if there is no leader.",
             footer = {"", "Example:", "  saltmarsh wallet status --json"})
     static final class Status extends GroupCommand {
+        @Override
+        boolean needsQuorum() {
+            return false;
+        }
+
         @Override
         JsonNode callApi(AdminClient client) throws IOException {
             return client.getJson("/v1/replicas");
@@ -267,6 +323,11 @@ final class ReplicaCommands {
 
         @Parameters(paramLabel = "HOST:PORT", description = "The Raft address of the waiting replica.")
         private Address address;
+
+        @Override
+        boolean needsQuorum() {
+            return false;
+        }
 
         @Override
         JsonNode callApi(AdminClient client) throws IOException {

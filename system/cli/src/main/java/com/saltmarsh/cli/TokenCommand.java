@@ -1,18 +1,16 @@
 package com.saltmarsh.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.saltmarsh.admin.TokenApi;
 import com.saltmarsh.admin.client.AdminClient;
+import com.saltmarsh.cluster.LocalTokens;
 import com.saltmarsh.process.UsageException;
+import com.saltmarsh.security.RecoverySecret;
 import com.saltmarsh.security.Scope;
 import com.saltmarsh.security.Token;
-import com.saltmarsh.security.TokenFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -28,41 +26,45 @@ import picocli.CommandLine.Parameters;
             "Example, a rotation without downtime:",
             "  saltmarsh token add exchange-2 --scope bid",
             "  # Once every caller uses the new token:",
-            "  saltmarsh token revoke bid"
+            "  saltmarsh token revoke bid",
+            "",
+            "Without an admin token, on the machine of the wallet replica w1:",
+            "  saltmarsh token add rescue --scope admin --wallet-url https://w1:7400 \\",
+            "    --token-file /var/lib/saltmarsh/recovery-secret"
         })
 final class TokenCommand {
     private TokenCommand() {}
 
     abstract static class Subcommand extends AdminApiCommand {
-        @Option(
-                names = "--secrets-dir",
-                paramLabel = "DIR",
-                description =
-                        "Use only the token file in DIR, which needs neither a token nor a running cluster. A wallet replica commits the edits of its file.")
+        /** Accepted only to name its replacement. */
+        @Option(names = "--secrets-dir", hidden = true)
         private @Nullable Path secretsDirectory;
 
         abstract JsonNode callApi(AdminClient client) throws IOException;
-
-        /** Returns the same form as {@link #callApi}. */
-        abstract JsonNode applyToFile(TokenFile file) throws IOException;
 
         abstract void printResult(JsonNode result);
 
         @Override
         void runCommand(AdminClient client) throws IOException {
-            printResult(callApi(client));
+            JsonNode result = callApi(client);
+            printResult(result);
+            Optional<Path> clusterDirectory = findClusterDirectory();
+            if (clusterDirectory.isPresent()) {
+                updateLocalTokens(new LocalTokens(clusterDirectory.get()), result);
+            }
         }
 
+        /** Lets the other commands of a local cluster follow a rotation. */
+        void updateLocalTokens(LocalTokens tokens, JsonNode result) throws IOException {}
+
         @Override
-        boolean tryRunWithoutApi() throws IOException {
-            if (secretsDirectory == null) {
-                return false;
+        boolean tryRunWithoutApi() {
+            if (secretsDirectory != null) {
+                throw new UsageException(
+                        "--secrets-dir=%s cannot change tokens, because only the ledger has them; without an admin token, give --wallet-url of one replica and --token-file DATA_DIR/%s"
+                                .formatted(secretsDirectory, RecoverySecret.FILE_NAME));
             }
-            if (hasAddressOption()) {
-                throw new UsageException("--secrets-dir excludes --wallet-url and --data-dir");
-            }
-            printResult(applyToFile(new TokenFile(secretsDirectory)));
-            return true;
+            return false;
         }
     }
 
@@ -91,9 +93,9 @@ final class TokenCommand {
         }
 
         @Override
-        JsonNode applyToFile(TokenFile file) throws IOException {
-            Token token = file.addToken(name, Scope.parse(scope));
-            return TokenApi.describeToken(name, token.scope()).put("secret", token.secret());
+        void updateLocalTokens(LocalTokens tokens, JsonNode result) throws IOException {
+            tokens.storeToken(
+                    new Token(name, Scope.parse(scope), result.path("secret").asText()));
         }
 
         @Override
@@ -110,17 +112,6 @@ final class TokenCommand {
         @Override
         JsonNode callApi(AdminClient client) throws IOException {
             return client.getJson("/v1/tokens");
-        }
-
-        @Override
-        JsonNode applyToFile(TokenFile file) throws IOException {
-            ObjectNode result = JsonNodeFactory.instance.objectNode();
-            ArrayNode tokens = result.putArray("tokens");
-            file.readContent()
-                    .listIdentities()
-                    .values()
-                    .forEach(token -> tokens.add(TokenApi.describeToken(token.name(), token.scope())));
-            return result;
         }
 
         @Override
@@ -155,9 +146,8 @@ final class TokenCommand {
         }
 
         @Override
-        JsonNode applyToFile(TokenFile file) throws IOException {
-            file.revokeToken(name);
-            return JsonNodeFactory.instance.objectNode().put("revoked", name);
+        void updateLocalTokens(LocalTokens tokens, JsonNode result) throws IOException {
+            tokens.removeToken(name);
         }
 
         @Override

@@ -36,7 +36,12 @@ final class TrainingCluster {
         String bidSecret = addToken(Scope.BID);
         List<Address> raftAddresses = List.of(takeAddress(), takeAddress());
         String replicasOption = "--replicas=%s,%s".formatted(raftAddresses.getFirst(), raftAddresses.getLast());
-        runCommand(List.of("wallet", "format", replicasOption, "--data-dir=" + directory.resolve("wallet-0")));
+        runCommand(List.of(
+                "wallet",
+                "format",
+                replicasOption,
+                "--secrets-dir=" + secretsDirectory,
+                "--data-dir=" + directory.resolve("wallet-0")));
         List<Node> wallets = new ArrayList<>();
         for (Address raftAddress : raftAddresses) {
             wallets.add(startNode(

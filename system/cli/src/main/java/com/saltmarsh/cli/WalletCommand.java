@@ -24,7 +24,7 @@ import picocli.CommandLine.Option;
         footerHeading = "%nExample (format one replica, once; then run all three):%n",
         footer = {
             "  export SALTMARSH_REPLICAS=127.0.0.1:7402,127.0.0.1:7405,127.0.0.1:7408",
-            "  saltmarsh wallet format --data-dir wallet-0",
+            "  saltmarsh wallet format --data-dir wallet-0 --secrets-dir secrets",
             "  saltmarsh wallet --name wallet-0 --data-dir wallet-0 --secrets-dir secrets \\",
             "    --http-port 7400 --peer-port 7401 --raft-port 7402"
         },

@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.contentOf;
 import com.saltmarsh.admin.ApiCaller;
 import com.saltmarsh.node.bidder.IncarnationFile;
 import com.saltmarsh.process.LoopbackPorts;
+import com.saltmarsh.security.PrivateFiles;
+import com.saltmarsh.security.Scope;
 import com.saltmarsh.security.Token;
 import com.saltmarsh.security.TokenFile;
 import io.netty.pkitesting.CertificateBuilder;
@@ -54,13 +56,18 @@ class DeploymentIT {
         environment.put("SALTMARSH_WALLET_URL", "https://127.0.0.1:" + port);
         environment.put("SALTMARSH_WALLETS", "127.0.0.1:" + (port + 1));
         environment.put("SALTMARSH_REPLICAS", "127.0.0.1:" + (port + 2));
-        runCommand("init").expectSuccess();
+        String operatorOption = "--secrets-dir=" + directory + "/operator";
+        runCommand("init", operatorOption).expectSuccess();
+        Path nodeSecrets = PrivateFiles.createDirectory(directory.resolve("secrets"));
+        for (String fileName : List.of("ca.pem", "node.pem", "node-key.pem")) {
+            Files.copy(directory.resolve("operator").resolve(fileName), nodeSecrets.resolve(fileName));
+        }
         environment.put(
                 "SALTMARSH_ADMIN_TOKEN",
-                runCommand("token add operator --scope admin", "--secrets-dir=" + directory + "/secrets")
-                        .expectSuccess()
-                        .strip());
-        runCommand("wallet format", "--data-dir=" + directory + "/wallet").expectSuccess();
+                Token.findSecret(new TokenFile(directory.resolve("operator")).readTokens(), Scope.ADMIN)
+                        .orElseThrow());
+        runCommand("wallet format", "--data-dir=" + directory + "/wallet", operatorOption)
+                .expectSuccess();
         startNode("wallet", port, "--raft-port=" + (port + 2));
         startNode("gateway", port + 3, "--warm-up-ms=1 --deadline-ms=2000");
         startNode("bidder", port + 5, "--warm-up-ms=0 --count=1");
@@ -82,8 +89,11 @@ class DeploymentIT {
         String oldToken = addToken("exchange-1", "bid");
         String newToken = addToken("exchange-2", "bid");
         waitUntil(() -> sendBidRequest(newToken) == 200 && sendBidRequest(oldToken) == 200);
-        List<String> secrets = new TokenFile(directory.resolve("secrets"))
-                .readTokens().stream().map(Token::secret).toList();
+        List<String> secrets = List.of(
+                oldToken,
+                newToken,
+                environment.get("SALTMARSH_ADMIN_TOKEN"),
+                Files.readString(directory.resolve("wallet/recovery-secret")).strip());
 
         runCommand("token revoke exchange-1").expectSuccess();
 
@@ -140,7 +150,8 @@ class DeploymentIT {
 
     @Test
     void deniesOtherUsersAccessToSecretsAndData() throws IOException {
-        for (String name : List.of("secrets", "secrets/tokens", "secrets/node-key.pem", "wallet", "gateway")) {
+        for (String name : List.of(
+                "secrets", "operator/tokens", "secrets/node-key.pem", "wallet", "wallet/recovery-secret", "gateway")) {
             assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(directory.resolve(name))))
                     .as(name)
                     .endsWith("------");

@@ -4,7 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import com.saltmarsh.admin.RevocationFile;
+import com.saltmarsh.admin.NodeTokens;
+import com.saltmarsh.admin.TokenCopy;
 import com.saltmarsh.cluster.LocalCluster;
 import com.saltmarsh.process.LoopbackPorts;
 import java.net.URI;
@@ -12,7 +13,6 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Checks the {@link RevocationFile} of a real gateway, which also writes that file periodically. */
+/** Checks the {@link TokenCopy} of a real gateway, which also writes that file periodically. */
 class GatewayRevocationIT {
     /** The periodic write precedes some confirmations by chance, but not this many. */
     private static final int REVOCATION_COUNT = 12;
@@ -47,16 +47,17 @@ class GatewayRevocationIT {
 
     @Test
     void storesRevocationBeforeConfirmingIt() throws Exception {
-        Path file = Path.of(getNodeField("gateway", "data_dir"), "revoked-tokens");
-        long previousSize = 0;
+        Path dataDirectory = Path.of(getNodeField("gateway", "data_dir"));
         try (HttpClient client = HttpClient.newHttpClient()) {
             for (int index = 0; index < REVOCATION_COUNT; index++) {
                 sendAdminRequest(client, "POST", "/v1/tokens?scope=read-only&name=viewer" + index);
                 sendAdminRequest(client, "DELETE", "/v1/tokens/viewer" + index);
 
-                long size = Files.size(file);
-                assertThat(size).as("size after revocation %d", index).isGreaterThan(previousSize);
-                previousSize = size;
+                assertThat(TokenCopy.open(dataDirectory, new NodeTokens())
+                                .flushTokens()
+                                .storedTokens()
+                                .revokedNames())
+                        .contains("viewer" + index);
             }
         }
     }

@@ -1,5 +1,6 @@
 package com.saltmarsh.http;
 
+import com.saltmarsh.security.RecoverySecret;
 import com.saltmarsh.security.Scope;
 import com.saltmarsh.security.Token;
 import com.saltmarsh.security.TokenStore;
@@ -78,12 +79,14 @@ public final class Router {
         throw new HttpProblem(405, "method=%s must be one of %s".formatted(method, allowedMethods));
     }
 
-    private static void authorizeRequest(HttpExchange exchange, Scope scope, TokenStore tokens) {
-        boolean isLoaded = tokens.isLoaded();
+    static void authorizeRequest(HttpExchange exchange, Scope scope, TokenStore tokens) {
+        boolean isConfirmed = tokens.isConfirmed(System.nanoTime());
         Token token = tokens.authenticate(exchange.getHeader("Authorization"));
-        if (token == null && !isLoaded) {
+        if (!isConfirmed && (token == null || !token.name().equals(RecoverySecret.TOKEN_NAME))) {
             throw new HttpProblem(
-                    503, TokenStore.NOT_LOADED_ERROR + "; 'saltmarsh wallet status --replicas' needs no token");
+                    503,
+                    "%s; 'saltmarsh wallet status --replicas' needs no token, and a replica accepts the file %s of its data directory as one"
+                            .formatted(TokenStore.NOT_CONFIRMED_ERROR, RecoverySecret.FILE_NAME));
         }
         if (token == null || token.scope() == Scope.BID) {
             exchange.setHeader("WWW-Authenticate", "Bearer");

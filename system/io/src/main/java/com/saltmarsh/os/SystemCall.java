@@ -17,8 +17,7 @@ enum SystemCall {
     SCHED_SETAFFINITY(203, 122),
     SCHED_GETAFFINITY(204, 123),
     SCHED_SETATTR(314, 274),
-    SCHED_GETATTR(315, 275),
-    RENAMEAT2(316, 276);
+    SCHED_GETATTR(315, 275);
 
     static final long FAILURE = -1;
 

@@ -13,15 +13,15 @@ import java.util.Collections;
 import java.util.List;
 
 /**
- * The directory that holds a cluster's certificates and tokens. The certificate authority's key is discarded once it
- * has signed the node certificate, so no other certificate can ever join the cluster.
+ * The directory that holds a cluster's certificates. The certificate authority's key is discarded once it has signed the
+ * node certificate, so no other certificate can ever join the cluster. Only the operator's copy has the {@link TokenFile}.
  */
 public final class SecretsDirectory {
     static final String AUTHORITY_CERTIFICATE = "ca.pem";
     static final String NODE_CERTIFICATE = "node.pem";
     static final String NODE_KEY = "node-key.pem";
     static final String TOKENS = "tokens";
-    private static final List<String> FILE_NAMES = List.of(AUTHORITY_CERTIFICATE, NODE_CERTIFICATE, NODE_KEY, TOKENS);
+    private static final List<String> FILE_NAMES = List.of(AUTHORITY_CERTIFICATE, NODE_CERTIFICATE, NODE_KEY);
     private static final Duration VALIDITY = Duration.ofDays(3650);
     private static final Duration MAX_CLOCK_SKEW = Duration.ofDays(365);
 
@@ -35,9 +35,9 @@ public final class SecretsDirectory {
     }
 
     /**
-     * Creates the certificates and one token for each scope, named after it.
+     * Creates the certificates and, unless {@code directory} has a token file, one token for each scope, named after it.
      *
-     * @return false if {@code directory} already holds them, in which case nothing is changed
+     * @return false if {@code directory} already holds the certificates, in which case nothing is changed
      */
     public static boolean initialize(Path directory) throws IOException {
         List<String> missingFiles = FILE_NAMES.stream()
@@ -51,14 +51,16 @@ public final class SecretsDirectory {
                     .formatted(directory, missingFiles));
         }
         PrivateFiles.createDirectory(directory);
+        var tokenFile = new TokenFile(directory);
+        if (Files.notExists(tokenFile.getPath())) {
+            tokenFile.writeTokens(Arrays.stream(Scope.values())
+                    .map(scope -> Token.generate(scope.getLabel(), scope))
+                    .toList());
+        }
         X509Bundle node = createNodeCertificate();
         PrivateFiles.writeFile(directory, AUTHORITY_CERTIFICATE, node.getRootCertificatePEM());
         PrivateFiles.writeFile(directory, NODE_CERTIFICATE, node.getCertificatePEM());
         PrivateFiles.writeFile(directory, NODE_KEY, node.getPrivateKeyPEM());
-        new TokenFile(directory)
-                .writeTokens(Arrays.stream(Scope.values())
-                        .map(scope -> TokenFile.generateToken(scope.getLabel(), scope))
-                        .toList());
         return true;
     }
 
@@ -66,7 +68,7 @@ public final class SecretsDirectory {
         Path file = directory.resolve(fileName);
         if (Files.notExists(file)) {
             throw new IOException(
-                    "%s does not exist; copy the cluster's secrets directory, or run: saltmarsh init --secrets-dir %s"
+                    "%s does not exist; copy the cluster's .pem files, or run: saltmarsh init --secrets-dir %s"
                             .formatted(file, directory));
         }
         return file;

@@ -65,7 +65,7 @@ class HttpServerTest {
                         for (int index = 0; index < 10_000; index++) {
                             output.write(new byte[1000]);
                             if (index == 5_000 && exchange.getQueryParameter("revoke") != null) {
-                                tokens.setTokens(Map.of(), true);
+                                tokens.setTokens(Map.of());
                             }
                         }
                         if (exchange.getQueryParameter("fail") != null) {
@@ -213,7 +213,7 @@ class HttpServerTest {
                         .status())
                 .isEqualTo(100);
 
-        tokens.setTokens(Map.of(), true);
+        tokens.setTokens(Map.of());
 
         assertThat(client.sendRequest("hello").status()).isEqualTo(401);
     }

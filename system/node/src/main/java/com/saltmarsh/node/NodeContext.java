@@ -1,14 +1,12 @@
 package com.saltmarsh.node;
 
 import com.saltmarsh.protocol.EventListener;
-import com.saltmarsh.protocol.model.TokenTable;
 import com.saltmarsh.transport.Address;
 import com.saltmarsh.transport.EventLoops;
 import com.saltmarsh.transport.Transport;
 import io.netty.channel.EventLoop;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.List;
-import java.util.function.Consumer;
 
 /** What connects a gateway or bidder to its cluster and its operator. {@code transport} runs on {@code loop}. */
 public record NodeContext(
@@ -17,7 +15,7 @@ public record NodeContext(
         List<Address> walletAddresses,
         PrometheusRegistry registry,
         EventListener events,
-        Consumer<TokenTable> tokenListener) {
+        TokenRequester tokenRequester) {
     public static NodeContext create(NodeProcess process, String threadName, List<Address> walletAddresses) {
         EventLoop loop = EventLoops.createLowLatencyGroup(threadName, 1).next();
         return new NodeContext(
@@ -26,6 +24,6 @@ public record NodeContext(
                 walletAddresses,
                 process.getRegistry(),
                 new EventRecorder(process.getRegistry()),
-                process.getNodeTokens()::mergeTokens);
+                new TokenRequester(loop, process.getNodeTokens()));
     }
 }

@@ -1,9 +1,7 @@
 package com.saltmarsh.node;
 
-import com.saltmarsh.protocol.message.BidderMessage;
 import com.saltmarsh.protocol.message.Message;
 import com.saltmarsh.protocol.message.Message.ReplicaIdentity;
-import com.saltmarsh.protocol.model.TokenTable;
 import com.saltmarsh.transport.Address;
 import com.saltmarsh.transport.Addressee;
 import com.saltmarsh.transport.FramedConnection;
@@ -17,7 +15,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,22 +35,20 @@ public final class WalletDialer implements AutoCloseable {
 
     private final Transport transport;
     private final ProtocolDriver driver;
-    private final Consumer<TokenTable> tokenListener;
     private final List<Address> configuredAddresses;
     private final Map<Address, FramedConnection> sockets = new HashMap<>();
     private final Set<ReplicaHandler> unidentifiedHandlers = new HashSet<>();
     private final Map<ReplicaIdentity, ReplicaHandler> handlersByReplica = new HashMap<>();
     private final Set<Address> failedAddresses = new HashSet<>();
     private final Map<Address, List<Address>> announcementsBySender = new HashMap<>();
-    private final RevocationRequester revocationRequester;
+    private final TokenRequester tokenRequester;
     private boolean isClosed;
 
     private WalletDialer(NodeContext context, ProtocolDriver driver) {
         this.transport = context.transport();
         this.driver = driver;
-        this.tokenListener = context.tokenListener();
         this.configuredAddresses = context.walletAddresses();
-        this.revocationRequester = new RevocationRequester(context);
+        this.tokenRequester = context.tokenRequester();
     }
 
     public static WalletDialer create(NodeContext context, ProtocolDriver driver) {
@@ -64,10 +59,6 @@ public final class WalletDialer implements AutoCloseable {
                 "Wallet replicas that this node is connected to",
                 dialer.handlersByReplica::size);
         return dialer;
-    }
-
-    public RevocationRequester getRevocationRequester() {
-        return revocationRequester;
     }
 
     public void startDialing() {
@@ -169,7 +160,7 @@ public final class WalletDialer implements AutoCloseable {
                 return;
             }
             handlersByReplica.put(identity, this);
-            revocationRequester.onConnected(link);
+            tokenRequester.onConnected(link);
             if (failedAddresses.remove(address)) {
                 LOG.info("Connected to wallet address={}", address);
             }
@@ -181,16 +172,13 @@ public final class WalletDialer implements AutoCloseable {
                 onIdentity(link, identity);
                 return;
             }
-            if (message instanceof Message.TokenList(TokenTable tokens)) {
-                tokenListener.accept(tokens);
+            if (message instanceof Message.TokenList list) {
+                tokenRequester.onTokenList(list);
                 return;
             }
-            if (message instanceof Message.RevocationReply reply) {
-                revocationRequester.onReply(reply);
+            if (message instanceof Message.TokenLease lease) {
+                tokenRequester.onTokenLease(lease);
                 return;
-            }
-            if (message instanceof BidderMessage.StreamAssignment assignment) {
-                revocationRequester.setGatewayAddress(assignment.gatewayAddress());
             }
             if (message instanceof Message.ReplicaList replicas) {
                 List<Address> addresses = replicas.peerAddresses().stream()
@@ -214,7 +202,7 @@ public final class WalletDialer implements AutoCloseable {
                 }
             });
             handlersByReplica.values().remove(this);
-            revocationRequester.onClosed(link);
+            tokenRequester.onClosed(link);
             driver.deliverClose(link);
             if (isClosed) {
                 return;

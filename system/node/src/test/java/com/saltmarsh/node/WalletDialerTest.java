@@ -2,6 +2,7 @@ package com.saltmarsh.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.saltmarsh.admin.NodeTokens;
 import com.saltmarsh.node.bidder.BidderNode;
 import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.ledger.AdminCommand.RegisterNode;
@@ -48,7 +49,12 @@ class WalletDialerTest {
         Address followerAddress = serveReplica(transport, new ReplicaHandler(follower, _ -> {}));
 
         var context = new NodeContext(
-                loop, transport, List.of(followerAddress), new PrometheusRegistry(), (_, _) -> {}, _ -> {});
+                loop,
+                transport,
+                List.of(followerAddress),
+                new PrometheusRegistry(),
+                (_, _) -> {},
+                new TokenRequester(loop, new NodeTokens()));
         try (var bidder = createBidder(context)) {
             bidder.joinCluster();
             assertThat(leaderMessage.get(30, TimeUnit.SECONDS)).isInstanceOf(BidderStatus.class);
@@ -90,7 +96,13 @@ class WalletDialerTest {
                 1,
                 new RegisterNode(new NodeInfo(NodeInfo.Role.WALLET, "leader", 1, "a", "", advertised.toString(), "")));
 
-        var context = new NodeContext(loop, transport, List.of(alias), new PrometheusRegistry(), (_, _) -> {}, _ -> {});
+        var context = new NodeContext(
+                loop,
+                transport,
+                List.of(alias),
+                new PrometheusRegistry(),
+                (_, _) -> {},
+                new TokenRequester(loop, new NodeTokens()));
         try (var bidder = createBidder(context)) {
             bidder.joinCluster();
             assertThat(advertisedEvents.poll(30, TimeUnit.SECONDS)).isEqualTo("closed");

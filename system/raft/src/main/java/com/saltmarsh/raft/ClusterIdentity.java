@@ -28,6 +28,10 @@ public record ClusterIdentity(long clusterId, List<String> initialMembers) {
         return identity;
     }
 
+    public static boolean exists(Path dataDirectory) {
+        return Files.exists(dataDirectory.resolve(FILE_NAME));
+    }
+
     static ClusterIdentity generateIdentity(Path dataDirectory, List<String> replicas) throws IOException {
         if (Files.exists(dataDirectory.resolve(FILE_NAME))
                 || Files.exists(dataDirectory.resolve(JRaftNode.DIRECTORY_NAME))) {
@@ -43,8 +47,9 @@ public record ClusterIdentity(long clusterId, List<String> initialMembers) {
             return ChecksummedFile.read(file, FORMAT_VERSION, ClusterIdentity::read);
         }
         if (Files.exists(dataDirectory.resolve(PENDING_FILE_NAME))) {
-            throw new IOException("dataDirectory=%s has an unfinished restore; run 'saltmarsh wallet restore' again"
-                    .formatted(dataDirectory));
+            throw new IOException(
+                    "dataDirectory=%s has an unfinished restore or format; run 'saltmarsh wallet restore' or 'saltmarsh wallet format' again"
+                            .formatted(dataDirectory));
         }
         if (Files.exists(dataDirectory.resolve(JRaftNode.DIRECTORY_NAME))) {
             throw new IOException("dataDirectory=%s has a Raft log but no %s file, so the log's cluster is unknown"

@@ -23,7 +23,7 @@ public final class RaftBootstrap {
     private RaftBootstrap() {}
 
     /** Like {@link ClusterIdentity#format}, with {@code snapshot} as the state machine's first state. An interrupted call can be repeated. */
-    public static void formatWithSnapshot(
+    public static ClusterIdentity formatWithSnapshot(
             Path dataDirectory, List<String> replicas, Consumer<WireWriter> snapshot, List<Path> attachedFiles)
             throws IOException, InterruptedException {
         Path pendingFile = dataDirectory.resolve(ClusterIdentity.PENDING_FILE_NAME);
@@ -74,5 +74,6 @@ public final class RaftBootstrap {
             Utils.fsync(path.toFile());
         }
         Utils.atomicMoveFile(pendingFile.toFile(), identityFile.toFile(), true);
+        return identity;
     }
 }

@@ -34,7 +34,7 @@ public record ClusterManifest(
         List<ClusterNode> nodes) {
     static final int VERSION = 1;
     static final String FILE_NAME = "cluster.json";
-    static final String SECRETS_DIRECTORY_NAME = "secrets";
+    public static final String SECRETS_DIRECTORY_NAME = "secrets";
     private static final ObjectMapper JSON = ApiJson.MAPPER
             .copy()
             .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)

@@ -63,7 +63,10 @@ public final class LocalCluster {
             NodeLauncher.requireFreePorts(node, "choose another --base-port");
         }
         SecretsDirectory.initialize(layout.getSecretsDirectory());
-        NodeProcesses.formatWallet(layout.getNodes().getFirst(), layout.getWalletAddresses(ClusterNode::getRaftPort));
+        NodeProcesses.formatWallet(
+                layout.getNodes().getFirst(),
+                layout.getWalletAddresses(ClusterNode::getRaftPort),
+                layout.getSecretsDirectory());
         layout.save();
         return open(directory, progress);
     }
@@ -112,6 +115,9 @@ public final class LocalCluster {
                 }
             }
             startNodes(layout, layout.getNodes());
+            new LocalTokens(directory)
+                    .repairTokens(layout.getNodes(NodeRole.WALLET).getFirst(), progress);
+            layout.save();
         }
     }
 

@@ -133,7 +133,8 @@ final class NodeLauncher {
     private boolean isRestorePending() {
         if (isRestorePending == null
                 && layout.getNodes(NodeRole.WALLET).stream().allMatch(NodeProcesses::isReady)) {
-            try (AdminClient client = layout.createAdminClient()) {
+            try (AdminClient client = LocalTokens.createRecoveryClient(
+                    layout.getNodes(NodeRole.WALLET).getFirst())) {
                 isRestorePending =
                         client.getJson("/v1/cluster").path("restore_pending").asBoolean();
             } catch (IOException _) {

@@ -26,10 +26,16 @@ final class NodeProcesses {
     private NodeProcesses() {}
 
     /** Runs {@code saltmarsh wallet format} for the first replica of a new cluster. */
-    static void formatWallet(ClusterNode wallet, List<String> raftAddresses) throws IOException {
+    static void formatWallet(ClusterNode wallet, List<String> raftAddresses, Path secretsDirectory) throws IOException {
         List<String> command = new ArrayList<>(JvmCommand.createCommand("wallet"));
-        command.addAll(
-                List.of("format", "--data-dir", wallet.dataDir(), "--replicas", String.join(",", raftAddresses)));
+        command.addAll(List.of(
+                "format",
+                "--data-dir",
+                wallet.dataDir(),
+                "--replicas",
+                String.join(",", raftAddresses),
+                "--secrets-dir",
+                secretsDirectory.toString()));
         runToCompletion(command, "saltmarsh wallet format failed");
     }
 

@@ -85,11 +85,6 @@ public final class BidderNode implements AutoCloseable {
         driver.execute(() -> bidder.setWarmingUp(warmingUp));
     }
 
-    /** See {@link com.saltmarsh.node.RevocationRequester#confirmAuthorization}. */
-    public void confirmAuthorization() {
-        walletDialer.getRevocationRequester().confirmAuthorization();
-    }
-
     /** See {@link Bidder#hasOutageNotice}. */
     public boolean hasOutageNotice() {
         return driver.readState(bidder::hasOutageNotice);

@@ -1,8 +1,10 @@
 package com.saltmarsh.node.bidder;
 
+import com.saltmarsh.admin.NodeTokens;
 import com.saltmarsh.node.NodeContext;
 import com.saltmarsh.node.NodeOptions;
 import com.saltmarsh.node.ProtocolDriver;
+import com.saltmarsh.node.TokenRequester;
 import com.saltmarsh.node.WalletDialer;
 import com.saltmarsh.process.DataDirectory;
 import com.saltmarsh.process.JvmCommand;
@@ -126,8 +128,13 @@ public final class BidderProcesses {
             throws IOException, InterruptedException {
         EventLoop loop = EventLoops.createLoop("crash-report");
         var transport = new Transport(loop, ClusterTls.load(options.getSecretsDirectory()));
-        var context =
-                new NodeContext(loop, transport, walletAddresses, new PrometheusRegistry(), (_, _) -> {}, _ -> {});
+        var context = new NodeContext(
+                loop,
+                transport,
+                walletAddresses,
+                new PrometheusRegistry(),
+                (_, _) -> {},
+                new TokenRequester(loop, new NodeTokens()));
         var reporter = new CrashReporter(incarnations);
         var driver = new ProtocolDriver(loop, reporter);
         try (var dialer = WalletDialer.create(context, driver)) {

@@ -24,7 +24,8 @@ public final class GatewayNode implements AutoCloseable {
     /** Blocks until the HTTP port is open. */
     public GatewayNode(NodeContext context, CellNode cell, HttpBinding binding, TokenStore tokens) throws IOException {
         this.cell = cell;
-        var health = new HealthEndpoints(context.registry(), () -> !isDraining && cell.isReady());
+        var health = new HealthEndpoints(
+                context.registry(), () -> !isDraining && tokens.isConfirmed(System.nanoTime()) && cell.isReady());
         server = new BidServer(
                 context.loop(),
                 tokens,

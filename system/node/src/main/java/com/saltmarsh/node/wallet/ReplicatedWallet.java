@@ -1,6 +1,7 @@
 package com.saltmarsh.node.wallet;
 
 import com.saltmarsh.admin.LedgerHistory;
+import com.saltmarsh.admin.NodeTokens;
 import com.saltmarsh.admin.WalletAccess;
 import com.saltmarsh.node.EventRecorder;
 import com.saltmarsh.node.Halt;
@@ -62,7 +63,7 @@ final class ReplicatedWallet implements WalletAccess {
     private final Map<Long, CompletableFuture<CommandResult>> pendingProposals = new ConcurrentHashMap<>();
     private final AtomicLong lastQuorumMillis = new AtomicLong();
     private final Clock clock;
-    private final Consumer<TokenTable> tokenListener;
+    private final NodeTokens tokens;
     private final EventRecorder events;
     private final LedgerHistory history;
     private final WalletReplica replica;
@@ -77,9 +78,9 @@ final class ReplicatedWallet implements WalletAccess {
             Timeouts timeouts,
             Clock clock,
             PrometheusRegistry registry,
-            Consumer<TokenTable> tokenListener) {
+            NodeTokens tokens) {
         this.clock = clock;
-        this.tokenListener = tokenListener;
+        this.tokens = tokens;
         history = new LedgerHistory(
                 config.dataDirectory(),
                 Executors.newSingleThreadExecutor(
@@ -235,6 +236,20 @@ final class ReplicatedWallet implements WalletAccess {
     }
 
     private final class PeerHandler implements WalletConnection.Handler {
+        private TokenTable sentTokens = TokenTable.EMPTY;
+
+        /** Without a lease there is no answer, and the node asks again. */
+        private void sendTokenLease(WalletConnection connection, Message.TokenRequest request) {
+            long remainingNanos = tokens.getStore().getRemainingNanos(System.nanoTime());
+            if (remainingNanos > 0) {
+                if (!tokens.getTable().equals(sentTokens)) {
+                    sentTokens = tokens.getTable();
+                    connection.send(new Message.TokenList(sentTokens));
+                }
+                connection.send(new Message.TokenLease(request.sentNanos(), remainingNanos));
+            }
+        }
+
         @Override
         public void onConnected(WalletConnection connection) {
             metrics.peerConnections.inc();
@@ -245,11 +260,8 @@ final class ReplicatedWallet implements WalletAccess {
         @Override
         public void onMessage(WalletConnection connection, Message message) {
             metrics.countMessage(message);
-            if (message instanceof Message.RevocationRequest(long requestId)) {
-                if (lastQuorumMillis.get() > 0) {
-                    connection.send(new Message.RevocationReply(
-                            requestId, replica.getLedger().getTokens().revokedDigests()));
-                }
+            if (message instanceof Message.TokenRequest request) {
+                sendTokenLease(connection, request);
                 return;
             }
             // A replica that has never had a quorum may run on another cluster's data directory.
@@ -281,7 +293,7 @@ final class ReplicatedWallet implements WalletAccess {
         @Override
         public void applyEntry(long index, long term, LogEntry entry) {
             CommandResult result = replica.applyCommand(index, term, entry.formatVersion(), entry.command());
-            tokenListener.accept(replica.getLedger().getTokens());
+            tokens.setTokens(replica.getLedger().getTokens());
             history.onCommandApplied(replica.getLedger(), entry.command(), result);
             CompletableFuture<CommandResult> proposal = pendingProposals.get(entry.proposalId());
             if (proposal != null) {
@@ -341,7 +353,7 @@ final class ReplicatedWallet implements WalletAccess {
         @Override
         public void restoreSnapshot(LedgerSnapshot snapshot) {
             replica.restoreSnapshot(snapshot);
-            tokenListener.accept(replica.getLedger().getTokens());
+            tokens.setTokens(replica.getLedger().getTokens());
             history.getAuditArchive()
                     .archiveSegments(replica.getLedger().getCampaigns().getAuditLog());
         }

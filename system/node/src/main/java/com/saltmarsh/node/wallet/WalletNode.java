@@ -1,13 +1,14 @@
 package com.saltmarsh.node.wallet;
 
 import com.saltmarsh.admin.AdminApi;
+import com.saltmarsh.admin.NodeTokens;
 import com.saltmarsh.admin.ReceiptApi;
 import com.saltmarsh.admin.ReplicaAdministrator;
 import com.saltmarsh.admin.ReplicaApi;
 import com.saltmarsh.admin.ReplicaTokens;
-import com.saltmarsh.admin.RevocationFetcher;
-import com.saltmarsh.admin.RevocationFile;
+import com.saltmarsh.admin.RestoredTokens;
 import com.saltmarsh.admin.TokenApi;
+import com.saltmarsh.admin.TokenMigration;
 import com.saltmarsh.admin.TokenService;
 import com.saltmarsh.admin.WalletBackup;
 import com.saltmarsh.http.HealthEndpoints;
@@ -22,11 +23,14 @@ import com.saltmarsh.node.WalletConnection;
 import com.saltmarsh.node.warmup.WalletWarmUp;
 import com.saltmarsh.process.DataDirectory;
 import com.saltmarsh.protocol.Timeouts;
+import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.CommandResult;
+import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.LedgerSnapshot;
 import com.saltmarsh.protocol.ledger.PendingRestore;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.wallet.OutageDetector;
+import com.saltmarsh.raft.ClusterIdentity;
 import com.saltmarsh.raft.RaftBootstrap;
 import com.saltmarsh.raft.RaftConfig;
 import com.saltmarsh.raft.RaftTransport;
@@ -34,7 +38,8 @@ import com.saltmarsh.raft.RaftWarmUp;
 import com.saltmarsh.receipt.ReceiptNode;
 import com.saltmarsh.receipt.archive.ArchiveConfig;
 import com.saltmarsh.security.PrivateFiles;
-import com.saltmarsh.security.TokenFile;
+import com.saltmarsh.security.RecoverySecret;
+import com.saltmarsh.security.Token;
 import com.saltmarsh.transport.Address;
 import com.saltmarsh.transport.EventLoops;
 import com.saltmarsh.transport.ServerIdentity;
@@ -90,13 +95,13 @@ public final class WalletNode {
             throws IOException, InterruptedException {
         NodeOptions options = process.getOptions();
         var clock = new SystemClock();
-        RevocationFile.open(options.getDataDirectory(), process.getNodeTokens()).startWriting();
-        var tokens = new ReplicaTokens(new TokenFile(options.getSecretsDirectory()), process.getNodeTokens());
+        var tokenMigration = TokenMigration.open(options.getDataDirectory(), options.getSecretsDirectory());
+        process.getTokens().setRecoveryToken(RecoverySecret.replaceSecret(options.getDataDirectory()));
         var raftTransport = new RaftTransport(process.getTls());
         int peerThreadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 3, 1, 4);
         var transport = new Transport(EventLoops.createLowLatencyGroup("peer-io", peerThreadCount), process.getTls());
         var wallet = new ReplicatedWallet(
-                raftConfig, raftTransport, timeouts, clock, process.getRegistry(), tokens::setLedgerTokens);
+                raftConfig, raftTransport, timeouts, clock, process.getRegistry(), process.getNodeTokens());
         var receipts =
                 ReceiptNode.openOnWallet(options.getDataDirectory(), archive, process.getTls(), process.getRegistry());
         var node = new WalletNode(wallet, receipts);
@@ -119,9 +124,17 @@ public final class WalletNode {
                         TokenService.SERVICE,
                         () -> tokenService));
 
-        tokens.startSyncing(wallet);
+        new ReplicaTokens(
+                        wallet,
+                        process.getNodeTokens(),
+                        timeouts.leaseTtl(),
+                        tokenMigration,
+                        new RestoredTokens(wallet, transport))
+                .startRenewing();
         var router = new Router();
-        new HealthEndpoints(process.getRegistry(), () -> process.getTokens().isLoaded() && node.isReady())
+        new HealthEndpoints(
+                        process.getRegistry(),
+                        () -> process.getTokens().isConfirmed(System.nanoTime()) && node.isReady())
                 .addRoutes(router);
         var receiptApi = new ReceiptApi(wallet, clock, timeouts, receipts::createClients);
         var adminApi = new AdminApi(wallet, clock, timeouts, receiptApi.getRestoreRecorder());
@@ -129,11 +142,8 @@ public final class WalletNode {
         adminApi.startSamplingSpend();
         receiptApi.addRoutes(router);
         receiptApi.startLeaderTasks(wallet.getLog()::isLeading, process.getRegistry());
-        new TokenApi(wallet, transport, tokens).addRoutes(router);
-        var revocationFetcher = new RevocationFetcher(wallet, transport, process.getNodeTokens());
-        revocationFetcher.startFetching();
-        new ReplicaApi(new ReplicaAdministrator(raftTransport, raftConfig.replicas()), wallet, revocationFetcher)
-                .addRoutes(router);
+        new TokenApi(wallet, transport).addRoutes(router);
+        new ReplicaApi(new ReplicaAdministrator(raftTransport, raftConfig.replicas()), wallet).addRoutes(router);
         HttpServer.start(EventLoops.createLoop("http"), process.getHttpBinding(), router, process.getTokens());
 
         receipts.startRepair(wallet::readLeaderLedger);
@@ -173,6 +183,20 @@ public final class WalletNode {
         }
     }
 
+    /** Creates, in {@code dataDirectory}, the first replica of a cluster whose ledger has only the digests of {@code tokens}. */
+    public static ClusterIdentity formatLedger(Path dataDirectory, List<String> replicas, List<Token> tokens)
+            throws IOException, InterruptedException {
+        var ledger = new Ledger(LedgerSnapshot.createEmpty());
+        var _ = ledger.applyCommand(0, 0, new AdminCommand.InitializeTokens(NodeTokens.createTable(tokens)));
+        LedgerSnapshot snapshot = ledger.captureSnapshot();
+        try (var _ = DataDirectory.lock(dataDirectory)) {
+            ClusterIdentity identity = RaftBootstrap.formatWithSnapshot(
+                    dataDirectory, replicas, output -> StorageFormat.SNAPSHOT_CODEC.write(snapshot, output), List.of());
+            TokenMigration.markComplete(dataDirectory);
+            return identity;
+        }
+    }
+
     /** Creates, in {@code dataDirectory}, the first replica of a cluster that continues from {@code backupFile}. Returns the backup's time. */
     public static long restoreBackup(Path backupFile, Path dataDirectory, List<String> replicas)
             throws IOException, InterruptedException {
@@ -194,6 +218,9 @@ public final class WalletNode {
                     replicas,
                     output -> StorageFormat.SNAPSHOT_CODEC.write(snapshot, output),
                     backup.historyFiles());
+            if (backup.formatVersion() >= TokenMigration.FIRST_FORMAT_WITHOUT_FILE) {
+                TokenMigration.markComplete(dataDirectory);
+            }
             return backup.timeMillis();
         } finally {
             PathUtils.deleteDirectory(historyDirectory);

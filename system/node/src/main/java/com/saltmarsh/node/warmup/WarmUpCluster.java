@@ -1,8 +1,10 @@
 package com.saltmarsh.node.warmup;
 
+import com.saltmarsh.admin.NodeTokens;
 import com.saltmarsh.campaign.Campaign;
 import com.saltmarsh.node.NodeContext;
 import com.saltmarsh.node.StreamConnection;
+import com.saltmarsh.node.TokenRequester;
 import com.saltmarsh.node.WalletConnection;
 import com.saltmarsh.node.bidder.BidderNode;
 import com.saltmarsh.node.gateway.CellNode;
@@ -112,7 +114,7 @@ final class WarmUpCluster implements AutoCloseable {
                 List.of(peerAddress, new Address(ANY_LOOPBACK_PORT.host(), refusingSocket.getLocalPort())),
                 new PrometheusRegistry(),
                 (_, _) -> {},
-                _ -> {});
+                new TokenRequester(nodeContext.loop(), new NodeTokens()));
     }
 
     @Override

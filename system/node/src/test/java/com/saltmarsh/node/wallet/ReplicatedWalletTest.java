@@ -2,6 +2,7 @@ package com.saltmarsh.node.wallet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.saltmarsh.admin.NodeTokens;
 import com.saltmarsh.node.SystemClock;
 import com.saltmarsh.node.WalletConnection;
 import com.saltmarsh.process.LoopbackPorts;
@@ -159,7 +160,7 @@ class ReplicatedWalletTest {
                 3_600);
         var transport = new RaftTransport(tls);
         var wallet = new ReplicatedWallet(
-                config, transport, Timeouts.DEFAULT, new SystemClock(), new PrometheusRegistry(), _ -> {});
+                config, transport, Timeouts.DEFAULT, new SystemClock(), new PrometheusRegistry(), new NodeTokens());
         transportsByWallet.put(wallet, transport);
         wallet.getLog().start(Address.parse(config.address()));
         return wallet;

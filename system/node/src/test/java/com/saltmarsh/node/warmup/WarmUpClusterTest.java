@@ -2,9 +2,11 @@ package com.saltmarsh.node.warmup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.saltmarsh.admin.NodeTokens;
 import com.saltmarsh.http.HealthEndpoints;
 import com.saltmarsh.http.HttpBinding;
 import com.saltmarsh.node.NodeContext;
+import com.saltmarsh.node.TokenRequester;
 import com.saltmarsh.node.gateway.GatewayNode;
 import com.saltmarsh.protocol.model.LeaseTerms.Durability;
 import com.saltmarsh.security.ClusterTls;
@@ -38,7 +40,7 @@ class WarmUpClusterTest {
                 List.of(),
                 new PrometheusRegistry(),
                 (_, _) -> {},
-                _ -> {});
+                new TokenRequester(loop, new NodeTokens()));
         var binding = new HttpBinding(
                 WarmUpCluster.ANY_LOOPBACK_PORT,
                 isHttps

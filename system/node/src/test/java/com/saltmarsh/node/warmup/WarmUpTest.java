@@ -2,7 +2,9 @@ package com.saltmarsh.node.warmup;
 
 import static org.junit.jupiter.api.Assertions.assertTimeout;
 
+import com.saltmarsh.admin.NodeTokens;
 import com.saltmarsh.node.NodeContext;
+import com.saltmarsh.node.TokenRequester;
 import com.saltmarsh.security.ClusterTls;
 import com.saltmarsh.security.SecretsDirectory;
 import com.saltmarsh.transport.EventLoops;
@@ -27,7 +29,7 @@ class WarmUpTest {
                 List.of(),
                 new PrometheusRegistry(),
                 (_, _) -> {},
-                _ -> {});
+                new TokenRequester(loop, new NodeTokens()));
         try {
             assertTimeout(RECOVERY_LIMIT, () -> {
                 var _ = loop.submit(() -> {

@@ -26,8 +26,8 @@ public sealed interface Message
                 Message.ReplicaIdentity,
                 Message.ReplicaList,
                 Message.TokenList,
-                Message.RevocationRequest,
-                Message.RevocationReply,
+                Message.TokenRequest,
+                Message.TokenLease,
                 Message.ReplicaProbe,
                 Message.ProbeReply,
                 Message.LatencyProbe,
@@ -45,14 +45,17 @@ public sealed interface Message
     /** Wallet leader to every gateway and bidder, when no cell can bid any more, and on each new connection while that lasts. */
     record OutageNotice() implements Message {}
 
-    /** Wallet leader to every gateway and bidder, before its {@link LeaderAnnouncement} and on a change. */
+    /**
+     * Wallet leader to every gateway and bidder, before its {@link LeaderAnnouncement} and on a change. Any replica also
+     * sends it before a {@link TokenLease}, if the table has changed since the last one on that connection.
+     */
     record TokenList(TokenTable tokens) implements Message {}
 
-    /** A bidder to every replica, before it answers a call that needs a token. */
-    record RevocationRequest(long requestId) implements Message {}
+    /** To every replica: periodically from a gateway, and from a bidder before it answers a call that needs a token. */
+    record TokenRequest(long sentNanos) implements Message {}
 
-    /** The answer to a {@link RevocationRequest}, from a replica that has had a quorum since its start. */
-    record RevocationReply(long requestId, List<String> revokedDigests) implements Message {}
+    /** The answer to a {@link TokenRequest}, from a replica whose own token lease lasts {@code remainingNanos} more. */
+    record TokenLease(long sentNanos, long remainingNanos) implements Message {}
 
     /** A replica's first message on each connection. Several addresses can reach one {@code processId}. */
     record ReplicaIdentity(long processId) implements Message {}

@@ -1,6 +1,7 @@
 package com.saltmarsh.protocol.model;
 
 import com.saltmarsh.wire.Since;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -9,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -84,6 +86,18 @@ public record TokenTable(
                 .mapToLong(RevocationCount::count)
                 .findAny()
                 .orElse(0);
+    }
+
+    /** A cluster's table never forgets a digest, so two of its tables that both have tokens share one. */
+    public boolean isFromOtherCluster(TokenTable other) {
+        return !entries.isEmpty()
+                && !other.entries.isEmpty()
+                && Collections.disjoint(collectDigests(), other.collectDigests());
+    }
+
+    private Set<String> collectDigests() {
+        return Stream.concat(entries.stream().map(Entry::digest), revokedDigests.stream())
+                .collect(Collectors.toSet());
     }
 
     public boolean hasEntry(String digest) {

@@ -130,8 +130,9 @@ final class RequestReader implements BodyMemory.Holder {
     }
 
     private void requireToken(RequestHead head, Scope scope, String description) throws RequestRefusal {
-        if (!server.tokens.isLoaded()) {
-            throw new RequestRefusal(scope == Scope.BID ? 204 : 503, TokenStore.NOT_LOADED_ERROR);
+        // A 401 would blame the caller for the wallet's outage, so a gateway that cannot check a token answers no-bid.
+        if (!server.tokens.isConfirmed(exchange.getArrivalNanos())) {
+            throw new RequestRefusal(scope == Scope.BID ? 204 : 503, TokenStore.NOT_CONFIRMED_ERROR);
         }
         Token token = server.tokens.authenticate(head.authorization());
         if (token == null || !token.scope().includes(scope)) {
