@@ -1,10 +1,13 @@
 package com.saltmarsh.admin;
 
+import com.saltmarsh.http.HttpProblem;
 import com.saltmarsh.protocol.Clock;
 import com.saltmarsh.protocol.ledger.CellLease;
+import com.saltmarsh.protocol.ledger.ClusterHistory;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.PrunedReceipts.LogBound;
 import com.saltmarsh.protocol.model.DailyRow;
+import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.receipt.finance.RecordedCampaigns;
 import com.saltmarsh.receipt.finance.RecordedSettlements;
 import com.saltmarsh.receipt.finance.RestoreTable;
@@ -12,6 +15,7 @@ import com.saltmarsh.receipt.replication.Inventory;
 import com.saltmarsh.receipt.replication.StoreClients;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -28,6 +32,7 @@ final class GatewayRecorder implements RestoreRecorder {
     /** Each round sends all settlements again. */
     private static final Duration SETTLEMENT_INTERVAL = Duration.ofMinutes(1);
 
+    private static final Duration RECORD_TIMEOUT = Duration.ofSeconds(3);
     private static final int MAX_ATTEMPTS = 10;
 
     /** One attempt to bring a copy up to date. */
@@ -43,10 +48,14 @@ final class GatewayRecorder implements RestoreRecorder {
     private final TableCopier settlementCopier;
     private final PresumedSpendRecorder presumedSpend;
     private final CampaignRecovery recovery;
+    private final Clock clock;
+    /** The restore that this process has announced to a gateway. A later restore reads only announced ledgers' copies. */
+    private volatile long publishedRestoreId;
 
     GatewayRecorder(LedgerClient ledgerClient, Supplier<StoreClients> clientFactory, Clock clock) {
         this.ledgerClient = ledgerClient;
         this.clientFactory = clientFactory;
+        this.clock = clock;
         membership = new MembershipPublisher(ledgerClient);
         recovery = new CampaignRecovery(ledgerClient, clientFactory, clock);
         campaignCopier = new TableCopier(clientFactory);
@@ -76,7 +85,54 @@ final class GatewayRecorder implements RestoreRecorder {
 
     @Override
     public void recordCampaigns() throws InterruptedException {
-        var _ = copyCampaigns();
+        long deadlineNanos = clock.getNanos() + RECORD_TIMEOUT.toNanos();
+        while (!copyCampaigns()) {
+            Ledger ledger = copyLocalLedger();
+            if (ledger.getPendingRestore().isPending()) {
+                throw new HttpProblem(
+                        503,
+                        "the change is committed, and stays pending until `saltmarsh wallet finish-restore`, which keeps it; if you restore the backup again before that, repeat the change");
+            }
+            List<String> gatewayNames =
+                    listAdmittedGateways(ledger).stream().map(NodeInfo::name).toList();
+            // Every gateway gets a lease, and with it an id, before it does anything else.
+            if (gatewayNames.isEmpty() && ledger.getLeaseTable().getLastId() == 0) {
+                return;
+            }
+            if (clock.getNanos() - deadlineNanos >= 0) {
+                throw new HttpProblem(
+                        503,
+                        "the change is committed and stays pending, because no gateway has stored it within %d s, and a restore from a backup would lose it; start %s, which then stores it, and repeat the write to confirm that"
+                                .formatted(
+                                        RECORD_TIMEOUT.toSeconds(),
+                                        gatewayNames.isEmpty() ? "a gateway" : "one of gateways=" + gatewayNames));
+            }
+            Thread.sleep(POLL_INTERVAL);
+        }
+    }
+
+    /** Returns the gateways that a restore requires. It may not know of the others. */
+    static List<NodeInfo> listAdmittedGateways(Ledger ledger) {
+        ClusterHistory history = ledger.getClusterHistory();
+        return ledger.getNodes().stream()
+                .filter(node -> node.role() == NodeInfo.Role.GATEWAY
+                        && !history.unadmittedNames().contains(node.name()))
+                .toList();
+    }
+
+    /** Returns whether a gateway knows the restore from which {@code ledger} descends, if there was one. */
+    private boolean publishRestore(Ledger ledger) {
+        long restoreId = ledger.getLeaseTable().getRestoreId();
+        if (restoreId != publishedRestoreId) {
+            try (StoreClients clients = clientFactory.get()) {
+                Set<String> informedNames = membership.publishMembership(ledger, clients);
+                if (listAdmittedGateways(ledger).stream().noneMatch(node -> informedNames.contains(node.name()))) {
+                    return false;
+                }
+            }
+            publishedRestoreId = restoreId;
+        }
+        return true;
     }
 
     @Override
@@ -96,7 +152,7 @@ final class GatewayRecorder implements RestoreRecorder {
             var _ = copySettlements(clients);
         }
         // A removed gateway may have had the only copy.
-        recordCampaigns();
+        var _ = copyCampaigns();
     }
 
     void runMembershipRound(StoreClients clients) {
@@ -109,7 +165,9 @@ final class GatewayRecorder implements RestoreRecorder {
             Thread.sleep(POLL_INTERVAL.multipliedBy(attempt));
             Ledger ledger = copyLocalLedger();
             RestoreTable table = RecordedCampaigns.createTable(ledger);
-            result = isRecordable(ledger) ? campaignCopier.copyTable(table, ledger) : TableCopier.Result.FAILED;
+            result = isRecordable(ledger) && publishRestore(ledger)
+                    ? campaignCopier.copyTable(table, ledger)
+                    : TableCopier.Result.FAILED;
         }
         return result == TableCopier.Result.STORED;
     }

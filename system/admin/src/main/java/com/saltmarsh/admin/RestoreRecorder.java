@@ -1,8 +1,8 @@
 package com.saltmarsh.admin;
 
 /**
- * Copies committed changes to the gateways' disks, from which a restore of an earlier backup learns of them. Each method
- * also returns if no gateway is reachable, and the leader then copies the change when one is.
+ * Copies committed changes to the gateways' disks, from which a restore of an earlier backup learns of them. If no
+ * gateway is reachable, the leader copies the change when one is.
  */
 public interface RestoreRecorder {
     /** For a wallet without receipt stores. */
@@ -23,7 +23,10 @@ public interface RestoreRecorder {
     /** During a pending restore, blocks until the ledger has the campaign changes that the reachable gateways have recorded. */
     void recoverCampaigns();
 
-    /** Blocks until a gateway has the current state of every campaign. */
+    /**
+     * Blocks until a gateway has synced the current state of every campaign, and throws status 503 if none does in time.
+     * A cluster that never had a gateway returns at once.
+     */
     void recordCampaigns() throws InterruptedException;
 
     /** Blocks until the gateways have the current lists of gateways and settled leases. */

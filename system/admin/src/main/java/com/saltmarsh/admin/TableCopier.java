@@ -54,9 +54,7 @@ final class TableCopier {
 
     /** Prefers gateways with an open lease. The order by name keeps the choice stable, because a new target needs the whole table. */
     private synchronized List<Target> selectTargets(Ledger ledger) {
-        List<NodeInfo> gateways = ledger.getNodes().stream()
-                .filter(node -> node.role() == NodeInfo.Role.GATEWAY)
-                .toList();
+        List<NodeInfo> gateways = GatewayRecorder.listAdmittedGateways(ledger);
         List<NodeInfo> leaseHolders = ledger.getLeaseTable().getLeases().stream()
                 .filter(CellLease::isOpen)
                 .map(lease -> lease.getTerms().gateway())

@@ -71,7 +71,7 @@ class RestoreChangesTest extends RestoreFixture {
     @Test
     @ExpectedToFail("A change that is acknowledged while no gateway is reachable is only on the wallet's disks")
     void restoresPauseThatNoGatewayCouldStore() throws Exception {
-        runWithoutGateways(() -> sendPost(SALE + ":pause", 200));
+        runWithoutGateways(() -> sendPost(SALE + ":pause", 503));
         assertPausedAfterRestore();
     }
 
@@ -91,7 +91,7 @@ class RestoreChangesTest extends RestoreFixture {
         openLease();
         editSale("budget_micros", 90_000);
         restartFromBackup(backupBytes);
-        sendPost(SALE + ":pause", 200);
+        assertPendingUntilFinish(admin.sendRequest("POST", SALE + ":pause", ""));
         sendPost(FINISH_RESTORE, 200);
         backupBytes = createBackup();
         assertPausedAfterRestore();
@@ -133,9 +133,9 @@ class RestoreChangesTest extends RestoreFixture {
         admin.putCampaign("sale", "other.example", 90_000, 1000).expectStatus(200);
 
         restartFromBackup(backupBytes);
-        sendPost(SALE + ":pause", 200);
-        admin.editCampaign("PUT", SALE, admin.getJson(SALE).toString().replace("90000", "20000"))
-                .expectStatus(200);
+        assertPendingUntilFinish(admin.sendRequest("POST", SALE + ":pause", ""));
+        assertPendingUntilFinish(
+                admin.editCampaign("PUT", SALE, admin.getJson(SALE).toString().replace("90000", "20000")));
         sendPost(FINISH_RESTORE, 200);
         JsonNode campaign = admin.getJson(SALE);
         assertThat(campaign.path("status").asText()).isEqualTo("paused");
@@ -184,7 +184,7 @@ class RestoreChangesTest extends RestoreFixture {
         String entityTag =
                 admin.putCampaign("sale", "news.example", 40_000, 1000).getHeader("ETag");
         restartFromBackup(backupBytes);
-        sendPost(SALE + ":pause", 200);
+        assertPendingUntilFinish(admin.sendRequest("POST", SALE + ":pause", ""));
         sendPost(FINISH_RESTORE, 200);
 
         admin.putCampaign("sale", "news.example", 50_000, 1000, "If-Match", entityTag)
@@ -201,22 +201,19 @@ class RestoreChangesTest extends RestoreFixture {
 
     @Test
     void doesNotSkipRowThatWasExportedAfterBackup() throws Exception {
-        runWithoutGateways(() -> sendPost(SALE + ":pause", 200));
+        runWithoutGateways(() -> sendPost(SALE + ":pause", 503));
         String export = admin.sendGet("/v1/campaigns:export").getBody();
         restartFromBackup(backupBytes);
-        admin.putCampaign("sale", "news.example", 40_000, 1000).expectStatus(200);
+        assertPendingUntilFinish(admin.putCampaign("sale", "news.example", 40_000, 1000));
 
         assertThat(admin.sendRequest("POST", "/v1/campaigns:import", export)
                         .expectStatus(409)
                         .toString())
                 .contains("exported before a restore");
-        admin.sendRequest("POST", "/v1/campaigns:import?overwrite=true", export).expectStatus(200);
+        assertPendingUntilFinish(admin.sendRequest("POST", "/v1/campaigns:import?overwrite=true", export));
         String edited = admin.sendGet("/v1/campaigns:export").getBody().replace("30000", "35000");
-        assertThat(admin.sendRequest("POST", "/v1/campaigns:import", edited)
-                        .expectStatus(200)
-                        .path("updated")
-                        .asInt())
-                .isOne();
+        assertPendingUntilFinish(admin.sendRequest("POST", "/v1/campaigns:import", edited));
+        assertThat(admin.getJson(SALE).path("budget_micros").asLong()).isEqualTo(35_000);
     }
 
     @Test
@@ -255,7 +252,7 @@ class RestoreChangesTest extends RestoreFixture {
         openLease();
         editSale("budget_micros", 90_000);
         restartFromBackup(backupBytes);
-        admin.putCampaign("sale", "news.example", 30_000, 1000).expectStatus(200);
+        assertPendingUntilFinish(admin.putCampaign("sale", "news.example", 30_000, 1000));
         sendPost(FINISH_RESTORE, 200);
         assertThat(admin.getJson(SALE).path("budget_micros").asLong()).isEqualTo(30_000);
         assertThat(admin.getJson(SALE).path("status").asText()).isEqualTo("active");
@@ -268,7 +265,7 @@ class RestoreChangesTest extends RestoreFixture {
         takeBackup();
         editSale("max_bid_price_micros", 2000);
         restartFromBackup(backupBytes);
-        editSale("bid_price_micros", 900);
+        assertPendingUntilFinish(sendEdit("bid_price_micros", 900));
         sendPost(FINISH_RESTORE, 200);
         assertThat(admin.getJson(SALE).path("max_bid_price_micros").asLong()).isEqualTo(2000);
         assertThat(admin.getJson(SALE).path("bid_price_micros").asLong()).isEqualTo(900);
@@ -280,8 +277,11 @@ class RestoreChangesTest extends RestoreFixture {
         admin.putCampaign("new", "other.example", 5000, 1000).expectStatus(201);
         sendBid(gateway, 1);
         restartFromBackup(backupBytes);
-        admin.putCampaign("new", "other.example", 2000, 1000).expectStatus(200);
-        JsonNode expected = sendPost("/v1/campaigns/new:pause", 200);
+        assertPendingUntilFinish(admin.putCampaign("new", "other.example", 2000, 1000));
+        assertPendingUntilFinish(admin.sendRequest("POST", "/v1/campaigns/new:pause", ""));
+        JsonNode expected = admin.getJson("/v1/campaigns/new");
+        assertThat(expected.path("status").asText()).isEqualTo("paused");
+        assertThat(expected.path("budget_micros").asLong()).isEqualTo(2000);
         assertThat(sendPost(FINISH_RESTORE, 200)
                         .required("restored_campaign_count")
                         .asInt())
@@ -299,7 +299,7 @@ class RestoreChangesTest extends RestoreFixture {
         Path file = findCampaignFile().toPath();
         Path movedFile = Files.move(file, root.resolve("moved"));
         restartFromBackup(backupBytes);
-        editSale("budget_micros", 30_000);
+        assertPendingUntilFinish(sendEdit("budget_micros", 30_000));
         Files.move(movedFile, file);
         restartGateway();
         sendPost(FINISH_RESTORE, 200);
@@ -327,7 +327,7 @@ class RestoreChangesTest extends RestoreFixture {
 
     @Test
     void refusesRestoreIfGatewayKnowsOfChangeThatItDidNotStore() throws Exception {
-        runWithoutGateways(() -> sendPost(SALE + ":pause", 200));
+        runWithoutGateways(() -> sendPost(SALE + ":pause", 503));
         publishMembership();
         restartFromBackup(backupBytes);
         assertThat(sendPost(FINISH_RESTORE, 409).toString()).contains("campaign changes up to version=2");
@@ -340,11 +340,18 @@ class RestoreChangesTest extends RestoreFixture {
     }
 
     private void editSale(String field, long micros) {
-        admin.editCampaign(
-                        "PUT",
-                        SALE,
-                        ((ObjectNode) admin.getJson(SALE)).put(field, micros).toString())
-                .expectStatus(200);
+        sendEdit(field, micros).expectStatus(200);
+    }
+
+    private ApiCaller.Reply sendEdit(String field, long micros) {
+        return admin.editCampaign(
+                "PUT",
+                SALE,
+                ((ObjectNode) admin.getJson(SALE)).put(field, micros).toString());
+    }
+
+    private static void assertPendingUntilFinish(ApiCaller.Reply reply) {
+        assertThat(reply.expectStatus(503).required("detail").asText()).contains("is committed", "finish-restore");
     }
 
     private JsonNode listCampaigns() {

@@ -4,6 +4,7 @@ import static com.saltmarsh.receipt.TestNode.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.saltmarsh.campaign.CampaignJson;
 import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.Ledger;
@@ -184,7 +185,10 @@ class RestoreEvidenceTest extends RestoreFixture {
         startClusterOfEarlierRelease();
         wallet.advanceClock(1);
         if (hasCampaign) {
-            admin.putCampaign("sale", "news.example", 30_000, 1000).expectStatus(201);
+            // An earlier release copied no campaign to the gateways.
+            var change = AdminCommand.CampaignChange.of(
+                    CampaignJson.parse(ApiCaller.formatCampaign("sale", "news.example", 30_000, 1000)), 0);
+            wallet.applyCommand(new AdminCommand.PutCampaigns(0, 0, List.of(change), "finance", wallet.epochMillis));
         }
         byte[] bytes = createBackup();
         publishMembership();

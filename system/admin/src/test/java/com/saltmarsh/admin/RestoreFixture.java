@@ -43,7 +43,7 @@ abstract class RestoreFixture extends ReceiptApiFixture {
     /** Creates a campaign of which no gateway learns. */
     void createUnrecordedCampaign(String id) throws Exception {
         runWithoutGateways(
-                () -> admin.putCampaign(id, "news.example", 5000, 1000).expectStatus(201));
+                () -> admin.putCampaign(id, "news.example", 5000, 1000).expectStatus(503));
     }
 
     /** Runs {@code write} while both gateways are stopped. */
