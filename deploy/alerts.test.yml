@@ -16,6 +16,24 @@ tests:
 
   - interval: 1m
     input_series:
+      # The node runs and refuses scrapes throughout. The wallet has a leader only after 20 minutes.
+      - series: up{job="saltmarsh",instance="a"}
+        values: 0x40
+      - series: up{job="saltmarsh-health",instance="a"}
+        values: 1x40
+      - series: saltmarsh_wallet_is_leader{job="saltmarsh",instance="b"}
+        values: 0x20 1x20
+    alert_rule_test:
+      - {alertname: SaltmarshNodeDown, eval_time: 20m, exp_alerts: []}
+      - {alertname: SaltmarshMetricsRefused, eval_time: 20m, exp_alerts: []}
+      - alertname: SaltmarshMetricsRefused
+        eval_time: 34m
+        exp_alerts:
+          - exp_labels: {instance: a, job: saltmarsh, severity: warning}
+            exp_annotations: {summary: A running node refuses the token of Prometheus}
+
+  - interval: 1m
+    input_series:
       # 21 days and 30 minutes after the first sample.
       - series: saltmarsh_certificate_expiry_timestamp_seconds{instance="a",certificate="https"}
         values: 1816200x40

@@ -1,12 +1,18 @@
-# Prometheus alert rules for the scrape job "saltmarsh". docs/runbook.md has an entry for each alert.
+# Prometheus alert rules for the scrape jobs of prometheus.yml. docs/runbook.md has an entry for each alert.
 groups:
   - name: saltmarsh
     rules:
       - alert: SaltmarshNodeDown
-        expr: up{job="saltmarsh"} == 0
+        expr: up{job="saltmarsh"} == 0 unless on (instance) up{job="saltmarsh-health"} == 1
         for: 2m
         labels: {severity: warning}
         annotations: {summary: A node does not answer scrapes}
+
+      - alert: SaltmarshMetricsRefused
+        expr: up{job="saltmarsh"} == 0 and on (instance) up{job="saltmarsh-health"} == 1 and on () saltmarsh_wallet_is_leader == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: A running node refuses the token of Prometheus}
 
       - alert: SaltmarshCertificateExpiring
         expr: min by (certificate) (saltmarsh_certificate_expiry_timestamp_seconds) - time() < 21 * 24 * 3600

@@ -13,7 +13,12 @@ scrape_configs:
       credentials_file: /etc/prometheus/saltmarsh-token
     tls_config:
       ca_file: /etc/prometheus/saltmarsh-https.pem
-    static_configs:
+    # The other job supplies these.
+    metric_relabel_configs:
+      - source_labels: [__name__]
+        regex: saltmarsh_(bidder_ready|gateway_ready|receipt_log_failed|wallet_connections|wallet_has_leader|wallet_is_leader)
+        action: drop
+    static_configs: &nodes
       - targets:
           - w1.example.net:7400
           - w2.example.net:7400
@@ -22,3 +27,15 @@ scrape_configs:
           - g2.example.net:7410
           - b1.example.net:7500
           - b1.example.net:7501
+
+  # Needs no token, so it also works while the wallet has no quorum and no node can check one.
+  - job_name: saltmarsh-health
+    scheme: https
+    metrics_path: /healthz/metrics
+    tls_config:
+      ca_file: /etc/prometheus/saltmarsh-https.pem
+    # Rules join these series with those of the first job. The series "up" keeps this job's name.
+    metric_relabel_configs:
+      - target_label: job
+        replacement: saltmarsh
+    static_configs: *nodes

@@ -383,7 +383,7 @@ paths:
     delete:
       operationId: revokeToken
       tags: [tokens]
-      summary: Revoke a token other than the caller's. After a 503, the listed nodes may still accept it.
+      summary: Revoke a token other than the caller's. After a 503, the listed nodes may accept it for one lease TTL.
       security: [{adminToken: []}]
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
@@ -561,6 +561,14 @@ paths:
       security: []
       responses:
         "200": {description: The process runs, content: {text/plain: {}}}
+  /healthz/metrics:
+    get:
+      operationId: getHealthMetrics
+      tags: [health]
+      summary: Get the Prometheus gauges of readiness, leadership and wallet connections. It needs no quorum.
+      security: []
+      responses:
+        "200": {description: The text exposition format, content: {text/plain: {}}}
   /readyz:
     get:
       operationId: getReadiness
@@ -578,7 +586,9 @@ paths:
       responses:
         "200": {description: The text exposition format, content: {text/plain: {}}}
         "401": {description: No read-only or admin token}
-        "503": {description: "The node cannot check the token: it has not reached a wallet quorum since its start, or is a bidder that reaches no other node"}
+        "503":
+          description: No wallet quorum has confirmed the node's tokens within the lease TTL. A gateway's response has no body.
+          content: {application/problem+json: {}}
 components:
   securitySchemes:
     adminToken: {type: http, scheme: bearer}

@@ -84,7 +84,10 @@ class Cluster:
                 ip -netns {node} route add default via {ROUTER_ADDRESS}""")
         for arguments in ["init"], ["wallet", "format", "--data-dir", self.data_directory / WALLETS[0]]:
             subprocess.run([self.launcher, *arguments], env=self.environment, check=True, stdout=subprocess.DEVNULL)
-        token_lines = (self.data_directory / "secrets/tokens").read_text().splitlines()[1:]
+        token_file = self.data_directory / "secrets/tokens"
+        token_lines = token_file.read_text().splitlines()[1:]
+        # No start, restart or wipe of a node may need the secrets.
+        token_file.unlink()
         self.tokens = {name: secret for name, _, secret in map(str.split, token_lines)}
         for node in NODES:
             self.start_node(node)

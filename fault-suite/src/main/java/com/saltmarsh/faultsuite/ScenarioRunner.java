@@ -118,9 +118,9 @@ final class ScenarioRunner implements Callable<Integer> {
     private List<FaultEvent> runLoad(Scenario scenario, TestCluster cluster, Path recordFile) throws Exception {
         LoadTarget target = LoadTarget.forUrls(
                 cluster.getHttpUrls(NodeRole.GATEWAY),
-                cluster.readSecret(Scope.BID),
+                cluster.getSecret(Scope.BID),
                 cluster.getHttpUrls(NodeRole.WALLET),
-                cluster.readSecret(Scope.ADMIN));
+                cluster.getSecret(Scope.ADMIN));
         var startTime = new CompletableFuture<Instant>();
         var script = new FutureTask<>(() -> runScript(scenario, cluster, startTime.get()));
         Thread.ofPlatform().daemon().start(script);

@@ -12,6 +12,7 @@ import com.saltmarsh.process.JvmCommand;
 import com.saltmarsh.process.LoopbackPorts;
 import com.saltmarsh.security.Scope;
 import com.saltmarsh.security.SecretsDirectory;
+import com.saltmarsh.security.Token;
 import com.saltmarsh.security.TokenFile;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -53,6 +54,7 @@ final class TestCluster implements AutoCloseable {
     private final List<String> extraOptions;
     private final List<Node> nodes = new ArrayList<>();
     private final Map<Node, Process> processes = new ConcurrentHashMap<>();
+    private List<Token> tokens = List.of();
 
     /** {@code extraOptions} go to every node. */
     TestCluster(Path directory, Setup setup, boolean hasNamespaces, List<String> extraOptions) throws IOException {
@@ -90,6 +92,10 @@ final class TestCluster implements AutoCloseable {
                                 "--data-dir=" + nodes.getFirst().dataDirectory(),
                                 "--replicas=" + joinWallets(Node::getRaftPort)))
                 .toArray());
+        // No start, restart or wipe of a node may need the secrets.
+        var tokenFile = new TokenFile(getSecretsDirectory());
+        tokens = tokenFile.readTokens();
+        Files.delete(tokenFile.getPath());
         for (Node node : nodes) {
             startNode(node);
         }
@@ -133,7 +139,7 @@ final class TestCluster implements AutoCloseable {
         return Objects.requireNonNull(processes.get(node));
     }
 
-    Path getSecretsDirectory() {
+    private Path getSecretsDirectory() {
         return directory.resolve("data/secrets");
     }
 
@@ -156,17 +162,12 @@ final class TestCluster implements AutoCloseable {
                 .orElseThrow(() -> new IllegalArgumentException("no node has name='%s'".formatted(name)));
     }
 
-    String readSecret(Scope scope) throws IOException {
-        return new TokenFile(getSecretsDirectory())
-                .readTokens().stream()
-                        .filter(token -> token.scope() == scope)
-                        .findFirst()
-                        .orElseThrow()
-                        .secret();
+    String getSecret(Scope scope) {
+        return Token.findSecret(tokens, scope).orElseThrow();
     }
 
     AdminClient createAdminClient() throws IOException {
-        return new AdminClient(getHttpUrls(WALLET), readSecret(Scope.ADMIN));
+        return new AdminClient(getHttpUrls(WALLET), getSecret(Scope.ADMIN));
     }
 
     JsonNode getJson(String path) throws IOException {
@@ -178,7 +179,7 @@ final class TestCluster implements AutoCloseable {
     /** Reuses the connection of the readiness probes, because a new client would take CPU time from the load. */
     double readGauge(Node node, String name) throws IOException, InterruptedException {
         HttpRequest request = HttpRequest.newBuilder(URI.create(node.getHttpUrl() + "/metrics"))
-                .header("Authorization", "Bearer " + readSecret(Scope.ADMIN))
+                .header("Authorization", "Bearer " + getSecret(Scope.ADMIN))
                 .timeout(WAIT_TIMEOUT)
                 .build();
         String prefix = name + " ";

@@ -100,7 +100,7 @@ final class WriteOff {
 
     private int countBids(Node gateway) throws IOException, InterruptedException {
         HttpRequest request = HttpRequest.newBuilder(URI.create(gateway.getHttpUrl() + "/openrtb2/bid"))
-                .header("Authorization", "Bearer " + cluster.readSecret(Scope.BID))
+                .header("Authorization", "Bearer " + cluster.getSecret(Scope.BID))
                 .POST(BodyPublishers.ofString(BID_REQUEST))
                 .build();
         return cluster.httpClient.send(request, BodyHandlers.discarding()).statusCode() == 200 ? 1 : 0;

@@ -5,7 +5,9 @@ import static com.saltmarsh.receipt.TestNode.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.contentOf;
 
+import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import com.saltmarsh.admin.ApiCaller;
+import com.saltmarsh.http.HealthEndpoints;
 import com.saltmarsh.node.bidder.IncarnationFile;
 import com.saltmarsh.process.LoopbackPorts;
 import com.saltmarsh.security.PrivateFiles;
@@ -14,6 +16,7 @@ import com.saltmarsh.security.Token;
 import com.saltmarsh.security.TokenFile;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
+import java.io.File;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -171,6 +174,16 @@ class DeploymentIT {
         }
 
         AlertRules.assertMetricsServed(samples.toString());
+        String droppedNames = new YAMLMapper()
+                .readTree(new File("../../deploy/prometheus.yml"))
+                .findValue("regex")
+                .asText();
+        assertThat(samples.toString()
+                        .lines()
+                        .map(line -> line.split("[ {]", 2)[0])
+                        .filter(name -> name.matches(droppedNames))
+                        .distinct())
+                .containsExactlyInAnyOrderElementsOf(HealthEndpoints.HEALTH_METRIC_NAMES);
         assertThat(samples)
                 .containsPattern("saltmarsh_build_info\\{version=\"\\d")
                 .containsPattern(

@@ -16,6 +16,7 @@ import com.saltmarsh.cluster.NodeRole;
 import com.saltmarsh.process.LoopbackPorts;
 import com.saltmarsh.receipt.storage.ExtractedSegments;
 import com.saltmarsh.security.PrivateFiles;
+import com.saltmarsh.security.RecoverySecret;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -155,7 +156,28 @@ class UpgradeIT {
         receiveBid();
     }
 
+    @Test
+    void recoversFromLockoutAfterUpgrade() throws Exception {
+        extractFixture(FIXTURE_BASE_PORT);
+        startCluster();
+        ClusterNode replica = cluster.readManifest().getNodes(NodeRole.WALLET).getFirst();
+        var recovery = new ApiCaller(
+                replica.httpUrl(),
+                Files.readString(Path.of(replica.dataDir(), RecoverySecret.FILE_NAME))
+                        .strip());
+        recovery.sendRequest("DELETE", "/v1/tokens/admin", "").expectStatus(200);
+        wallet.sendGet("/v1/tokens").expectStatus(401);
+
+        JsonNode token = recovery.sendRequest("POST", "/v1/tokens?name=rescue&scope=admin", "")
+                .expectStatus(201);
+
+        new ApiCaller(replica.httpUrl(), token.path("secret").asText())
+                .sendGet("/v1/tokens")
+                .expectStatus(200);
+    }
+
     private void startCluster() throws Exception {
+        String tokens = Files.readString(directory.resolve("secrets/tokens"));
         cluster.start(Map.of(
                 NodeRole.WALLET,
                 List.of("--runtime-dir=" + runtimeDirectory),
@@ -164,6 +186,8 @@ class UpgradeIT {
                 NodeRole.BIDDER,
                 List.of("--warm-up-ms=0")));
         ClusterManifest manifest = cluster.readManifest();
+        // The start would replace tokens that the upgrade had lost.
+        assertThat(tokens).contains(manifest.adminToken(), manifest.bidToken());
         // After a restore, this replica has joined by snapshot.
         wallet = new ApiCaller(manifest.getHttpUrls(NodeRole.WALLET).getLast(), manifest.adminToken());
     }
