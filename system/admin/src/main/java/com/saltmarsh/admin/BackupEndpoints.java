@@ -117,7 +117,6 @@ final class BackupEndpoints {
             }
             requireNoProblem(problems, allowIncomplete);
             if (!isDryRun) {
-                LedgerClient.awaitProposal(ledgerClient.startProposal(planner.createExportCommand()));
                 CompleteLedgerReader.commitReceipts(ledgerClient, planner.listLateReceipts());
                 // An object that the listing lacks stays in the index, because the archive may be only unavailable.
                 LedgerClient.awaitProposal(ledgerClient.startProposal(
@@ -154,7 +153,8 @@ final class BackupEndpoints {
                 command.removedGateways(),
                 command.history(),
                 command.settledReceipts(),
-                command.formerAdvertisers());
+                command.formerAdvertisers(),
+                command.maxAsOfMillis());
     }
 
     private static boolean isConfirmed(HttpExchange exchange, Set<String> gatewayNames) {

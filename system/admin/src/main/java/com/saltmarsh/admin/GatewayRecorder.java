@@ -77,7 +77,6 @@ final class GatewayRecorder implements RestoreRecorder {
                 ledger -> List.of(
                         ledger.getClusterHistory(),
                         ledger.getRecoveredReceipts().size(),
-                        ledger.getMissedReceipts(),
                         DailyRow.toEpochDay(ledger.getMaxAsOfMillis()),
                         ledger.getPrunedReceipts().pruneCount()),
                 this::copySettlements);

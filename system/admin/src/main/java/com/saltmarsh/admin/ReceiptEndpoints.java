@@ -7,14 +7,11 @@ import com.saltmarsh.http.ApiJson;
 import com.saltmarsh.http.HttpExchange;
 import com.saltmarsh.http.HttpProblem;
 import com.saltmarsh.protocol.Clock;
-import com.saltmarsh.protocol.ledger.AdminCommand;
-import com.saltmarsh.protocol.ledger.ExportGap;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.PrunedReceipts;
 import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.receipt.finance.ChargedReceipts;
-import com.saltmarsh.receipt.finance.ExportGaps;
 import com.saltmarsh.receipt.finance.MissingReceipts;
 import com.saltmarsh.receipt.finance.PrunePlanner;
 import com.saltmarsh.receipt.finance.Reconciliation;
@@ -26,7 +23,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -74,19 +70,15 @@ final class ReceiptEndpoints {
         String campaignId = exchange.getQueryParameter("campaign_id");
         int campaignIndex =
                 campaignId == null ? ReceiptFilter.ANY_CAMPAIGN : ledgerClient.requireCampaignIndex(campaignId);
-        // A response to HEAD has no rows, so it must not count as an export.
-        boolean isHead = exchange.getMethod().equals("HEAD");
-        ReportWaiter.Result reports =
-                new ReportWaiter(ledgerClient, clock, leaseTtl, timeRange.toMillis()).awaitReports(allowIncomplete);
-        long startMillis = reports.startMillis();
-        Ledger ledger = isHead ? scans.runScan(_ -> {}, ledgerReader::copyLedger) : copyLedgerForExport();
+        new ReportWaiter(ledgerClient, clock, leaseTtl, timeRange.toMillis()).awaitReports(allowIncomplete);
+        Ledger ledger = scans.runScan(_ -> {}, ledgerReader::copyLedger);
         if (!allowIncomplete) {
             requireUnpruned(timeRange, ledger.getPrunedReceipts());
         }
         List<String> campaignIds = IntStream.range(0, ledger.getCampaigns().size())
                 .mapToObj(index -> ledger.getCampaigns().getDefinition(index).id())
                 .toList();
-        List<ExportGap> gaps = scans.runScan(_ -> {}, context -> {
+        var _ = scans.runScan(_ -> {}, context -> {
             var receipts = new ChargedReceipts(ledger, context);
             List<Extent> missingExtents =
                     allowIncomplete ? List.of() : MissingReceipts.findExtents(ledger, context, receipts);
@@ -99,9 +91,9 @@ final class ReceiptEndpoints {
             }
             receipts.requireArchivedRecords();
             var output = new LazyResponseStream(exchange, isCsv ? "text/csv; charset=utf-8" : Exchanges.NDJSON);
-            if (isHead) {
+            if (exchange.getMethod().equals("HEAD")) {
                 output.flush();
-                return List.of();
+                return true;
             }
             ReceiptWriter writer =
                     isCsv ? new ReceiptWriter.Csv(output, campaignIds) : new ReceiptWriter.Ndjson(output, campaignIds);
@@ -118,36 +110,8 @@ final class ReceiptEndpoints {
                 throw exception;
             }
             writer.flush();
-            exchange.awaitResponseWritten();
-            return ExportGaps.listGaps(
-                    ledger, receipts, timeRange, startMillis, reports.laggingLeases(), allowIncomplete);
+            return true;
         });
-        if (isHead) {
-            return;
-        }
-        var finish = new AdminCommand.FinishExport(
-                ledger.getAppliedIndex(),
-                timeRange.fromMillis(),
-                timeRange.toMillis(),
-                campaignIndex,
-                startMillis,
-                gaps);
-        if (!gaps.isEmpty()
-                || !ledger.getMissedReceipts().withFinishedExport(finish).equals(ledger.getMissedReceipts())) {
-            LedgerClient.awaitProposal(ledgerClient.startProposal(finish));
-        }
-    }
-
-    /** Returns a ledger after which no receipt of its written-off leases is found unnoticed by a prune. */
-    private Ledger copyLedgerForExport() throws IOException {
-        while (true) {
-            Ledger ledger = scans.runScan(_ -> {}, ledgerReader::copyLedger);
-            List<Long> leaseIds = ledger.getMissedReceipts().listUnexportedLeaseIds(ledger.getLeaseTable());
-            if (leaseIds.isEmpty()) {
-                return ledger;
-            }
-            LedgerClient.awaitProposal(ledgerClient.startProposal(new AdminCommand.StartExport(leaseIds)));
-        }
     }
 
     /** A range without a start begins at the first receipt that is kept. */
@@ -191,7 +155,7 @@ final class ReceiptEndpoints {
         Ledger ledger = scans.runScan(_ -> {}, ledgerReader::copyLedger);
         scans.sendResult(exchange, context -> {
             var receipts = new ChargedReceipts(ledger, context);
-            requireExported(ledger, receipts, beforeMillis);
+
             PrunePlanner.Plan plan = PrunePlanner.createPlan(ledger, context, receipts, beforeMillis, allowIncomplete);
             Reconciliation reconciliation = plan.reconciliation();
             if (!allowIncomplete && !reconciliation.isReconciled()) {
@@ -216,21 +180,6 @@ final class ReceiptEndpoints {
             }
             return result;
         });
-    }
-
-    /** A receipt that is charged after this check is not in the prune's plan, or changes its expectedAdjustmentCount. */
-    private static void requireExported(Ledger ledger, ChargedReceipts receipts, long beforeMillis) throws IOException {
-        LongSummaryStatistics times = ExportGaps.findUnexportedTimes(ledger, receipts, beforeMillis);
-        times.combine(ledger.getMissedReceipts().findEntryTimes(beforeMillis));
-        if (times.getCount() > 0) {
-            throw new HttpProblem(
-                    409,
-                    "nothing was pruned, because an export can lack %d receipts from %s to %s, which were charged or found later, or are in a period that the leader's clock repeated; export that period again, for all campaigns"
-                            .formatted(
-                                    times.getCount(),
-                                    Instant.ofEpochMilli(times.getMin()),
-                                    Instant.ofEpochMilli(times.getMax() + 1)));
-        }
     }
 
     private static long getTimeMillis(HttpExchange exchange, String name, long defaultMillis) {

@@ -163,7 +163,7 @@ class AllowanceTest {
         assertThat(ledger.computeWriteOffMicros(lost.lease)).isEqualTo(64 * PRICE);
         assertThat(wallet.applyCommand(new AdminCommand.WriteOffLease(lost.lease.getId(), PRICE)))
                 .isInstanceOf(CommandResult.Refused.class);
-        assertThat(wallet.applyCommand(writeOff)).isInstanceOf(CommandResult.Applied.class);
+        assertThat(wallet.applyCommand(writeOff)).isEqualTo(new CommandResult.WrittenOff(64 * PRICE));
         assertThat(wallet.applyCommand(writeOff)).isInstanceOf(CommandResult.Refused.class);
         assertThat(IntStream.range(0, 4)
                         .mapToLong(index -> ledger.getSpendReport(index, 0).spentMicros()))
@@ -225,7 +225,7 @@ class AllowanceTest {
         for (WalletFixture.Gateway gateway : List.of(lost, other)) {
             long expectedMicros = wallet.replica.getLedger().computeWriteOffMicros(gateway.lease);
             assertThat(wallet.applyCommand(new AdminCommand.WriteOffLease(gateway.lease.getId(), expectedMicros)))
-                    .isInstanceOf(CommandResult.Applied.class);
+                    .isEqualTo(new CommandResult.WrittenOff(expectedMicros));
         }
 
         assertThat(wallet.getSpend().availableMicros()).isEqualTo(30 * PRICE);

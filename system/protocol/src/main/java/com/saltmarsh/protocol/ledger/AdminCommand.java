@@ -198,12 +198,12 @@ public sealed interface AdminCommand extends Command {
      * Replaces the receipts below each stream's bound by their totals, and old adjustments likewise.
      *
      * @param expectedPruneCount the number of earlier prunes that the totals assume
-     * @param expectedAdjustmentCount the number of write-off adjustments, which each late receipt raises
+     * @param expectedRecoveredCount see {@link PruneRules#countCoveredReceipts}; before format version 4, the number of write-off adjustments
      * @param expiredStreams replaces that of {@link PrunedReceipts}, as does {@code writeOffs}
      */
     record PruneReceipts(
             long expectedPruneCount,
-            @Since(2) int expectedAdjustmentCount,
+            @Since(2) int expectedRecoveredCount,
             long beforeMillis,
             List<PrunedReceipts.StreamBound> streams,
             List<PrunedReceipts.LogBound> logs,
@@ -241,35 +241,7 @@ public sealed interface AdminCommand extends Command {
         }
     }
 
-    /** Makes the receipts that are found from now on, for the written-off {@code leaseIds}, {@link MissedReceipts}. */
-    record StartExport(List<Long> leaseIds) implements AdminCommand {}
-
-    /**
-     * Removes the {@link MissedReceipts} that an export of the ledger at {@code appliedIndex} has sent, and adds its {@code gaps}.
-     *
-     * @param campaignIndex negative for all campaigns
-     * @param startMillis the time just before the export read the ledger
-     */
-    record FinishExport(
-            long appliedIndex,
-            long fromMillis,
-            long toMillis,
-            long campaignIndex,
-            long startMillis,
-            List<ExportGap> gaps)
-            implements AdminCommand {
-        public boolean includesEntry(MissedReceipts.Entry entry) {
-            return entry.appliedIndex() <= appliedIndex
-                    && entry.timeMillis() >= fromMillis
-                    && entry.timeMillis() < toMillis
-                    && (campaignIndex < 0 || entry.campaignIndex() == campaignIndex);
-        }
-    }
-
-    /** Adds what the lost ledger knew of exports and final days to a restored one. It is idempotent. */
-    record RestoreExports(MissedReceipts recorded, long maxAsOfMillis) implements AdminCommand {}
-
-    /** Stores receipts from the logs of written-off leases. It is idempotent, and changes no campaign's spend. */
+    /** Stores what the logs of settled leases add to their charges: see {@link LateReceiptRules}. It is idempotent, and changes no campaign's spend. */
     record RecordLateReceipts(List<RecoveredReceipt> receipts) implements AdminCommand {}
 
     /**
@@ -292,6 +264,7 @@ public sealed interface AdminCommand extends Command {
      * @param campaigns those that were edited or created after the backup, in the order of their indexes
      * @param undecidedReceipts receipts without an outcome, which are presumed
      * @param settledReceipts those that the wallet recovered after the backup. The confirmed ones are part of {@code confirmedSpend}
+     * @param maxAsOfMillis the latest time that the lost ledger is known to have reached
      */
     record FinishRestore(
             long lastId,
@@ -302,6 +275,7 @@ public sealed interface AdminCommand extends Command {
             @Since(3) List<String> removedGateways,
             @Since(3) ClusterHistory history,
             @Since(3) List<RecoveredReceipt> settledReceipts,
-            @Since(3) List<DailySpend.FormerAdvertiser> formerAdvertisers)
+            @Since(3) List<DailySpend.FormerAdvertiser> formerAdvertisers,
+            @Since(4) long maxAsOfMillis)
             implements AdminCommand {}
 }

@@ -38,8 +38,8 @@ public final class CommandCodec {
             AdminCommand.UpdateArchive.class,
             LeaderCommand.ReadBarrier.class,
             AdminCommand.AdmitGateways.class,
-            AdminCommand.StartExport.class,
-            AdminCommand.FinishExport.class,
+            RetiredCommand.StartExport.class,
+            RetiredCommand.FinishExport.class,
             AdminCommand.SetLeaderDay.class,
             AdminCommand.RecordWrite.class,
             AdminCommand.OpenWrites.class,
@@ -47,7 +47,7 @@ public final class CommandCodec {
             AdminCommand.KeepDecreases.class,
             AdminCommand.RestoreCampaigns.class,
             LeaderCommand.LowerAsOf.class,
-            AdminCommand.RestoreExports.class,
+            RetiredCommand.RestoreExports.class,
             LeaderCommand.MarkAsOfUnproven.class,
             AdminCommand.RevokeToken.class));
 

@@ -28,6 +28,9 @@ public sealed interface CommandResult {
     /** A lease or stream was created. */
     record Opened(long id) implements CommandResult {}
 
+    /** A lease was written off, which added {@code chargedMicros} to the spend of all campaigns. */
+    record WrittenOff(long chargedMicros) implements CommandResult {}
+
     /** The refills that a report obtained. */
     record Refilled(Amounts refills) implements CommandResult {}
 

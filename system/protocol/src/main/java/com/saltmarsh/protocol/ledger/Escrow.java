@@ -14,9 +14,15 @@ final class Escrow {
     final LostGrantLimiter lostGrantLimiter;
     private final Accounts accounts;
     private final List<RecoveredReceipt> recoveredReceipts;
+    private final AdjustmentIds adjustmentIds;
     private final IntConsumer releaseListener;
 
-    Escrow(Accounts accounts, List<RecoveredReceipt> recoveredReceipts, IntConsumer releaseListener) {
+    Escrow(
+            Accounts accounts,
+            List<RecoveredReceipt> recoveredReceipts,
+            AdjustmentIds adjustmentIds,
+            IntConsumer releaseListener) {
+        this.adjustmentIds = adjustmentIds;
         this.accounts = accounts;
         this.lostGrantLimiter = new LostGrantLimiter(accounts);
         this.recoveredReceipts = recoveredReceipts;
@@ -73,6 +79,7 @@ final class Escrow {
     }
 
     void storeReceipt(RecoveredReceipt recovered) {
+        adjustmentIds.reserveId(recovered);
         recoveredReceipts.add(recovered);
     }
 
@@ -100,9 +107,11 @@ final class Escrow {
         }
     }
 
-    /** Presumes that the cell spent all that it could. */
-    void writeOff(CellLease lease, int campaignIndex) {
-        adjustPresumed(lease, campaignIndex, chargeUpToLimit(lease, campaignIndex, Long.MAX_VALUE));
+    /** Presumes that the cell spent all that it could, and returns that amount. */
+    long writeOff(CellLease lease, int campaignIndex) {
+        long chargedMicros = chargeUpToLimit(lease, campaignIndex, Long.MAX_VALUE);
+        adjustPresumed(lease, campaignIndex, chargedMicros);
+        return chargedMicros;
     }
 
     /** The limit on a cell's total charge is its holding, plus the grants that an election may have lost. */
@@ -125,7 +134,7 @@ final class Escrow {
                     Kind.ADJUSTMENT,
                     new Receipt(
                             lease.id,
-                            recoveredReceipts.size(),
+                            adjustmentIds.allocateId(),
                             campaignIndex,
                             deltaMicros,
                             lease.getMinReceiptMillis(),

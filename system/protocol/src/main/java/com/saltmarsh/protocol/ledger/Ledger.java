@@ -37,6 +37,7 @@ public final class Ledger {
     private final LeaseTable leases;
     private final PagedList<RecoveredReceipt> recoveredReceipts;
     private final NodeTable nodes;
+    private final AdjustmentIds adjustmentIds;
     private final Escrow escrow;
     private final ReportValidator validator;
     private final ReportRules reportRules;
@@ -47,7 +48,7 @@ public final class Ledger {
     private final DailySpendRules dailySpendRules;
     private final RestoreRules restoreRules;
     private ArchiveIndex archiveIndex;
-    private MissedReceipts missedReceipts;
+
     private long maxAsOfMillis;
     private long appliedIndex;
 
@@ -63,17 +64,17 @@ public final class Ledger {
                 snapshot.campaigns(), snapshot.leases().restoreId(), campaignListener, this::isRevisionConfirmed);
         writeOrder = new WriteOrder(snapshot.writes(), campaigns, this::getTokens);
         recoveredReceipts = PagedList.copyOf(snapshot.recoveredReceipts());
-        escrow = new Escrow(campaigns.getAccounts(), recoveredReceipts, campaignListener);
+        adjustmentIds = new AdjustmentIds(snapshot.nextAdjustmentId(), recoveredReceipts);
+        escrow = new Escrow(campaigns.getAccounts(), recoveredReceipts, adjustmentIds, campaignListener);
         leases = new LeaseTable(snapshot.leases(), escrow, listener);
         validator = new ReportValidator(campaigns, leases, escrow);
         reportRules = new ReportRules(campaigns, leases, escrow);
         recoveryRules = new RecoveryRules(leases, escrow, listener);
         tokenRules = new TokenRules(snapshot.tokens());
         pruneRules = new PruneRules(snapshot.prunedReceipts(), recoveredReceipts);
-        lateReceiptRules = new LateReceiptRules(campaigns, leases, pruneRules, recoveredReceipts);
+        lateReceiptRules = new LateReceiptRules(campaigns, leases, pruneRules, recoveredReceipts, adjustmentIds);
         dailySpendRules = new DailySpendRules(snapshot.dailySpend(), snapshot.leaderEpochDay());
         archiveIndex = snapshot.archiveIndex();
-        missedReceipts = snapshot.missedReceipts();
         maxAsOfMillis = snapshot.maxAsOfMillis();
         nodes = new NodeTable(snapshot.nodes(), snapshot.clusterHistory());
         restoreRules = new RestoreRules(snapshot.pendingRestore(), campaigns, leases, escrow, nodes, dailySpendRules);
@@ -102,6 +103,9 @@ public final class Ledger {
 
     private CommandResult dispatchCommand(long index, long term, int formatVersion, Command command) {
         appliedIndex = index;
+        if (formatVersion >= 4) {
+            adjustmentIds.startCounter();
+        }
         if (formatVersion >= 3) {
             escrow.lostGrantLimiter.startEntry(term, leases.getLeases(), campaigns.size());
         } else {
@@ -137,12 +141,12 @@ public final class Ledger {
                 applyToLease(leaseId, List.of(LeaseState.FENCED), recoveryRules::markInDoubt);
             case LeaderCommand.RecoverStream(var report) -> {
                 if (formatVersion >= 2) {
-                    recordLateReceipts(report.receipts());
+                    lateReceiptRules.recordReceipts(report.receipts(), formatVersion);
                 }
                 yield recoveryRules.recoverStream(report, formatVersion);
             }
             case LeaderCommand.RecoverFromWitness(var report) -> {
-                recordLateReceipts(report.offers().receipts());
+                lateReceiptRules.recordReceipts(report.offers().receipts(), formatVersion);
                 yield recoveryRules.recoverFromWitness(report, formatVersion);
             }
             case LeaderCommand.RecoverLog(var report) ->
@@ -163,36 +167,34 @@ public final class Ledger {
                         ? restoreRules.editCampaigns(put, formatVersion)
                         : campaigns.putCampaigns(put, !getPendingRestore().isPending(), formatVersion);
             case AdminCommand.PruneReceipts prune ->
-                formatVersion >= 2 ? pruneReceipts(prune) : pruneRules.pruneReceipts(prune, _ -> {});
+                formatVersion >= 2 ? pruneReceipts(prune, formatVersion) : pruneRules.pruneReceipts(prune, _ -> {});
             case AdminCommand.SetLeaderDay(long epochDay) -> {
                 maxAsOfMillis = Math.max(maxAsOfMillis, epochDay * DailyRow.DAY_MILLIS);
                 yield dailySpendRules.setLeaderEpochDay(epochDay);
             }
             case AdminCommand.StoreDaySegment _ -> dailySpendRules.allocateSegmentId();
             case AdminCommand.CommitRollup rollup -> dailySpendRules.commitRollup(rollup, getPrunedReceipts());
-            case AdminCommand.RecordLateReceipts(var receipts) -> recordLateReceipts(receipts);
-            case AdminCommand.StartExport(var leaseIds) -> {
-                missedReceipts = missedReceipts.withStartedExport(leaseIds);
-                yield new Applied();
-            }
-            case AdminCommand.FinishExport export -> {
-                missedReceipts = missedReceipts.withFinishedExport(export);
-                yield new Applied();
-            }
-            case AdminCommand.RestoreExports(var recorded, long recordedMillis) -> {
-                maxAsOfMillis = Math.max(maxAsOfMillis, recordedMillis);
-                missedReceipts = missedReceipts.withRecordedState(recorded);
+            case AdminCommand.RecordLateReceipts(var receipts) ->
+                lateReceiptRules.recordReceipts(receipts, formatVersion);
+            case RetiredCommand.StartExport _, RetiredCommand.FinishExport _ -> new Applied();
+            case RetiredCommand.RestoreExports restore -> {
+                maxAsOfMillis = Math.max(maxAsOfMillis, restore.maxAsOfMillis());
                 yield new Applied();
             }
             case AdminCommand.UpdateArchive update -> updateArchive(update, formatVersion);
             case AdminCommand.RestoreCampaigns restore -> restoreRules.applyRecordedCampaigns(restore);
-            case AdminCommand.FinishRestore finish -> restoreRules.finishRestore(finish, formatVersion);
+            case AdminCommand.FinishRestore finish -> {
+                if (getPendingRestore().isPending()) {
+                    maxAsOfMillis = Math.max(maxAsOfMillis, finish.maxAsOfMillis());
+                }
+                yield restoreRules.finishRestore(finish, formatVersion);
+            }
             case AdminCommand.WriteOffLease(long leaseId, long expectedMicros) ->
                 applyToLease(
                         leaseId,
                         List.of(LeaseState.IN_DOUBT),
                         lease -> formatVersion >= 2
-                                ? writeOffLease(lease, expectedMicros)
+                                ? writeOffLease(lease, expectedMicros, formatVersion)
                                 : recoveryRules.writeOffLease(lease, campaigns.size()));
             case AdminCommand.ConfirmLog(long leaseId) -> applyToLease(leaseId, RECOVERING, recoveryRules::confirmLog);
             case AdminCommand.InitializeTokens(var tokens) -> tokenRules.initializeTokens(tokens);
@@ -237,33 +239,23 @@ public final class Ledger {
     private void recordAsOf(long previousMillis, long asOfMillis) {
         if (asOfMillis > previousMillis) {
             maxAsOfMillis = Math.max(maxAsOfMillis, asOfMillis);
-        } else if (asOfMillis < previousMillis) {
-            missedReceipts = missedReceipts.withReopenedPeriod(
-                    new ReopenedPeriod(appliedIndex, asOfMillis, Math.max(previousMillis, maxAsOfMillis)));
-            if (asOfMillis < maxAsOfMillis - MAX_LEADER_SKEW_MILLIS) {
-                maxAsOfMillis = asOfMillis;
-            }
+        } else if (asOfMillis < previousMillis && asOfMillis < maxAsOfMillis - MAX_LEADER_SKEW_MILLIS) {
+            maxAsOfMillis = asOfMillis;
         }
     }
 
     /** Keeps the receipts of the recovery reports that did not suffice to close a stream. */
-    private CommandResult writeOffLease(CellLease lease, long expectedMicros) {
+    private CommandResult writeOffLease(CellLease lease, long expectedMicros, int formatVersion) {
         List<RecoveredReceipt> stagedReceipts = lease.streams.values().stream()
                 .flatMap(stream -> Stream.concat(
                         stream.stagedReceipts.listReceipts().stream(), stream.witnesses.listReceipts().stream()))
                 .toList();
         CommandResult result = recoveryRules.writeOffExactly(lease, campaigns.size(), expectedMicros);
-        if (result instanceof Applied) {
+        if (result instanceof CommandResult.WrittenOff) {
             recoveryRules.storeReportedReceipts(stagedReceipts);
-            recordLateReceipts(stagedReceipts);
+            lateReceiptRules.recordReceipts(stagedReceipts, formatVersion);
         }
         return result;
-    }
-
-    private CommandResult recordLateReceipts(List<RecoveredReceipt> receipts) {
-        missedReceipts =
-                missedReceipts.withLateReceipts(lateReceiptRules.selectNewReceipts(receipts), appliedIndex, leases);
-        return lateReceiptRules.recordReceipts(receipts);
     }
 
     private CommandResult updateArchive(AdminCommand.UpdateArchive update, int formatVersion) {
@@ -279,11 +271,14 @@ public final class Ledger {
         return new Applied();
     }
 
-    private CommandResult pruneReceipts(AdminCommand.PruneReceipts command) {
-        if (command.expectedAdjustmentCount()
-                != lateReceiptRules.listAdjustments().size()) {
+    private CommandResult pruneReceipts(AdminCommand.PruneReceipts command, int formatVersion) {
+        int recoveredCount = formatVersion >= 4
+                ? PruneRules.countCoveredReceipts(this, command.streams(), command.beforeMillis())
+                : lateReceiptRules.listAdjustments().size();
+        if (recoveredCount != command.expectedRecoveredCount()) {
             return new Refused(
-                    Reason.WRONG_STATE, "the receipts of a written-off lease changed during the prune; repeat it");
+                    Reason.WRONG_STATE,
+                    "nothing was pruned, because receipts of that period were recovered or confirmed during the prune; repeat it");
         }
         return pruneRules.pruneReceipts(command, this::keepDailyTotals);
     }
@@ -418,10 +413,6 @@ public final class Ledger {
         return maxAsOfMillis;
     }
 
-    public MissedReceipts getMissedReceipts() {
-        return missedReceipts;
-    }
-
     /** Removes from {@code extents} the opening record of each lease that is not closed, which its recovery needs. */
     public List<Extent> excludeOpeningRecords(List<Extent> extents) {
         return Extent.subtractExtents(
@@ -549,8 +540,9 @@ public final class Ledger {
                 getPendingRestore(),
                 getTokens(),
                 getClusterHistory(),
-                missedReceipts,
+                RetiredExports.EMPTY,
                 dailySpendRules.getLeaderEpochDay(),
-                maxAsOfMillis);
+                maxAsOfMillis,
+                adjustmentIds.getNextId());
     }
 }

@@ -30,9 +30,10 @@ public record LedgerSnapshot(
         PendingRestore pendingRestore,
         @Since(2) TokenTable tokens,
         @Since(3) ClusterHistory clusterHistory,
-        @Since(3) MissedReceipts missedReceipts,
+        @Since(3) RetiredExports retiredExports,
         @Since(3) long leaderEpochDay,
-        @Since(3) long maxAsOfMillis) {
+        @Since(3) long maxAsOfMillis,
+        @Since(4) long nextAdjustmentId) {
     /** The version of the stored forms of the ledger: its snapshots, commands and backups. */
     public static final int FORMAT_VERSION = 4;
 
@@ -130,7 +131,8 @@ public record LedgerSnapshot(
                 PendingRestore.NONE,
                 TokenTable.EMPTY,
                 ClusterHistory.EMPTY,
-                MissedReceipts.NONE,
+                RetiredExports.EMPTY,
+                0,
                 0,
                 0);
     }

@@ -83,9 +83,10 @@ public record PendingRestore(
                                 0),
                 backup.tokens(),
                 backup.clusterHistory(),
-                backup.missedReceipts().withResetIndexes(),
+                RetiredExports.EMPTY,
                 0,
-                backup.maxAsOfMillis());
+                backup.maxAsOfMillis(),
+                backup.nextAdjustmentId());
     }
 
     PendingRestore withEditedFieldMasks(LongColumn masks) {

@@ -11,13 +11,27 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /** Replaces receipts by their totals. It moves no money. */
-final class PruneRules {
+public final class PruneRules {
     private final List<RecoveredReceipt> recoveredReceipts;
     private PrunedReceipts pruned;
 
     PruneRules(PrunedReceipts pruned, List<RecoveredReceipt> recoveredReceipts) {
         this.pruned = pruned;
         this.recoveredReceipts = recoveredReceipts;
+    }
+
+    /**
+     * Counts the recovered receipts of {@code ledger} that a prune with {@code sortedStreams} and {@code beforeMillis} removes.
+     * The logged receipts below a stream's bound never change, and each change of the recovered ones raises this count. So an
+     * equal count at the commit proves that the prune deletes exactly the rows that were compared with the exports.
+     */
+    public static int countCoveredReceipts(Ledger ledger, List<StreamBound> sortedStreams, long beforeMillis) {
+        return (int) ledger.getRecoveredReceipts().stream()
+                .filter(recovered -> recovered.kind() == RecoveredReceipt.Kind.ADJUSTMENT
+                        ? recovered.receipt().timeMillis() < beforeMillis
+                        : StreamBound.coversReceipt(sortedStreams, recovered.receipt())
+                                && !ledger.getLeaseTable().isReportedBid(recovered))
+                .count();
     }
 
     PrunedReceipts getPrunedReceipts() {

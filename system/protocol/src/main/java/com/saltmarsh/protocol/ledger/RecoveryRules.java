@@ -226,10 +226,12 @@ final class RecoveryRules {
     }
 
     CommandResult writeOffLease(CellLease lease, int campaignCount) {
+        long chargedMicros = 0;
         for (int campaignIndex = 0; campaignIndex < campaignCount; campaignIndex++) {
-            escrow.writeOff(lease, campaignIndex);
+            // The sum saturates, as in Escrow.sumChargeableMicros.
+            chargedMicros += Math.min(escrow.writeOff(lease, campaignIndex), Long.MAX_VALUE - chargedMicros);
         }
         leases.closeLease(lease, Closer.OPERATOR);
-        return new Applied();
+        return new CommandResult.WrittenOff(chargedMicros);
     }
 }

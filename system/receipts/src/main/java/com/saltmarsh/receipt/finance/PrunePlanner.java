@@ -4,6 +4,7 @@ import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.CellLease;
 import com.saltmarsh.protocol.ledger.DailySpend;
 import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.PruneRules;
 import com.saltmarsh.protocol.ledger.PrunedReceipts;
 import com.saltmarsh.protocol.ledger.PrunedReceipts.LogBound;
 import com.saltmarsh.protocol.ledger.PrunedReceipts.StreamBound;
@@ -84,13 +85,14 @@ public final class PrunePlanner {
                 planner.new Classifier(),
                 planner::pruneSummary);
         receipts.listUnreadableExtents().forEach(planner::keepGapOfUnknownAge);
+        List<StreamBound> streams = planner.prunedSequences.entrySet().stream()
+                .map(entry -> new StreamBound(entry.getKey(), entry.getValue()))
+                .toList();
         var command = new AdminCommand.PruneReceipts(
                 ledger.getPrunedReceipts().pruneCount(),
-                ledger.getLateReceiptRules().listAdjustments().size(),
+                PruneRules.countCoveredReceipts(ledger, streams, beforeMillis),
                 beforeMillis,
-                planner.prunedSequences.entrySet().stream()
-                        .map(entry -> new StreamBound(entry.getKey(), entry.getValue()))
-                        .toList(),
+                streams,
                 planner.computeLogBounds(
                         ledger, receipts.findLastPositions(), planner.findLastPrunedLeaseId(ledger, receipts)),
                 ReceiptTotals.toAmounts(planner.prunedTotals.confirmedMicros),

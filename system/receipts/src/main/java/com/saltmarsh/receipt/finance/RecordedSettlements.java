@@ -1,11 +1,12 @@
 package com.saltmarsh.receipt.finance;
 
+import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.ClosedStream;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.LedgerSnapshot;
-import com.saltmarsh.protocol.ledger.MissedReceipts;
 import com.saltmarsh.protocol.ledger.PendingRestore;
 import com.saltmarsh.protocol.ledger.PrunedReceipts.LogBound;
+import com.saltmarsh.protocol.ledger.RetiredExports;
 import com.saltmarsh.protocol.model.OfferId;
 import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
@@ -54,18 +55,17 @@ public final class RecordedSettlements {
             List<ClosedStream> streams,
             List<RecoveredReceipt> receipts,
             List<LogBound> logEnds,
-            MissedReceipts missedReceipts,
+            RetiredExports retiredExports,
             long maxAsOfMillis) {
-        private static final State EMPTY = createEmpty(MissedReceipts.NONE, 0);
+        private static final State EMPTY = createEmpty(0);
 
-        private static State createEmpty(MissedReceipts missedReceipts, long maxAsOfMillis) {
-            return new State(0, 0, List.of(), List.of(), List.of(), missedReceipts, maxAsOfMillis);
+        private static State createEmpty(long maxAsOfMillis) {
+            return new State(0, 0, List.of(), List.of(), List.of(), RetiredExports.EMPTY, maxAsOfMillis);
         }
     }
 
     private final Map<Long, ClosedStream> streamsById = new TreeMap<>();
     private final Map<Long, Long> logEnds;
-    private final MissedReceipts missedReceipts;
     private final long maxAsOfMillis;
     private final boolean isUsable;
     private final Set<OfferId> recoveredOffers = new HashSet<>();
@@ -78,7 +78,6 @@ public final class RecordedSettlements {
     /** {@code ledger} has a pending restore, and has charged each stream up to its {@code chargedSequences}. */
     RecordedSettlements(Ledger ledger, Map<Long, Long> chargedSequences, RestoreTable.Copy copy) {
         State state = decodeState(copy);
-        missedReceipts = state.missedReceipts();
         maxAsOfMillis = state.maxAsOfMillis();
         PendingRestore restore = ledger.getPendingRestore();
         // A prune removes recovered receipts, so what it leaves would charge too little.
@@ -104,6 +103,7 @@ public final class RecordedSettlements {
                 .toList();
         lateReceipts = ledger.getLateReceiptRules().selectNewReceipts(state.receipts());
         Set<RecoveredReceipt> backupReceipts = new HashSet<>(ledger.getRecoveredReceipts());
+        List<Receipt> repeatedAdjustments = listLateAdjustments(ledger, backupReceipts);
         for (RecoveredReceipt recovered : state.receipts()) {
             Receipt receipt = recovered.receipt();
             boolean isSettled = streamsById.containsKey(receipt.streamId());
@@ -115,12 +115,40 @@ public final class RecordedSettlements {
                 case CONFIRMED -> isFirst;
                 case PRESUMED ->
                     isSettled && receipt.sequence() >= chargedSequences.getOrDefault(receipt.streamId(), 0L);
-                case ADJUSTMENT -> isReplayed.test(receipt.streamId());
+                case ADJUSTMENT ->
+                    isReplayed.test(receipt.streamId())
+                            && !backupReceipts.contains(recovered)
+                            && !repeatedAdjustments.remove(removeId(receipt));
             };
             if (isNew && !backupReceipts.contains(recovered)) {
                 newReceipts.add(recovered);
             }
         }
+    }
+
+    /**
+     * Returns, without their ids, the adjustments that committing {@link #lateReceipts} creates. The lost ledger has created
+     * them too, so its copies must not be charged.
+     */
+    private List<Receipt> listLateAdjustments(Ledger ledger, Set<RecoveredReceipt> backupReceipts) {
+        var copy = new Ledger(ledger.captureQuerySnapshot());
+        var _ = copy.applyCommand(copy.getAppliedIndex(), 0, new AdminCommand.RecordLateReceipts(lateReceipts));
+        return copy.getRecoveredReceipts().stream()
+                .filter(recovered ->
+                        recovered.kind() == RecoveredReceipt.Kind.ADJUSTMENT && !backupReceipts.contains(recovered))
+                .map(recovered -> removeId(recovered.receipt()))
+                .collect(Collectors.toCollection(ArrayList::new));
+    }
+
+    private static Receipt removeId(Receipt adjustment) {
+        return new Receipt(
+                adjustment.streamId(),
+                0,
+                adjustment.campaignIndex(),
+                adjustment.priceMicros(),
+                adjustment.timeMillis(),
+                "",
+                "");
     }
 
     /** Returns the table of {@code ledger}, a private copy. Its entries are parts of one {@link State}. */
@@ -137,12 +165,9 @@ public final class RecordedSettlements {
                         .toList(),
                 ledger.getRecoveredReceipts(),
                 logEnds,
-                ledger.getMissedReceipts(),
+                RetiredExports.EMPTY,
                 ledger.getMaxAsOfMillis());
-        byte[] bytes = Stream.of(
-                        wholeState,
-                        State.createEmpty(ledger.getMissedReceipts(), ledger.getMaxAsOfMillis()),
-                        State.EMPTY)
+        byte[] bytes = Stream.of(wholeState, State.createEmpty(ledger.getMaxAsOfMillis()))
                 .map(CODEC::encode)
                 .filter(encoded -> encoded.length <= MAX_PART_COUNT * ChangeFile.PAGE_BYTES)
                 .findFirst()
@@ -196,10 +221,6 @@ public final class RecordedSettlements {
         return isUsable;
     }
 
-    MissedReceipts getMissedReceipts() {
-        return missedReceipts;
-    }
-
     long getMaxAsOfMillis() {
         return maxAsOfMillis;
     }
@@ -223,7 +244,7 @@ public final class RecordedSettlements {
         return newReceipts;
     }
 
-    /** Returns the receipts that were found for the backup's write-offs. */
+    /** Returns the receipts that were found for the backup's presumed spend. */
     List<RecoveredReceipt> listLateReceipts() {
         return lateReceipts;
     }

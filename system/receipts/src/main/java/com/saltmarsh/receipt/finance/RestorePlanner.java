@@ -5,10 +5,8 @@ import com.saltmarsh.protocol.ledger.Accounts.Field;
 import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.AdminCommand.CampaignChange;
 import com.saltmarsh.protocol.ledger.ClosedStream;
-import com.saltmarsh.protocol.ledger.ExportGap;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.LedgerSnapshot;
-import com.saltmarsh.protocol.ledger.MissedReceipts;
 import com.saltmarsh.protocol.ledger.PendingRestore;
 import com.saltmarsh.protocol.ledger.PrunedReceipts.StreamBound;
 import com.saltmarsh.protocol.model.Extent;
@@ -28,7 +26,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -71,7 +68,6 @@ public final class RestorePlanner {
     private final ReceiptTotals totals = new ReceiptTotals();
     private final List<Receipt> undecidedReceipts = new ArrayList<>();
     private final Map<Long, Integer> campaignCountsByLease = new TreeMap<>();
-    private final Map<Long, LongSummaryStatistics> receiptTimesByLease = new TreeMap<>();
     private final List<RecoveredReceipt> lateReceipts = new ArrayList<>();
     private final Map<Long, Long> recordedSequences;
 
@@ -248,7 +244,8 @@ public final class RestorePlanner {
                 evidence.createHistory(campaigns.getSharedCount(), lastId),
                 Stream.concat(settlements.listNewReceipts().stream(), createAdjustments(lastId, nowMillis).stream())
                         .toList(),
-                campaigns.listFormerAdvertisers());
+                campaigns.listFormerAdvertisers(),
+                settlements.getMaxAsOfMillis());
     }
 
     private void addLateReceipts(List<RecoveredReceipt> receipts) {
@@ -291,38 +288,7 @@ public final class RestorePlanner {
                         storedExtents, evidence.getLatestMembership().archivedExtents()));
     }
 
-    /**
-     * Returns the command that restores what exports have missed, including what {@link #createCommand} found. It must be
-     * committed before {@link #listLateReceipts}.
-     */
-    public AdminCommand.RestoreExports createExportCommand() {
-        MissedReceipts recorded = settlements.getMissedReceipts();
-        Set<Long> writtenOffLeaseIds = settlements.getStreams().stream()
-                .filter(stream -> stream.closer() == ClosedStream.Closer.OPERATOR)
-                .map(ClosedStream::leaseId)
-                .collect(Collectors.toSet());
-        List<ExportGap> gaps = new ArrayList<>(recorded.gaps());
-        receiptTimesByLease.forEach((leaseId, times) -> {
-            // Without the settlement of a write-off, it is unknown which of the log's receipts an export had.
-            if (recorded.exportedLeaseIds().contains(leaseId) && !writtenOffLeaseIds.contains(leaseId)) {
-                gaps.add(new ExportGap(
-                        leaseId, times.getMin(), times.getMax() + 1, listUnchargedBounds(leaseId), List.of()));
-            }
-        });
-        return new AdminCommand.RestoreExports(
-                new MissedReceipts(recorded.exportedLeaseIds(), recorded.entries(), gaps, recorded.reopenedPeriods()),
-                settlements.getMaxAsOfMillis());
-    }
-
-    /** Returns, for each stream of {@code leaseId}, the first sequence that the backup has not charged. */
-    private List<StreamBound> listUnchargedBounds(long leaseId) {
-        return streams.values().stream()
-                .filter(stream -> stream.leaseId() == leaseId)
-                .map(stream -> new StreamBound(stream.streamId(), chargedSequences.getOrDefault(stream.streamId(), 0L)))
-                .toList();
-    }
-
-    /** Returns the receipts that {@link #createCommand} found for the backup's write-offs. They must be committed before that command. */
+    /** Returns the receipts that {@link #createCommand} found for the backup's presumed spend. They must be committed before that command. */
     public List<RecoveredReceipt> listLateReceipts() {
         return lateReceipts;
     }
@@ -390,9 +356,6 @@ public final class RestorePlanner {
             campaignCountsByLease.merge(leaseId, receipt.campaignIndex() + 1, Math::max);
             if (logged.delivery() != LoggedReceipt.Delivery.VOID) {
                 countFoundBid(receipt);
-                receiptTimesByLease
-                        .computeIfAbsent(leaseId, _ -> new LongSummaryStatistics())
-                        .accept(receipt.timeMillis());
             }
             switch (logged.delivery()) {
                 case SENT -> totals.addReceipt(Kind.CONFIRMED, receipt);
