@@ -588,7 +588,7 @@ paths:
         "401": {description: No read-only or admin token}
         "503":
           description: No wallet quorum has confirmed the node's tokens within the lease TTL. A gateway's response has no body.
-          content: {application/problem+json: {}}
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
 components:
   securitySchemes:
     adminToken: {type: http, scheme: bearer}
