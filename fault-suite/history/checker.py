@@ -2,6 +2,7 @@
 
 import bisect
 import collections
+import math
 
 from cluster import NO_RESPONSE
 from workload import FIXED_BUDGETS, INITIAL_BUDGETS, PRICE_MICROS
@@ -15,7 +16,13 @@ def may_take_effect(write):
     if write.call.status == 409:
         # The problem lists campaign_ids if the change was committed before spend passed its budget.
         return '"campaign_ids"' in write.call.body
-    return '"superseded":true' not in write.call.body
+    return write.call.status != 412
+
+
+def get_last_effect_time(write):
+    """A pause without a version may commit at any time, unless it was acknowledged."""
+    is_unordered = write.kind == "action" and write.entity_tag is None and not is_acknowledged(write)
+    return math.inf if is_unordered else write.call.end_time
 
 
 class CampaignChecker:
@@ -39,7 +46,7 @@ class CampaignChecker:
         writes = [write for write in self.writes if field in write.values]
         last_start_time = max(write.call.start_time for write in writes if is_acknowledged(write) and write.call.end_time <= start_time)
         return [write.values[field] for write in writes
-                if write.call.end_time >= last_start_time and write.call.start_time <= end_time and may_take_effect(write)]
+                if get_last_effect_time(write) >= last_start_time and write.call.start_time <= end_time and may_take_effect(write)]
 
     def sum_received_micros(self, end_time):
         return bisect.bisect_right(self.bid_times, end_time) * PRICE_MICROS
@@ -60,8 +67,18 @@ class CampaignChecker:
                 budget_micros = max(self.list_possible_values("budget_micros", write.call.end_time, write.call.end_time))
                 if (received_micros := self.sum_received_micros(write.call.end_time)) > budget_micros:
                     yield f"acknowledged budget below spend: received_micros={received_micros} at {write}"
-            elif write.call.status not in (NO_RESPONSE, 503) and (write.call.status != 409 or "budget_micros" not in write.values):
+            elif not (write.call.status in (NO_RESPONSE, 503)
+                      or (write.call.status == 409 and "budget_micros" in write.values)
+                      or (write.call.status == 412 and write.entity_tag)):
                 yield f"unexpected status: {write}"
+
+    def check_versions(self):
+        """An import row that changes nothing needs no version, so it does not use up the one that it names."""
+        use_counts = collections.Counter(write.entity_tag for write in self.writes
+                                         if is_acknowledged(write) and write.entity_tag and '"unchanged":1' not in write.call.body)
+        for entity_tag, use_count in use_counts.items():
+            if use_count > 1:
+                yield f"lost update: {use_count} acknowledged writes replaced version={entity_tag}"
 
     def check_reads(self):
         for read in self.reads:
@@ -101,10 +118,13 @@ def find_violations(history):
     """Yields descriptions of the form 'kind: details'."""
     for campaign_id in INITIAL_BUDGETS:
         checker = CampaignChecker(history, campaign_id)
-        for check in checker.check_bids, checker.check_writes, checker.check_reads, checker.check_reports, checker.check_receipts:
+        for check in (checker.check_bids, checker.check_writes, checker.check_versions, checker.check_reads, checker.check_reports,
+                      checker.check_receipts):
             yield from (f"{violation} (campaign_id={campaign_id})" for violation in check())
     if not any(spent_micros + PRICE_MICROS > FIXED_BUDGETS[campaign_id]
                for campaign_id, spent_micros, _ in history.final_reports if campaign_id in FIXED_BUDGETS):
         yield "not exercised: no campaign was exhausted"
+    if not any(write.call.status == 412 for write in history.writes):
+        yield "not exercised: no write got status 412"
     if not (history.reads and history.reports):
         yield "not exercised: no read of a campaign or of its spend got status 200"

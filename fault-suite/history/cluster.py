@@ -26,6 +26,7 @@ class Call:
     end_time: float
     status: int
     body: str
+    entity_tag: str = ""
 
     def parse_lines(self):
         return [json.loads(line) for line in self.body.splitlines()]
@@ -130,15 +131,18 @@ class Cluster:
 
         return wait_until(f"status 200 from path={path}", try_replicas)
 
-    def send_request(self, node, method, path, body=None, content_type="application/json", timeout_seconds=15):
+    def send_request(self, node, method, path, body=None, content_type="application/json", timeout_seconds=15, if_match=None):
         """After a timeout the connection stays open, as the node sees it when the caller's FIN is lost."""
         token = self.tokens["bid" if node in GATEWAYS else "admin"]
         connection = http.client.HTTPConnection(get_address(node), HTTP_PORT, timeout=timeout_seconds)
+        headers = {"Authorization": f"Bearer {token}", "Content-Type": content_type} | ({"If-Match": if_match} if if_match else {})
+        entity_tag = ""
         start_time = time.monotonic()
         try:
-            connection.request(method, path, body, {"Authorization": f"Bearer {token}", "Content-Type": content_type})
+            connection.request(method, path, body, headers)
             response = connection.getresponse()
             status, text = response.status, response.read().decode()
+            entity_tag = response.getheader("ETag", "")
             connection.close()
         except TimeoutError:
             status, text = NO_RESPONSE, "timeout"
@@ -146,4 +150,4 @@ class Cluster:
         except (OSError, http.client.HTTPException) as error:
             status, text = NO_RESPONSE, repr(error)
             connection.close()
-        return Call(node, f"{method} {path}", start_time, time.monotonic(), status, text)
+        return Call(node, f"{method} {path}", start_time, time.monotonic(), status, text, entity_tag)

@@ -83,8 +83,10 @@ class FaultSchedule:
     def abandon_raise(self, fault):
         """Lets a raise time out on a follower, and returns whether the leader then acknowledged a lower budget."""
         leader, follower, _ = self.list_wallets_from_leader()
+        entity_tag = self.workload.read_entity_tag([leader], ABANDONED_ID)
         with self.start_fault(fault, follower):
-            self.workload.write_campaign(follower, ABANDONED_ID, "put", "active", LARGE_BUDGET_MICROS, timeout_seconds=1)
+            self.workload.write_campaign(follower, ABANDONED_ID, "put", "active", LARGE_BUDGET_MICROS, entity_tag, timeout_seconds=1)
             budget_micros = self.workload.sum_received_micros(ABANDONED_ID) + 20 * PRICE_MICROS
-            decrease = self.workload.write_campaign(leader, ABANDONED_ID, "put", "active", budget_micros)
+            entity_tag = self.workload.read_entity_tag([leader], ABANDONED_ID)
+            decrease = self.workload.write_campaign(leader, ABANDONED_ID, "put", "active", budget_micros, entity_tag)
         return decrease.status == 200

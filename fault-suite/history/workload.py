@@ -11,6 +11,8 @@ from cluster import GATEWAYS, WALLETS, Call, wait_until
 PRICE_MICROS = 1000
 LARGE_BUDGET_MICROS = 10**9
 EDITED_IDS = ["edited-0", "edited-1", "edited-2"]
+# Only this campaign gets pauses without a version, which may take effect late and so weaken the check of its reads.
+UNVERSIONED_PAUSE_ID = EDITED_IDS[0]
 WRITERS_PER_CAMPAIGN = 2
 BIDDING_THREADS_PER_GATEWAY = 3
 # These are exhausted at different times of a run.
@@ -27,6 +29,14 @@ class Operation:
     campaign_id: str
     call: Call
     values: dict
+
+
+@dataclass
+class Write(Operation):
+    """entity_tag is the version that the write named, if any."""
+
+    kind: str
+    entity_tag: str | None
 
 
 @dataclass
@@ -49,12 +59,14 @@ class Workload:
         self.history = History()
         self.stop_event = threading.Event()
         self.request_ids = itertools.count()
+        self.last_entity_tags = {}
 
     def start_threads(self, executor):
         """Creates the campaigns, and returns the futures of loops that run until stop_event is set."""
         for campaign_id, budget_micros in INITIAL_BUDGETS.items():
             wait_until(f"the creation of campaign_id={campaign_id}",
-                       lambda: self.write_campaign(WALLETS[0], campaign_id, "put", "active", budget_micros).status in (200, 201))
+                       lambda: self.write_campaign(WALLETS[0], campaign_id, "put", "active", budget_micros, None).status in (200, 201))
+            self.last_entity_tags[campaign_id] = self.history.writes[-1].call.entity_tag
         steps = [(self.send_bid_request, node) for node in GATEWAYS * BIDDING_THREADS_PER_GATEWAY]
         steps += [(self.edit_campaign, campaign_id) for campaign_id in EDITED_IDS * WRITERS_PER_CAMPAIGN]
         steps += [(self.read_random_campaign, node) for node in WALLETS]
@@ -78,17 +90,33 @@ class Workload:
 
     def edit_campaign(self, campaign_id, generator):
         margin_micros = generator.randint(1, generator.choice([3, 10, 50, 10_000]) * PRICE_MICROS)
+        kind = generator.choice(["put", "put", "action", "ndjson", "csv"])
+        status = generator.choice(["active", "active", "paused"])
+        if (campaign_id, kind, status) == (UNVERSIONED_PAUSE_ID, "action", "paused"):
+            entity_tag = None
+        elif generator.random() < 0.1:
+            # An outdated version stands for a request that a proxy has held.
+            entity_tag = self.last_entity_tags[campaign_id]
+        else:
+            entity_tag = self.read_entity_tag(generator.sample(WALLETS, len(WALLETS)), campaign_id)
         self.write_campaign(
-            generator.choice(WALLETS), campaign_id, generator.choice(["put", "put", "action", "ndjson", "csv"]),
-            generator.choice(["active", "active", "paused"]), self.sum_received_micros(campaign_id) + margin_micros,
-            timeout_seconds=generator.choice([1, 15]))
+            generator.choice(WALLETS), campaign_id, kind, status, self.sum_received_micros(campaign_id) + margin_micros,
+            entity_tag, timeout_seconds=generator.choice([1, 15]))
         return generator.choice([0, 0, 0.02, 0.2, 1])
+
+    def read_entity_tag(self, wallets, campaign_id):
+        """Returns the last known version if no wallet answers, so that writes continue without a quorum."""
+        for wallet in wallets:
+            call = self.cluster.send_request(wallet, "GET", f"/v1/campaigns/{campaign_id}", timeout_seconds=0.3)
+            if call.status == 200:
+                self.last_entity_tags[campaign_id] = call.entity_tag
+                break
+        return self.last_entity_tags[campaign_id]
 
     def sum_received_micros(self, campaign_id):
         return len(self.history.list_bids(campaign_id)) * PRICE_MICROS
 
-    def write_campaign(self, wallet, campaign_id, kind, status, budget_micros, timeout_seconds=15):
-        """timeout_seconds must exceed the 300 ms within which docs/api.md leaves the order of writes open."""
+    def write_campaign(self, wallet, campaign_id, kind, status, budget_micros, entity_tag, timeout_seconds=15):
         values = {"status": status} if kind == "action" else {"status": status, "budget_micros": budget_micros}
         campaign = json.dumps(values | {
             "id": campaign_id, "advertiser_id": "test", "bid_price_micros": PRICE_MICROS,
@@ -101,8 +129,8 @@ class Workload:
             "ndjson": ("POST", "/v1/campaigns:import", campaign, "application/x-ndjson"),
             "csv": ("POST", "/v1/campaigns:import", csv, "text/csv"),
         }[kind]
-        call = self.cluster.send_request(wallet, *request, timeout_seconds=timeout_seconds)
-        self.history.writes.append(Operation(campaign_id, call, values))
+        call = self.cluster.send_request(wallet, *request, timeout_seconds=timeout_seconds, if_match=entity_tag)
+        self.history.writes.append(Write(campaign_id, call, values, kind, entity_tag))
         return call
 
     def read_random_campaign(self, wallet, generator):

@@ -288,17 +288,25 @@ class ClusterIT {
             assertThat(group.findValuesAsText("state").get(index)).isEqualTo("leader");
         }
         admin.sendRequest("POST", "/v1/replicas:change", "").expectStatus(400);
-        admin.sendRequest("POST", "/v1/replicas:change?remove=" + String.join(",", addresses), "")
+        String removal = "/v1/replicas:change?remove=" + addresses.get(2);
+        admin.sendRequest("POST", removal, "").expectStatus(428);
+        String entityTag =
+                '"' + admin.getJson("/v1/replicas").required("version").asText() + '"';
+        admin.sendRequest(
+                        "POST", "/v1/replicas:change?remove=" + String.join(",", addresses), "", "If-Match", entityTag)
                 .expectStatus(409);
         // This change was sent before the previous one.
-        admin.sendRequest("POST", "/v1/replicas:change?remove=" + addresses.get(2), "", "X-Write-Count", "0")
-                .expectStatus(503);
+        admin.sendRequest("POST", removal, "", "If-Match", entityTag).expectStatus(412);
+        String override = "/v1/replicas:override-vote-filter?replica=" + addresses.get(2);
+        admin.sendRequest("POST", override, "").expectStatus(428);
+        admin.sendRequest("POST", override, "", "If-Match", "\"0\"").expectStatus(412);
+        runCommand("wallet override-vote-filter", addresses.get(2)).expectSuccess();
 
         assertThat(runCommand("wallet change-replicas --remove", addresses.get(2))
                         .expectSuccess())
                 .contains("not-a-member");
 
-        assertThat(admin.sendRequest("POST", "/v1/replicas:change?add=" + addresses.get(2), "")
+        assertThat(admin.sendRequest("POST", "/v1/replicas:change?add=" + addresses.get(2), "", "If-Match", "*")
                         .expectStatus(200)
                         .findValuesAsText("state"))
                 .hasSize(3)
