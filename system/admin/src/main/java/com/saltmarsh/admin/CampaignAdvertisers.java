@@ -1,5 +1,7 @@
 package com.saltmarsh.admin;
 
+import com.saltmarsh.protocol.model.Receipt;
+import com.saltmarsh.protocol.ledger.AdvertiserHistory;
 import com.saltmarsh.campaign.CampaignCodec;
 import com.saltmarsh.protocol.ledger.DailySpend;
 import com.saltmarsh.protocol.ledger.Ledger;
@@ -9,33 +11,37 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** The advertiser of each campaign's daily rows, who is the one that had the campaign at the end of the day. */
+/** The advertiser of each daily row and receipt, who is the one that had the campaign at the time of the spend. */
 final class CampaignAdvertisers {
     private final List<String> currentIds;
-    private final Map<Integer, List<DailySpend.FormerAdvertiser>> formerByCampaign;
+    private final List<DailySpend.FormerAdvertiser> formerAdvertisers;
+    private final AdvertiserHistory history;
 
     CampaignAdvertisers(Ledger ledger) {
         currentIds = IntStream.range(0, ledger.getCampaigns().size())
                 .mapToObj(index -> CampaignCodec.decodeAdvertiserId(
                         ledger.getCampaigns().getDefinition(index).matchingBytes()))
                 .toList();
-        formerByCampaign = ledger.getDailySpend().formerAdvertisers().stream()
-                .collect(Collectors.groupingBy(DailySpend.FormerAdvertiser::campaignIndex));
+        formerAdvertisers = ledger.getDailySpend().formerAdvertisers();
+        history = new AdvertiserHistory(formerAdvertisers);
     }
 
     boolean hasAdvertiser(String advertiserId) {
         return currentIds.contains(advertiserId)
-                || formerByCampaign.values().stream()
-                        .flatMap(List::stream)
+                || formerAdvertisers.stream()
                         .anyMatch(former -> former.advertiserId().equals(advertiserId));
     }
 
     String getAdvertiserId(DailyRow row) {
-        for (DailySpend.FormerAdvertiser former : formerByCampaign.getOrDefault(row.campaignIndex(), List.of())) {
-            if (row.epochDay() < former.endEpochDay()) {
-                return former.advertiserId();
-            }
-        }
-        return currentIds.get(row.campaignIndex());
+        return getAdvertiserId(row.campaignIndex(), row.epochDay(), row.changeCount());
+    }
+
+    String getAdvertiserId(Receipt receipt, int invoiceDay) {
+        return getAdvertiserId(receipt.campaignIndex(), invoiceDay, history.countChanges(receipt));
+    }
+
+    private String getAdvertiserId(int campaignIndex, int epochDay, int changeCount) {
+        String formerId = history.findFormerAdvertiserId(campaignIndex, epochDay, changeCount);
+        return formerId != null ? formerId : currentIds.get(campaignIndex);
     }
 }

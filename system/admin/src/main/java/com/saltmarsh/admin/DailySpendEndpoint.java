@@ -1,5 +1,10 @@
 package com.saltmarsh.admin;
 
+import com.saltmarsh.admin.format.ExportFormat;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import java.util.Comparator;
+import java.util.HashMap;
 import com.saltmarsh.admin.format.DailyRowWriter;
 import com.saltmarsh.http.HttpExchange;
 import com.saltmarsh.http.HttpProblem;
@@ -20,15 +25,29 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
-/** Serves the rows of invoices: the ledger's {@link DailySpend}, plus the receipts since its last rollup. */
+/** Serves the rows of invoices: the ledger's {@link DailySpend}, plus the receipts since its last rollup for open days. */
 final class DailySpendEndpoint {
+    private static final Logger LOG = LoggerFactory.getLogger(DailySpendEndpoint.class);
+
+    /** A campaign that returns to an advertiser within a day still has one row for that advertiser. */
+    private record RowKey(int campaignIndex, String advertiserId) {}
+
     private final LedgerClient ledgerClient;
     private final CompleteLedgerReader ledgerReader;
+    private final SpendRollup rollup;
+    
     private final ReceiptScans scans;
 
-    DailySpendEndpoint(LedgerClient ledgerClient, CompleteLedgerReader ledgerReader, ReceiptScans scans) {
+    DailySpendEndpoint(
+            LedgerClient ledgerClient,
+            CompleteLedgerReader ledgerReader,
+            SpendRollup rollup,
+            
+            ReceiptScans scans) {
         this.ledgerClient = ledgerClient;
         this.ledgerReader = ledgerReader;
+        this.rollup = rollup;
+        
         this.scans = scans;
     }
 
@@ -39,59 +58,93 @@ final class DailySpendEndpoint {
             throw new HttpProblem(
                     400, "from=%s must be earlier than to=%s, which is excluded".formatted(fromDate, toDate));
         }
-        boolean isCsv = Exchanges.getChoice(exchange, "format", "ndjson", "ndjson", "csv")
-                .equals("csv");
+        ExportFormat format = ExportFormat.parseName(Exchanges.getChoice(exchange, "format", "ndjson", ExportFormat.listNames()));
         boolean allowIncomplete = Exchanges.getBoolean(exchange, "allow_incomplete");
+        int fromDay = toEpochDay(fromDate);
+        int toDay = toEpochDay(toDate);
+        tryCloseDays(toDay);
+        
         Ledger ledger = scans.runScan(_ -> {}, ledgerReader::copyLedger);
-        DailySpend rollup = ledger.getDailySpend();
+        DailySpend spend = ledger.getDailySpend();
         if (!allowIncomplete
-                && rollup.completeFromMillis() > Math.max(0, fromDate.toEpochDay() * DailyRow.DAY_MILLIS)) {
+                && spend.completeFromMillis() > Math.max(0, fromDay * DailyRow.DAY_MILLIS)) {
             throw new HttpProblem(
                     410,
                     "release 0.1.0 pruned the receipts before %s and kept no daily rows; start at a later date, or set allow_incomplete"
-                            .formatted(Instant.ofEpochMilli(rollup.completeFromMillis())));
+                            .formatted(Instant.ofEpochMilli(spend.completeFromMillis())));
         }
         var advertisers = new CampaignAdvertisers(ledger);
         String advertiserId = exchange.getQueryParameter("advertiser_id");
         if (advertiserId != null && !advertisers.hasAdvertiser(advertiserId)) {
             throw new HttpProblem(404, "no campaign has advertiser_id=" + advertiserId);
         }
-        UncoveredSpend uncovered = scans.runScan(_ -> {}, context -> new UncoveredSpend(ledger, context));
-        if (!allowIncomplete) {
-            SpendRollup.requireComplete(uncovered, "set allow_incomplete");
-        }
-
-        DailyTotals unstoredTotals = uncovered.sumUnstoredRows();
-        NavigableMap<Long, List<Long>> segmentIdsByDay = new TreeMap<>();
-        unstoredTotals
-                .getEpochDays()
-                .intStream()
-                .forEach(epochDay -> segmentIdsByDay.put((long) epochDay, new ArrayList<>()));
-        rollup.segments()
+        DailyTotals unstoredTotals =
+                toDay <= spend.closedDays().firstOpenDay() ? new DailyTotals() : sumOpenRows(ledger, allowIncomplete);
+        NavigableMap<Integer, List<Long>> segmentIdsByDay = new TreeMap<>();
+        unstoredTotals.getEpochDays().intStream().forEach(epochDay -> segmentIdsByDay.put(epochDay, new ArrayList<>()));
+        spend.segments()
                 .forEach(segment -> segmentIdsByDay
-                        .computeIfAbsent(segment.epochDay(), _ -> new ArrayList<>())
+                        .computeIfAbsent((int) segment.epochDay(), _ -> new ArrayList<>())
                         .add(segment.segmentId()));
-        DailyRowWriter writer = DailyRowWriter.open(
-                new LazyResponseStream(exchange, isCsv ? "text/csv; charset=utf-8" : Exchanges.NDJSON), isCsv);
-        for (Map.Entry<Long, List<Long>> day : segmentIdsByDay
-                .subMap(fromDate.toEpochDay(), toDate.toEpochDay())
-                .entrySet()) {
+
+        // A day without spend has no row that could say whether it is final.
+        int finalBeforeDay = spend.closedDays().finalBeforeDay();
+        exchange.setHeader("X-Final-Before", LocalDate.ofEpochDay(finalBeforeDay).toString());
+        DailyRowWriter writer = DailyRowWriter.open(new LazyResponseStream(exchange, format.getContentType()), format);
+        for (Map.Entry<Integer, List<Long>> day : segmentIdsByDay.subMap(fromDay, toDay).entrySet()) {
             var totals = new DailyTotals();
+            Map<RowKey, Integer> changeCounts = new HashMap<>();
             Stream.concat(
-                            Stream.of(unstoredTotals.listRows(day.getKey().intValue())),
+                            Stream.of(unstoredTotals.listRows(day.getKey())),
                             day.getValue().stream().map(ledgerClient.getHistory()::readDaySegment))
                     .flatMap(List::stream)
                     .filter(row -> row.campaignIndex() < ledger.getCampaigns().size()
                             && (advertiserId == null || advertiserId.equals(advertisers.getAdvertiserId(row))))
-                    .forEach(totals::addRow);
+                    .sorted(Comparator.comparingInt(DailyRow::changeCount))
+                    .forEach(row -> totals.addRow(row.withKey(
+                            row.epochDay(),
+                            changeCounts.computeIfAbsent(
+                                    new RowKey(row.campaignIndex(), advertisers.getAdvertiserId(row)),
+                                    _ -> row.changeCount()))));
             for (DailyRow row : totals.listRows()) {
                 writer.writeRow(
                         row,
                         advertisers.getAdvertiserId(row),
-                        ledger.getCampaigns().getDefinition(row.campaignIndex()).id());
+                        ledger.getCampaigns().getDefinition(row.campaignIndex()).id(),
+                        row.epochDay() < finalBeforeDay);
             }
         }
         writer.flush();
+    }
+
+    /** Makes the requested days final if they can be, instead of leaving that to the leader's next rollup. */
+    private void tryCloseDays(int toDay) {
+        boolean hasClosableDay = ledgerClient.readLedger(ledger -> !ledger.getPendingRestore().isPending()
+                && ledger.getDailySpend().closedDays().finalBeforeDay()
+                        < Math.min(toDay, SpendRollup.findReportedDay(ledger)));
+        if (!hasClosableDay) {
+            return;
+        }
+        try {
+            scans.runScan(_ -> {}, context -> {
+                rollup.closeDays(context, toDay);
+                return true;
+            });
+        } catch (IOException | HttpProblem exception) {
+            LOG.info("The days before to={} are not final yet: {}", LocalDate.ofEpochDay(toDay), exception.toString());
+        }
+    }
+
+    private DailyTotals sumOpenRows(Ledger ledger, boolean allowIncomplete) throws IOException {
+        UncoveredSpend uncovered = scans.runScan(_ -> {}, context -> new UncoveredSpend(ledger, context));
+        if (!allowIncomplete) {
+            SpendRollup.requireComplete(uncovered, "set allow_incomplete");
+        }
+        return uncovered.sumUnstoredRows();
+    }
+
+    private static int toEpochDay(LocalDate date) {
+        return Math.clamp(date.toEpochDay(), Integer.MIN_VALUE, Integer.MAX_VALUE);
     }
 
     private static LocalDate requireDate(HttpExchange exchange, String name) {

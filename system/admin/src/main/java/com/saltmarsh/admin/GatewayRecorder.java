@@ -47,7 +47,8 @@ final class GatewayRecorder implements RestoreRecorder {
     private final TableCopier campaignCopier;
     private final TableCopier settlementCopier;
     private final PresumedSpendRecorder presumedSpend;
-    private final CampaignRecovery recovery;
+    private final ClosedDayRecorder closedDays;
+private final CampaignRecovery recovery;
     private final Clock clock;
     /** The restore that this process has announced to a gateway. A later restore reads only announced ledgers' copies. */
     private volatile long publishedRestoreId;
@@ -61,6 +62,7 @@ final class GatewayRecorder implements RestoreRecorder {
         campaignCopier = new TableCopier(clientFactory);
         settlementCopier = new TableCopier(clientFactory);
         presumedSpend = new PresumedSpendRecorder(ledgerClient, clientFactory);
+closedDays = new ClosedDayRecorder(ledgerClient, clientFactory);
     }
 
     /** Starts threads that run until the process exits, and work while {@code isLeader} holds. */
@@ -79,7 +81,7 @@ final class GatewayRecorder implements RestoreRecorder {
                         ledger.getRecoveredReceipts().size(),
                         DailyRow.toEpochDay(ledger.getMaxAsOfMillis()),
                         ledger.getPrunedReceipts().pruneCount()),
-                this::copySettlements);
+                this::copySettlementsAndDays);
     }
 
     @Override
@@ -135,9 +137,23 @@ final class GatewayRecorder implements RestoreRecorder {
     }
 
     @Override
-    public void recordPresumedSpend() {
-        presumedSpend.awaitCopy();
-    }
+    public Set<Integer> recordPresumedSpend() {
+return presumedSpend.awaitCopy();
+}
+
+@Override
+public boolean recordClosedDays() {
+// A cluster that never had a lease has no rows, and no gateway to store them.
+if (ledgerClient.readLocalLedger(ledger -> ledger.getLeaseTable().getLastId() == 0)) {
+return true;
+}
+try (StoreClients clients = clientFactory.get()) {
+return copySettlementsAndDays(clients);
+} catch (InterruptedException _) {
+Thread.currentThread().interrupt();
+return false;
+}
+}
 
     @Override
     public void recoverCampaigns() {
@@ -148,7 +164,7 @@ final class GatewayRecorder implements RestoreRecorder {
     public void recordLeases() throws InterruptedException {
         try (StoreClients clients = clientFactory.get()) {
             var _ = membership.publishMembership(copyLocalLedger(), clients);
-            var _ = copySettlements(clients);
+            var _ = copySettlementsAndDays(clients);
         }
         // A removed gateway may have had the only copy.
         var _ = copyCampaigns();
@@ -171,7 +187,13 @@ final class GatewayRecorder implements RestoreRecorder {
         return result == TableCopier.Result.STORED;
     }
 
-    private synchronized boolean copySettlements(StoreClients clients) throws InterruptedException {
+    /** A restore needs the settlements and the campaigns that the closed days refer to, so a later state of those is copied first. */
+private boolean copySettlementsAndDays(StoreClients clients) throws InterruptedException {
+Ledger ledger = copyLocalLedger();
+return copySettlements(clients) && (ledger.getDailySpend().closedDays().firstOpenDay() == 0 || (copyCampaigns() && closedDays.copyTable(ledger)));
+}
+
+private synchronized boolean copySettlements(StoreClients clients) throws InterruptedException {
         Ledger ledger = copyLocalLedger();
         // Older totals would restore presumed spend that the settlements have since confirmed.
         if (!isRecordable(ledger) || !presumedSpend.copyTable(ledger)) {

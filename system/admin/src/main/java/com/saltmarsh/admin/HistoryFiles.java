@@ -32,21 +32,23 @@ import org.slf4j.LoggerFactory;
  */
 final class HistoryFiles<R> {
     private static final Logger LOG = LoggerFactory.getLogger(HistoryFiles.class);
-    private static final int FORMAT_VERSION = 1;
+    
 
     private final Path directory;
     private final String filePrefix;
-    private final Codec<R> rowCodec;
+    /** The codec of each format version, from version 1. Files are written in the last one. */
+private final List<Codec<R>> rowCodecs;
+
     private final Executor writeExecutor;
     private final Consumer<Throwable> failureHandler;
     private final NavigableMap<Long, CompletableFuture<Path>> filesByNumber = new ConcurrentSkipListMap<>();
     private final Set<Path> damagedFiles = ConcurrentHashMap.newKeySet();
 
     /** The name of {@code directory} starts the name of each file. */
-    HistoryFiles(Path directory, Codec<R> rowCodec, Executor writeExecutor, Consumer<Throwable> failureHandler) {
+    HistoryFiles(Path directory, List<Codec<R>> rowCodecs, Executor writeExecutor, Consumer<Throwable> failureHandler) {
         this.directory = directory;
         this.filePrefix = directory.getFileName() + "-";
-        this.rowCodec = rowCodec;
+        this.rowCodecs = rowCodecs;
         this.writeExecutor = writeExecutor;
         this.failureHandler = failureHandler;
     }
@@ -56,10 +58,8 @@ final class HistoryFiles<R> {
         var _ = addFile(
                 number,
                 file -> ChecksummedFile.write(
-                        file,
-                        FORMAT_VERSION,
-                        output -> output.writeList(
-                                values, (value, _) -> rowCodec.write(rowFactory.apply(value), output))));
+                        file, rowCodecs.size(), output -> output.writeList(
+                                values, (value, _) -> rowCodecs.getLast().write(rowFactory.apply(value), output))));
     }
 
     /** Links those of a snapshot's {@code files} that belong here and are missing. */
@@ -159,7 +159,12 @@ final class HistoryFiles<R> {
 
     private Optional<List<R>> tryReadRows(Path file) {
         try {
-            List<R> rows = ChecksummedFile.read(file, FORMAT_VERSION, input -> input.readList(rowCodec.reader()));
+            List<R> rows = ChecksummedFile.readAnyVersion(file, (version, input) -> {
+if (version < 1 || version > rowCodecs.size()) {
+throw new IOException("file=%s has formatVersion=%d, expected 1 to %d".formatted(file, version, rowCodecs.size()));
+}
+return input.readList(rowCodecs.get(version - 1).reader());
+});
             damagedFiles.remove(file);
             return Optional.of(rows);
         } catch (IOException exception) {

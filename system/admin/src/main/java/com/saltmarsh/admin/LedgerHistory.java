@@ -32,17 +32,17 @@ public final class LedgerHistory {
     public LedgerHistory(Path dataDirectory, Executor writeExecutor, Consumer<Throwable> failureHandler) {
         auditFiles = new HistoryFiles<>(
                 dataDirectory.resolve("audit"),
-                Codecs.deriveCodec(AuditArchive.Row.class),
+                List.of(Codecs.deriveCodec(AuditArchive.Row.class)),
                 writeExecutor,
                 failureHandler);
         streamSegments = new HistoryFiles<>(
                 dataDirectory.resolve("streams"),
-                Codecs.deriveCodec(ClosedStream.class),
+                List.of(Codecs.deriveCodec(ClosedStream.class)),
                 writeExecutor,
                 failureHandler);
         daySegments = new HistoryFiles<>(
                 dataDirectory.resolve("spend"),
-                new Codec<>(DailyRow::write, DailyRow::read),
+                List.of(new Codec<>(DailyRow::write, input -> DailyRow.read(input, /* hasChangeCount= */ false)), new Codec<>(DailyRow::write, DailyRow::read)),
                 writeExecutor,
                 failureHandler);
     }

@@ -1,5 +1,7 @@
 package com.saltmarsh.admin;
 
+import java.util.stream.Collectors;
+import java.util.Set;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.receipt.finance.RecordedPresumedSpend;
 import com.saltmarsh.receipt.replication.StoreClients;
@@ -12,14 +14,17 @@ import java.util.function.Supplier;
 
 /** Copies the {@link RecordedPresumedSpend} to the gateways. Thread-safe. */
 final class PresumedSpendRecorder {
-    /** Spend reports must stay current while no gateway answers. */
+    /** A spend report waits this long for a copy, and is stale if it then shows presumed spend that a restore would lose. */
     private static final Duration REPORT_TIMEOUT = Duration.ofMillis(250);
 
     private final LedgerClient ledgerClient;
     private final TableCopier copier;
     private List<Number> checkedState = List.of();
-    private Map<Integer, Long> copiedAmounts = Map.of();
-    private CompletableFuture<Boolean> copyEnd = CompletableFuture.completedFuture(true);
+    private Map<Integer, Long> currentAmounts = Map.of();
+    private Map<Integer, Long> storedAmounts = Map.of();
+    private CompletableFuture<Void> attempt = CompletableFuture.completedFuture(null);
+    /** Completes with {@link #attempt}, or {@link #REPORT_TIMEOUT} after its start. */
+    private CompletableFuture<Void> waitEnd = attempt;
 
     PresumedSpendRecorder(LedgerClient ledgerClient, Supplier<StoreClients> clientFactory) {
         this.ledgerClient = ledgerClient;
@@ -31,33 +36,53 @@ final class PresumedSpendRecorder {
         return copier.copyTable(RecordedPresumedSpend.createTable(ledger), ledger) == TableCopier.Result.STORED;
     }
 
-    /** Waits for one attempt to copy the local ledger's presumed spend. The leader repeats one that has failed. */
-    void awaitCopy() {
-        var _ = startCopyIfChanged().join();
+    /** Waits for one attempt to copy the local ledger's presumed spend, and returns the campaign indexes whose amount no gateway is known to have. */
+    Set<Integer> awaitCopy() {
+        startCopyIfNeeded().join();
+        return listUnstoredIndexes();
     }
 
-    private synchronized CompletableFuture<Boolean> startCopyIfChanged() {
+    private synchronized Set<Integer> listUnstoredIndexes() {
+        
+        return currentAmounts.entrySet().stream()
+                .filter(amount -> !amount.getValue().equals(storedAmounts.get(amount.getKey())))
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet());
+    }
+
+    private synchronized CompletableFuture<Void> startCopyIfNeeded() {
         // Each change of presumed spend adds a recovered receipt.
         List<Number> state = ledgerClient.readLocalLedger(ledger -> List.of(
                 ledger.getRecoveredReceipts().size(), ledger.getPrunedReceipts().pruneCount()));
-        if (state.equals(checkedState)) {
-            return copyEnd;
+        if (state.equals(checkedState) && (!attempt.isDone() || currentAmounts.equals(storedAmounts))) {
+            return waitEnd;
         }
         checkedState = state;
         var ledger = new Ledger(ledgerClient.readLocalLedger(Ledger::captureQuerySnapshot));
         Map<Integer, Long> amounts = RecordedPresumedSpend.mapPresumedMicros(ledger);
-        if (GatewayRecorder.isRecordable(ledger) && !amounts.equals(copiedAmounts)) {
-            copiedAmounts = amounts;
-            var result = new CompletableFuture<Boolean>();
-            Thread.startVirtualThread(() -> {
-                try {
-                    result.complete(copyTable(ledger));
-                } catch (InterruptedException _) {
-                    Thread.currentThread().interrupt();
-                }
-            });
-            copyEnd = result.completeOnTimeout(false, REPORT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+        currentAmounts = amounts;
+        
+        if (GatewayRecorder.isRecordable(ledger) && !amounts.equals(storedAmounts)) {
+            attempt = CompletableFuture.runAsync(() -> runAttempt(ledger, amounts), Thread::startVirtualThread);
+            waitEnd = attempt.copy().completeOnTimeout(null, REPORT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
         }
-        return copyEnd;
+        return waitEnd;
+    }
+
+    private void runAttempt(Ledger ledger, Map<Integer, Long> amounts) {
+        try {
+            if (copyTable(ledger)) {
+                markStored(amounts);
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private synchronized void markStored(Map<Integer, Long> amounts) {
+        // Otherwise the ledger has changed, and a later attempt has started.
+        if (amounts.equals(currentAmounts)) {
+            storedAmounts = amounts;
+        }
     }
 }

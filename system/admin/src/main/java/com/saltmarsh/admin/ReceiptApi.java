@@ -1,5 +1,7 @@
 package com.saltmarsh.admin;
 
+import com.saltmarsh.receipt.finance.ScanContext;
+import java.io.IOException;
 import static com.saltmarsh.security.Scope.ADMIN;
 import static com.saltmarsh.security.Scope.READ_ONLY;
 
@@ -28,12 +30,13 @@ public final class ReceiptApi {
         var scans = new ReceiptScans(clientFactory);
         var ledgerReader = new CompleteLedgerReader(ledgerClient);
         this.clientFactory = clientFactory;
-        rollup = new SpendRollup(ledgerClient, ledgerReader, clock);
+        recorder = new GatewayRecorder(ledgerClient, clientFactory, clock);
+rollup = new SpendRollup(ledgerClient, ledgerReader, recorder, clock);
         receipts = new ReceiptEndpoints(ledgerClient, ledgerReader, rollup, scans, clock, timeouts.leaseTtl());
-        dailySpend = new DailySpendEndpoint(ledgerClient, ledgerReader, scans);
+        dailySpend = new DailySpendEndpoint(ledgerClient, ledgerReader, rollup, scans);
         archive = new ArchiveEndpoint(ledgerClient, scans);
         backups = new BackupEndpoints(ledgerClient, scans, clock);
-        recorder = new GatewayRecorder(ledgerClient, clientFactory, clock);
+        
     }
 
     public RestoreRecorder getRestoreRecorder() {
@@ -48,7 +51,7 @@ public final class ReceiptApi {
                 .callback(callback -> callback.call((double) rollup.getFailureSeconds()))
                 .register(registry);
         recorder.startLeaderTasks(isLeader);
-        Thread.ofPlatform().daemon().name("leader-day").start(() -> rollup.publishDaysPeriodically(isLeader));
+        
         Thread.ofPlatform().daemon().name("spend-rollup").start(() -> rollup.runPeriodically(isLeader, clientFactory));
         Thread.ofPlatform()
                 .daemon()
@@ -62,9 +65,11 @@ public final class ReceiptApi {
         }
     }
 
-    void publishDay() {
-        rollup.publishDay();
-    }
+    void runRollupRound() throws IOException {
+try (StoreClients clients = clientFactory.get()) {
+rollup.closeDays(new ScanContext(clients, _ -> {}), 0);
+}
+}
 
     void runArchiveRound() {
         try (StoreClients clients = clientFactory.get()) {

@@ -1,5 +1,7 @@
 package com.saltmarsh.admin;
 
+import java.util.Set;
+
 /**
  * Copies committed changes to the gateways' disks, from which a restore of an earlier backup learns of them. If no
  * gateway is reachable, the leader copies the change when one is.
@@ -14,7 +16,14 @@ public interface RestoreRecorder {
         public void recordLeases() {}
 
         @Override
-        public void recordPresumedSpend() {}
+        public Set<Integer> recordPresumedSpend() {
+return Set.of();
+}
+
+@Override
+public boolean recordClosedDays() {
+return true;
+}
 
         @Override
         public void recoverCampaigns() {}
@@ -32,6 +41,9 @@ public interface RestoreRecorder {
     /** Blocks until the gateways have the current lists of gateways and settled leases. */
     void recordLeases() throws InterruptedException;
 
-    /** Blocks briefly until a gateway has the presumed spend of this replica's ledger, if that has changed. */
-    void recordPresumedSpend();
+    /** Blocks briefly until a gateway has the presumed spend of this replica's ledger, and returns the indexes of the campaigns for which none has. */
+Set<Integer> recordPresumedSpend();
+
+/** Returns whether a gateway has the closed days of this replica's ledger. */
+boolean recordClosedDays();
 }

@@ -1,5 +1,6 @@
 package com.saltmarsh.admin;
 
+import com.saltmarsh.protocol.ledger.DailySpend.ClosedDays;
 import com.saltmarsh.http.HttpProblem;
 import com.saltmarsh.protocol.Clock;
 import com.saltmarsh.protocol.ledger.AdminCommand;
@@ -26,24 +27,26 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Adds the newly reported bids to the ledger's {@link DailySpend}. */
+/** Adds the newly charged receipts to the ledger's {@link DailySpend}, and closes the days that have ended. */
 final class SpendRollup {
     private static final Logger LOG = LoggerFactory.getLogger(SpendRollup.class);
     private static final Duration INTERVAL = Duration.ofSeconds(15);
     /** A rollup that keeps failing reads ever more, so it waits this many times its duration. */
     private static final int FAILURE_DELAY_FACTOR = 20;
 
-    private static final Duration DAY_POLL_INTERVAL = Duration.ofMillis(100);
+    
     private static final Duration MAX_FAILURE_DELAY = Duration.ofMinutes(10);
     /** A day's rows stay in the ledger a little longer, so that the last reports rarely need a second segment. */
-    private static final Duration DAY_CLOSE_DELAY = Duration.ofMinutes(5);
+    private static final Duration SEGMENT_DELAY = Duration.ofMinutes(5);
 
     private final LedgerClient ledgerClient;
     private final CompleteLedgerReader ledgerReader;
-    private final Clock clock;
+    private final RestoreRecorder recorder;
+private final Clock clock;
     private volatile long failingSinceMillis;
 
-    SpendRollup(LedgerClient ledgerClient, CompleteLedgerReader ledgerReader, Clock clock) {
+    SpendRollup(LedgerClient ledgerClient, CompleteLedgerReader ledgerReader, RestoreRecorder recorder, Clock clock) {
+this.recorder = recorder;
         this.ledgerClient = ledgerClient;
         this.ledgerReader = ledgerReader;
         this.clock = clock;
@@ -61,13 +64,13 @@ final class SpendRollup {
     }
 
     /**
-     * Covers every bid that was reported before the call, except in the logs of a loss.
+     * Covers every readable receipt that was charged before the call.
      *
      * @param plannedLoss the loss that a prune accepts and was planned with, or null to accept no new loss
+     * @return the day before which the rollup has all bids of the leases, and has stored all rows in segments
      */
-    synchronized void runRollup(ScanContext context, @Nullable ReceiptLoss plannedLoss) throws IOException {
-        CompletableFuture<CommandResult> proposal;
-        do {
+    synchronized int runRollup(ScanContext context, @Nullable ReceiptLoss plannedLoss) throws IOException {
+        while (true) {
             Ledger ledger = ledgerReader.copyLedger(context);
             var uncovered = new UncoveredSpend(ledger, context);
             if (plannedLoss == null) {
@@ -76,56 +79,93 @@ final class SpendRollup {
                 throw new HttpProblem(
                         503, "nothing was pruned, because receipts became unreachable during the prune; repeat it");
             }
+            int reportedDay = findReportedDay(ledger);
+            int firstRecentDay = Math.max(
+                    reportedDay, DailyRow.toEpochDay(ledger.getMaxAsOfMillis() - SEGMENT_DELAY.toMillis()));
             AdminCommand.CommitRollup command =
-                    storeClosedDays(uncovered, plannedLoss == null ? List.of() : plannedLoss.extents());
-            if (command.streams().isEmpty()
-                    && command.segments().isEmpty()
-                    && command.acceptedLoss().equals(ledger.getDailySpend().acceptedLoss())
-                    && command.coveredMicros() == ledger.getDailySpend().coveredMicros()) {
-                return;
+                    storeSegments(uncovered, firstRecentDay, plannedLoss == null ? List.of() : plannedLoss.extents());
+            if (isEmpty(command, ledger.getDailySpend()) || tryCommit(command)) {
+                return reportedDay;
             }
-            proposal = ledgerClient.startProposal(command);
-        } while (LedgerClient.isRefused(proposal, CommandResult.Reason.SUPERSEDED));
-        LedgerClient.awaitProposal(proposal);
+        }
     }
 
-    private AdminCommand.CommitRollup storeClosedDays(UncoveredSpend uncovered, List<Extent> lostExtents) {
+    /**
+     * Returns the day that ledger time and the reports of all leases have reached, or that release 0.3.0 had reached. It only
+     * keeps a day open until its bids are in, so a wrong time cannot change a closed day.
+     */
+    static int findReportedDay(Ledger ledger) {
+        long reportedMillis = ledger.getLeaseTable().getLeases().stream()
+                .mapToLong(lease -> lease.getProgress().asOfMillis())
+                .reduce(ledger.getMaxAsOfMillis(), Math::min);
+        ClosedDays closedDays = ledger.getDailySpend().closedDays();
+        return Math.max(
+                DailyRow.toEpochDay(reportedMillis), Math.max(closedDays.firstOpenDay(), closedDays.inheritedOpenDay()));
+    }
+
+    private static boolean isEmpty(AdminCommand.CommitRollup command, DailySpend rollup) {
+        return command.streams().isEmpty()
+                && command.segments().isEmpty()
+                && command.coveredRanges().isEmpty()
+                && command.coveredAmounts().isEmpty()
+                && command.recentRows().size() == rollup.recentRows().size()
+                && command.acceptedLoss().equals(rollup.acceptedLoss())
+                && command.coveredMicros() == rollup.coveredMicros()
+                && rollup.closedDays().inheritedOpenDay() == 0;
+    }
+
+    /** Returns false if another rollup or a prune came first. */
+    private boolean tryCommit(AdminCommand command) {
+        CompletableFuture<CommandResult> proposal = ledgerClient.startProposal(command);
+        if (LedgerClient.isRefused(proposal, CommandResult.Reason.SUPERSEDED)) {
+            return false;
+        }
+        LedgerClient.awaitProposal(proposal);
+        return true;
+    }
+
+    private AdminCommand.CommitRollup storeSegments(
+            UncoveredSpend uncovered, int firstRecentDay, List<Extent> lostExtents) {
         DailyTotals totals = uncovered.sumRollupRows();
-        int firstOpenDay = DailyRow.toEpochDay(clock.getEpochMillis() - DAY_CLOSE_DELAY.toMillis());
         List<DailyRow> recentRows = new ArrayList<>();
         List<DailySpend.DaySegment> segments = new ArrayList<>();
         for (int epochDay : totals.getEpochDays()) {
             List<DailyRow> rows = totals.listRows(epochDay);
-            if (epochDay >= firstOpenDay) {
+            if (epochDay >= firstRecentDay) {
                 recentRows.addAll(rows);
             } else {
-                var stored = (CommandResult.Opened)
-                        LedgerClient.awaitProposal(ledgerClient.startProposal(new AdminCommand.StoreDaySegment(rows)));
-                segments.add(new DailySpend.DaySegment(epochDay, stored.id()));
+                segments.add(storeSegment(ledgerClient, epochDay, rows));
             }
         }
         return uncovered.createCommand(recentRows, segments, lostExtents);
     }
 
-    /** Commits this replica's day, unless the ledger has it. Only the leader may call it. */
-    void publishDay() {
-        long epochDay = DailyRow.toEpochDay(clock.getEpochMillis());
-        if (epochDay != ledgerClient.readLocalLedger(Ledger::getLeaderEpochDay)) {
-            LedgerClient.awaitProposal(ledgerClient.startProposal(new AdminCommand.SetLeaderDay(epochDay)));
-        }
+    static DailySpend.DaySegment storeSegment(LedgerClient ledgerClient, int epochDay, List<DailyRow> rows) {
+        var stored = (CommandResult.Opened)
+                LedgerClient.awaitProposal(ledgerClient.startProposal(new AdminCommand.StoreDaySegment(rows)));
+        return new DailySpend.DaySegment(epochDay, stored.id());
     }
 
-    /** Calls {@link #publishDay} while {@code isLeader} holds, until the process exits. */
-    void publishDaysPeriodically(BooleanSupplier isLeader) {
-        while (true) {
-            LockSupport.parkNanos(DAY_POLL_INTERVAL.toNanos());
-            try {
-                if (isLeader.getAsBoolean()) {
-                    publishDay();
-                }
-            } catch (RuntimeException exception) {
-                LOG.info("Publishing the leader's day failed, and will be repeated: {}", exception.toString());
-            }
+    /**
+     * Runs a rollup, closes the reported days up to the last one with spend, and marks them as final once a gateway has them.
+     * Later days stay open unless they precede {@code requestedBeforeDay}, so a time that was far ahead for some hours closes
+     * no future day that nobody has asked for.
+     */
+    synchronized void closeDays(ScanContext context, int requestedBeforeDay) throws IOException {
+        boolean isClosed = false;
+        while (!isClosed) {
+            int reportedDay = runRollup(context, null);
+            DailySpend rollup = ledgerClient.readLedger(Ledger::getDailySpend);
+            int lastDay = rollup.segments().stream()
+                    .mapToInt(segment -> (int) segment.epochDay())
+                    .filter(epochDay -> epochDay < reportedDay)
+                    .reduce(Math.min(requestedBeforeDay, reportedDay) - 1, Math::max);
+            isClosed = lastDay < rollup.closedDays().firstOpenDay() || tryCommit(new AdminCommand.CloseDay(lastDay));
+        }
+        ClosedDays closedDays = ledgerClient.readLedger(Ledger::getDailySpend).closedDays();
+        if (closedDays.finalBeforeDay() < closedDays.firstOpenDay() && recorder.recordClosedDays()) {
+            LedgerClient.awaitProposal(
+                    ledgerClient.startProposal(new AdminCommand.MarkDaysFinal(closedDays.firstOpenDay())));
         }
     }
 
@@ -147,7 +187,7 @@ final class SpendRollup {
                         && !ledgerClient
                                 .readLocalLedger(Ledger::getPendingRestore)
                                 .isPending()) {
-                    runRollup(new ScanContext(clients, _ -> {}), null);
+                    closeDays(new ScanContext(clients, _ -> {}), 0);
                 }
                 failingSinceMillis = 0;
             } catch (IOException | RuntimeException exception) {

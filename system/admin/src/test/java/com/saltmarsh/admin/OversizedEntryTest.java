@@ -42,7 +42,7 @@ class OversizedEntryTest {
                         position))
                 .length;
         int rowBytes = new Codec<>(DailyRow::write, DailyRow::read)
-                .encode(new DailyRow(21_000, 40_000, position, position, position))
+                .encode(new DailyRow(21_000, 40_000, 0, position, position, position))
                 .length;
 
         assertThat(streamCount * 2 * boundBytes + 2L * 40_000 * rowBytes).isLessThan(16 << 20);

@@ -405,7 +405,6 @@ class ReceiptApiTest extends ReceiptApiFixture {
     void datesAdvertiserChangeByLeaderWithoutLease(int clockOffsetDays, int expectedOffsetDays) {
         recoverStream(List.of());
         wallet.advanceClock(Duration.ofDays(1).toMillis());
-        receiptApi.publishDay();
         long leaderEpochDay = DailyRow.toEpochDay(wallet.epochMillis);
         wallet.advanceClock(Duration.ofDays(clockOffsetDays).toMillis());
         String path = "/v1/campaigns/sale";

@@ -15,19 +15,19 @@ import org.apache.commons.csv.CSVPrinter;
 
 /** Writes daily spend, one row per line. Both formats have the same columns, with amounts in micros. */
 public interface DailyRowWriter extends Flushable {
-    void writeRow(DailyRow row, String advertiserId, String campaignId) throws IOException;
+    void writeRow(DailyRow row, String advertiserId, String campaignId, boolean isFinal) throws IOException;
 
-    static DailyRowWriter open(OutputStream output, boolean isCsv) throws IOException {
-        if (isCsv) {
-            return new Csv(CsvText.openPrinter(
+    static DailyRowWriter open(OutputStream output, ExportFormat format) throws IOException {
+        if (format != ExportFormat.NDJSON) {
+            return new Csv(format, format.openPrinter(
                     new BufferedWriter(new OutputStreamWriter(output, StandardCharsets.UTF_8)),
-                    List.of(
+List.of(
                             "date",
                             "advertiser_id",
                             "campaign_id",
                             "bid_count",
                             "confirmed_micros",
-                            "presumed_micros")));
+                            "presumed_micros", "final")));
         }
         return new Ndjson(new JsonFactory().setRootValueSeparator("").createGenerator(output));
     }
@@ -35,7 +35,7 @@ public interface DailyRowWriter extends Flushable {
     /** JSON objects. */
     record Ndjson(JsonGenerator json) implements DailyRowWriter {
         @Override
-        public void writeRow(DailyRow row, String advertiserId, String campaignId) throws IOException {
+        public void writeRow(DailyRow row, String advertiserId, String campaignId, boolean isFinal) throws IOException {
             json.writeStartObject();
             json.writeStringField("date", LocalDate.ofEpochDay(row.epochDay()).toString());
             json.writeStringField("advertiser_id", advertiserId);
@@ -43,7 +43,8 @@ public interface DailyRowWriter extends Flushable {
             json.writeNumberField("bid_count", row.bidCount());
             json.writeNumberField("confirmed_micros", row.confirmedMicros());
             json.writeNumberField("presumed_micros", row.presumedMicros());
-            json.writeEndObject();
+            json.writeBooleanField("final", isFinal);
+json.writeEndObject();
             json.writeRaw('\n');
         }
 
@@ -53,17 +54,16 @@ public interface DailyRowWriter extends Flushable {
         }
     }
 
-    /** Spreadsheet rows. */
-    record Csv(CSVPrinter printer) implements DailyRowWriter {
+    /** CSV rows. */
+record Csv(ExportFormat format, CSVPrinter printer) implements DailyRowWriter {
         @Override
-        public void writeRow(DailyRow row, String advertiserId, String campaignId) throws IOException {
+        public void writeRow(DailyRow row, String advertiserId, String campaignId, boolean isFinal) throws IOException {
             printer.printRecord(
                     LocalDate.ofEpochDay(row.epochDay()),
-                    CsvText.encodeText(advertiserId),
-                    CsvText.encodeText(campaignId),
+                    format.encodeCell(advertiserId),
+                    format.encodeCell(campaignId),
                     row.bidCount(),
-                    row.confirmedMicros(),
-                    row.presumedMicros());
+                    row.confirmedMicros(), row.presumedMicros(), isFinal);
         }
 
         @Override

@@ -213,7 +213,7 @@ public sealed interface AdminCommand extends Command {
             @Since(3) List<PrunedReceipts.WriteOffTotal> writeOffs)
             implements AdminCommand {}
 
-    /** Publishes the UTC day on the leader's clock, before which daily rows are final while no lease is open. */
+    /** Only release 0.3.0 proposed it: the UTC day on its leader's clock. */
     record SetLeaderDay(long epochDay) implements AdminCommand {}
 
     /** Has every replica store {@code rows} in a file, and returns the file's id. They count once a rollup names it. */
@@ -227,8 +227,20 @@ public sealed interface AdminCommand extends Command {
             List<PrunedReceipts.LogBound> logs,
             List<DailyRow> recentRows,
             List<DailySpend.DaySegment> segments,
-            @Since(3) ReceiptLoss acceptedLoss)
+            @Since(3) ReceiptLoss acceptedLoss,
+            @Since(4) List<DailySpend.CoveredRange> coveredRanges,
+            @Since(4) List<DailySpend.CoveredAmount> coveredAmounts)
             implements AdminCommand {}
+
+    /** Closes {@code epochDay} and all earlier days. Their rows never change again: a later rollup invoices their receipts on the first open day. */
+    record CloseDay(int epochDay) implements AdminCommand {}
+
+    /** States that a gateway has stored the closed days before {@code beforeDay} for a restore. */
+    record MarkDaysFinal(int beforeDay) implements AdminCommand {}
+
+    /** Applies, during a pending restore, the rollup of the lost ledger. Its segments are those of the days that were open in the backup. */
+    record RestoreDays(DailySpend recorded) implements AdminCommand {}
+
 
     /** Changes the ledger's index of the records that the receipt archive holds, unless its {@link ArchiveIndex#removalCount} has changed. */
     record UpdateArchive(

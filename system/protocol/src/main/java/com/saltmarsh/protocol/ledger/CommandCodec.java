@@ -49,7 +49,10 @@ public final class CommandCodec {
             LeaderCommand.LowerAsOf.class,
             RetiredCommand.RestoreExports.class,
             LeaderCommand.MarkAsOfUnproven.class,
-            AdminCommand.RevokeToken.class));
+            AdminCommand.RevokeToken.class,
+AdminCommand.CloseDay.class,
+AdminCommand.MarkDaysFinal.class,
+AdminCommand.RestoreDays.class));
 
     private CommandCodec() {}
 }

@@ -1,29 +1,96 @@
 package com.saltmarsh.protocol.ledger;
 
-import com.saltmarsh.campaign.CampaignCodec;
-import com.saltmarsh.protocol.model.CampaignDefinition;
+import com.saltmarsh.protocol.ledger.CommandResult.Applied;
+import com.saltmarsh.protocol.ledger.CommandResult.Reason;
+import com.saltmarsh.protocol.ledger.CommandResult.Refused;
+import com.saltmarsh.protocol.ledger.DailySpend.ClosedDays;
+import com.saltmarsh.protocol.ledger.DailySpend.CoveredAmount;
+import com.saltmarsh.protocol.ledger.DailySpend.CoveredRange;
+import com.saltmarsh.protocol.ledger.DailySpend.DaySegment;
+import com.saltmarsh.protocol.ledger.PrunedReceipts.LogBound;
+import com.saltmarsh.protocol.ledger.PrunedReceipts.StreamBound;
 import com.saltmarsh.protocol.model.DailyRow;
 import com.saltmarsh.protocol.model.DailyTotals;
-import com.saltmarsh.wire.WireFormatException;
+import com.saltmarsh.protocol.model.RecoveredReceipt;
 import java.util.List;
-import java.util.OptionalLong;
-import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
-/** Advances the {@link DailySpend}. It moves no money. */
+/**
+ * Advances the {@link DailySpend}, and closes days. It moves no money and reads no clock. A closed day has no recent row, and
+ * no command adds a row or a segment to it.
+ */
 final class DailySpendRules {
-    private static final long MAX_REPORT_AGE_MILLIS = 60_000;
+    final AdvertiserRules advertiserRules;
 
-    private DailySpend state;
+    // The components of the DailySpend. Each list is replaced, never modified.
+    private long revision;
+    private long completeFromMillis;
+    private long coveredMicros;
+    private List<StreamBound> streams;
+    private List<LogBound> logs;
+    private List<DailyRow> recentRows;
+    private List<DaySegment> segments;
+    private long lastSegmentId;
+    private ReceiptLoss acceptedLoss;
+    private List<CoveredRange> coveredRanges;
+    private List<CoveredAmount> coveredAmounts;
+    private ClosedDays closedDays;
 
-    /** 0 until a leader has published its day. */
+    /** The day that a leader of release 0.3.0 published; 0 from the first entry of a later release on. */
     private long leaderEpochDay;
 
     DailySpendRules(DailySpend state, long leaderEpochDay) {
-        this.state = state;
+        advertiserRules = new AdvertiserRules(state.formerAdvertisers());
+        revision = state.revision();
+        completeFromMillis = state.completeFromMillis();
+        coveredMicros = state.coveredMicros();
+        streams = state.streams();
+        logs = state.logs();
+        recentRows = state.recentRows();
+        segments = state.segments();
+        lastSegmentId = state.lastSegmentId();
+        acceptedLoss = state.acceptedLoss();
+        coveredRanges = state.coveredRanges();
+        coveredAmounts = state.coveredAmounts();
+        closedDays = state.closedDays();
         this.leaderEpochDay = leaderEpochDay;
+    }
+
+    DailySpend captureSnapshot() {
+        return new DailySpend(
+                revision,
+                completeFromMillis,
+                coveredMicros,
+                streams,
+                logs,
+                recentRows,
+                segments,
+                lastSegmentId,
+                acceptedLoss,
+                advertiserRules.getFormerAdvertisers(),
+                coveredRanges,
+                coveredAmounts,
+                closedDays);
+    }
+
+    /** The first rollup starts after the receipts that release 0.1.0 has {@code pruned}. */
+    DailySpend getDailySpend(PrunedReceipts pruned) {
+        if (revision > 0) {
+            return captureSnapshot();
+        }
+        var initial = new DailySpendRules(captureSnapshot(), 0);
+        initial.startRevision(pruned);
+        initial.revision = 0;
+        return initial.captureSnapshot();
+    }
+
+    private void startRevision(PrunedReceipts pruned) {
+        if (revision++ == 0) {
+            completeFromMillis = pruned.beforeMillis();
+            pruned.confirmedMicros().forEachNonZero((_, micros) -> coveredMicros += micros);
+            streams = pruned.streams();
+            logs = pruned.logs();
+        }
     }
 
     long getLeaderEpochDay() {
@@ -32,159 +99,133 @@ final class DailySpendRules {
 
     CommandResult setLeaderEpochDay(long epochDay) {
         leaderEpochDay = epochDay;
-        return new CommandResult.Applied();
+        return new Applied();
     }
 
-    DailySpend captureSnapshot() {
-        return state;
-    }
-
-    /** The first rollup starts after the receipts that release 0.1.0 has {@code pruned}. */
-    DailySpend getDailySpend(PrunedReceipts pruned) {
-        if (state.revision() > 0) {
-            return state;
+    /** Precedes each entry of format version 4. Release 0.3.0 showed a day as final once its leader and every lease had passed it. */
+    void inheritFinalDays(Ledger ledger) {
+        if (leaderEpochDay == 0) {
+            return;
         }
-        var prunedMicros = new long[1];
-        pruned.confirmedMicros().forEachNonZero((_, micros) -> prunedMicros[0] += micros);
-        return new DailySpend(
-                0,
-                pruned.beforeMillis(),
-                prunedMicros[0],
-                pruned.streams(),
-                pruned.logs(),
-                List.of(),
-                List.of(),
-                state.lastSegmentId(),
-                state.acceptedLoss(),
-                state.formerAdvertisers());
+        long reportedMillis = ledger.getLeaseTable().getLeases().stream()
+                .mapToLong(lease -> lease.progress.asOfMillis())
+                .reduce(leaderEpochDay * DailyRow.DAY_MILLIS, Math::min);
+        int inheritedOpenDay = DailyRow.toEpochDay(
+                Math.min(reportedMillis, ledger.getPendingRestore().asOfMillis()));
+        closedDays = new ClosedDays(
+                0, 0, inheritedOpenDay, ledger.getRecoveredReceipts().size());
+        leaderEpochDay = 0;
     }
 
     /** Returns the id under which the caller must store the segment. */
     CommandResult allocateSegmentId() {
-        state = new DailySpend(
-                state.revision(),
-                state.completeFromMillis(),
-                state.coveredMicros(),
-                state.streams(),
-                state.logs(),
-                state.recentRows(),
-                state.segments(),
-                state.lastSegmentId() + 1,
-                state.acceptedLoss(),
-                state.formerAdvertisers());
-        return new CommandResult.Opened(state.lastSegmentId());
+        return new CommandResult.Opened(++lastSegmentId);
     }
 
     CommandResult commitRollup(AdminCommand.CommitRollup command, PrunedReceipts pruned) {
-        if (command.expectedRevision() != state.revision()) {
-            return new CommandResult.Refused(
-                    CommandResult.Reason.SUPERSEDED,
+        if (command.expectedRevision() != revision) {
+            return new Refused(
+                    Reason.SUPERSEDED,
                     "the daily spend has revision=%d, not expectedRevision=%d"
-                            .formatted(state.revision(), command.expectedRevision()));
+                            .formatted(revision, command.expectedRevision()));
         }
-        DailySpend previous = getDailySpend(pruned);
-        state = new DailySpend(
-                previous.revision() + 1,
-                previous.completeFromMillis(),
-                command.coveredMicros(),
-                PrunedReceipts.StreamBound.mergeBounds(previous.streams(), command.streams()),
-                PrunedReceipts.LogBound.mergeBounds(previous.logs(), command.logs()),
-                command.recentRows(),
-                Stream.concat(previous.segments().stream(), command.segments().stream())
-                        .toList(),
-                previous.lastSegmentId(),
-                command.acceptedLoss(),
-                previous.formerAdvertisers());
-        return new CommandResult.Applied();
+        int firstOpenDay = Math.max(closedDays.firstOpenDay(), closedDays.inheritedOpenDay());
+        if (hasRowBefore(command.recentRows(), firstOpenDay)
+                || command.segments().stream().anyMatch(segment -> segment.epochDay() < closedDays.firstOpenDay())) {
+            return new Refused(Reason.SUPERSEDED, "the rollup has rows before firstOpenDay=%d".formatted(firstOpenDay));
+        }
+        startRevision(pruned);
+        coveredMicros = command.coveredMicros();
+        streams = StreamBound.mergeBounds(streams, command.streams());
+        logs = LogBound.mergeBounds(logs, command.logs());
+        recentRows = command.recentRows();
+        segments = concatLists(segments, command.segments());
+        acceptedLoss = command.acceptedLoss();
+        if (!command.coveredRanges().isEmpty()) {
+            coveredRanges = new CoveredRanges(concatLists(coveredRanges, command.coveredRanges())).listRanges();
+        }
+        coveredAmounts = concatLists(coveredAmounts, command.coveredAmounts());
+        closedDays = new ClosedDays(firstOpenDay, closedDays.finalBeforeDay());
+        return new Applied();
     }
 
-    /** Keeps the totals of recovered receipts that a prune removes. {@code pruned} is the state before that prune. */
-    void addPrunedTotals(DailyTotals totals, PrunedReceipts pruned) {
-        DailySpend previous = getDailySpend(pruned);
-        state = new DailySpend(
-                previous.revision() + 1,
-                previous.completeFromMillis(),
-                previous.coveredMicros() + totals.getTotalConfirmedMicros(),
-                previous.streams(),
-                previous.logs(),
-                Stream.concat(previous.recentRows().stream(), totals.listRows().stream())
-                        .toList(),
-                previous.segments(),
-                previous.lastSegmentId(),
-                previous.acceptedLoss(),
-                previous.formerAdvertisers());
+    /** The new revision refuses each rollup that was computed while the day was open. */
+    CommandResult closeDay(int epochDay, PrunedReceipts pruned) {
+        if (epochDay < closedDays.firstOpenDay()) {
+            return new Applied();
+        }
+        if (hasRowBefore(recentRows, epochDay + 1) || closedDays.inheritedOpenDay() != 0) {
+            return new Refused(Reason.SUPERSEDED, "no rollup has stored all rows up to epochDay=%d".formatted(epochDay));
+        }
+        startRevision(pruned);
+        closedDays = new ClosedDays(epochDay + 1, closedDays.finalBeforeDay());
+        return new Applied();
     }
 
-    /** Keeps the advertisers that the entries of {@code auditLog} after {@code afterVersion} replace. */
-    void recordAdvertiserChanges(AuditLog auditLog, long afterVersion, LeaseTable leases) {
-        OptionalLong reportedMillis = leases.getLeases().stream()
-                .filter(CellLease::isOpen)
-                .mapToLong(lease -> lease.progress.asOfMillis())
-                .max();
-        List<DailySpend.FormerAdvertiser> changes = LongStream.rangeClosed(afterVersion + 1, auditLog.getLastVersion())
-                .mapToObj(auditLog::getEntry)
-                .filter(DailySpendRules::replacesAdvertiser)
-                .map(entry -> new DailySpend.FormerAdvertiser(
-                        entry.campaignIndex(),
-                        computeChangeDay(entry.timeMillis(), reportedMillis),
-                        decodeAdvertiserId(entry.definitions().getFirst())))
+    CommandResult markDaysFinal(int beforeDay) {
+        int finalBeforeDay = Math.clamp(beforeDay, closedDays.finalBeforeDay(), closedDays.firstOpenDay());
+        if (finalBeforeDay > closedDays.finalBeforeDay()) {
+            closedDays = new ClosedDays(closedDays.firstOpenDay(), finalBeforeDay);
+        }
+        return new Applied();
+    }
+
+    /**
+     * Replaces the rollup of a backup by the one that the lost ledger had when it closed its last day. Both identify receipts
+     * in the same way, so what the restore finds beyond {@code recorded} is invoiced on an open day.
+     */
+    CommandResult restoreDays(DailySpend recorded) {
+        int backupOpenDay = closedDays.firstOpenDay();
+        int recordedOpenDay = recorded.closedDays().firstOpenDay();
+        if (recordedOpenDay <= backupOpenDay) {
+            return new Applied();
+        }
+        revision++;
+        completeFromMillis = recorded.completeFromMillis();
+        coveredMicros = recorded.coveredMicros();
+        streams = recorded.streams();
+        logs = recorded.logs();
+        recentRows = List.of();
+        segments = Stream.concat(
+                        segments.stream().filter(segment -> segment.epochDay() < backupOpenDay),
+                        recorded.segments().stream().filter(segment -> segment.epochDay() >= backupOpenDay))
                 .toList();
-        if (!changes.isEmpty()) {
-            setFormerAdvertisers(Stream.concat(state.formerAdvertisers().stream(), changes.stream()));
+        acceptedLoss = recorded.acceptedLoss();
+        coveredRanges = recorded.coveredRanges();
+        // The backup still has the receipts that the lost ledger pruned afterwards.
+        coveredAmounts = InvoiceDays.mergeAmounts(coveredAmounts, recorded.coveredAmounts());
+        closedDays = new ClosedDays(recordedOpenDay, recordedOpenDay);
+        return new Applied();
+    }
+
+    /** Keeps the totals of the recovered receipts that a prune removes and no rollup has covered. {@code pruned} is the state before that prune. */
+    void coverPrunedReceipts(List<RecoveredReceipt> receipts, LeaseTable leases, PrunedReceipts pruned) {
+        startRevision(pruned);
+        var invoiceDays = new InvoiceDays(captureSnapshot());
+        var advertisers = new AdvertiserHistory(advertiserRules.getFormerAdvertisers());
+        var totals = new DailyTotals();
+        for (RecoveredReceipt recovered : receipts) {
+            InvoiceDays.Assignment day = invoiceDays.assignDay(recovered.kind(), recovered.receipt());
+            if (!day.isCovered() && !leases.isReportedBid(recovered)) {
+                totals.addReceipt(
+                        day.epochDay(),
+                        advertisers.countChanges(recovered.receipt()),
+                        recovered.kind(),
+                        recovered.receipt());
+            }
         }
+        coveredMicros += totals.getTotalConfirmedMicros();
+        recentRows = concatLists(recentRows, totals.listRows());
+        coveredAmounts = invoiceDays.listUnmatchedAmounts();
     }
 
-    /** Replaces the former advertisers of each campaign that {@code restored} names, so that the days of its changes are kept. */
-    void replaceFormerAdvertisers(List<DailySpend.FormerAdvertiser> restored) {
-        Set<Integer> indexes = restored.stream()
-                .map(DailySpend.FormerAdvertiser::campaignIndex)
-                .collect(Collectors.toSet());
-        setFormerAdvertisers(Stream.concat(
-                state.formerAdvertisers().stream().filter(former -> !indexes.contains(former.campaignIndex())),
-                restored.stream()));
+    private static boolean hasRowBefore(List<DailyRow> rows, int epochDay) {
+        return rows.stream().anyMatch(row -> row.epochDay() < epochDay);
     }
 
-    private void setFormerAdvertisers(Stream<DailySpend.FormerAdvertiser> formerAdvertisers) {
-        state = new DailySpend(
-                state.revision(),
-                state.completeFromMillis(),
-                state.coveredMicros(),
-                state.streams(),
-                state.logs(),
-                state.recentRows(),
-                state.segments(),
-                state.lastSegmentId(),
-                state.acceptedLoss(),
-                formerAdvertisers.toList());
-    }
-
-    /** A write has the time of the replica that received it. Days become final on the leader's clock, which reports have. */
-    private long computeChangeDay(long writeMillis, OptionalLong reportedMillis) {
-        if (reportedMillis.isEmpty() && leaderEpochDay > 0) {
-            // The leader may not have published a new day yet.
-            return Math.clamp(DailyRow.toEpochDay(writeMillis), leaderEpochDay, leaderEpochDay + 1);
-        }
-        long leaderMillis = reportedMillis.orElse(writeMillis);
-        return DailyRow.toEpochDay(Math.clamp(writeMillis, leaderMillis, leaderMillis + MAX_REPORT_AGE_MILLIS));
-    }
-
-    private static boolean replacesAdvertiser(AuditEntry entry) {
-        if (entry.definitions().size() < 2) {
-            return false;
-        }
-        CampaignDefinition previous = entry.definitions().getFirst();
-        CampaignDefinition next = entry.definitions().getLast();
-        try {
-            String previousId = decodeAdvertiserId(previous);
-            // The rows of a restore's placeholder belong to the advertiser that the operator names.
-            boolean isPlaceholder = previous.id().startsWith("lost-campaign-") && previousId.equals("unknown");
-            return !isPlaceholder && !previousId.equals(decodeAdvertiserId(next));
-        } catch (WireFormatException _) {
-            return false; // An unreadable campaign does not bid, and must not halt the replicas.
-        }
-    }
-
-    private static String decodeAdvertiserId(CampaignDefinition definition) {
-        return CampaignCodec.decodeAdvertiserId(definition.matchingBytes());
+    private static <T> List<T> concatLists(List<T> first, List<T> second) {
+        return second.isEmpty()
+                ? first
+                : Stream.concat(first.stream(), second.stream()).toList();
     }
 }

@@ -77,7 +77,7 @@ public final class Ledger {
         archiveIndex = snapshot.archiveIndex();
         maxAsOfMillis = snapshot.maxAsOfMillis();
         nodes = new NodeTable(snapshot.nodes(), snapshot.clusterHistory());
-        restoreRules = new RestoreRules(snapshot.pendingRestore(), campaigns, leases, escrow, nodes, dailySpendRules);
+        restoreRules = new RestoreRules(snapshot.pendingRestore(), campaigns, leases, escrow, nodes, dailySpendRules.advertiserRules);
     }
 
     /** Applies a committed log entry of the current format version. */
@@ -90,13 +90,16 @@ public final class Ledger {
      * release that wrote it, so a rule that changes takes the version as a parameter.
      */
     public CommandResult applyCommand(long index, long term, int formatVersion, Command command) {
-        long auditVersion = campaigns.getAuditLog().getLastVersion();
+        if (formatVersion >= 4) {
+dailySpendRules.inheritFinalDays(this);
+}
+long auditVersion = campaigns.getAuditLog().getLastVersion();
         CommandResult result = dispatchCommand(index, term, formatVersion, command);
         if (formatVersion >= 3
                 && campaigns.getAuditLog().getLastVersion() > auditVersion
                 && !(command.unwrapCommand() instanceof AdminCommand.FinishRestore)
                 && !(command.unwrapCommand() instanceof AdminCommand.RestoreCampaigns)) {
-            dailySpendRules.recordAdvertiserChanges(campaigns.getAuditLog(), auditVersion, leases);
+            dailySpendRules.advertiserRules.recordChanges(this, auditVersion, formatVersion);
         }
         return result;
     }
@@ -172,7 +175,10 @@ public final class Ledger {
                 maxAsOfMillis = Math.max(maxAsOfMillis, epochDay * DailyRow.DAY_MILLIS);
                 yield dailySpendRules.setLeaderEpochDay(epochDay);
             }
-            case AdminCommand.StoreDaySegment _ -> dailySpendRules.allocateSegmentId();
+            case AdminCommand.CloseDay(int epochDay) -> dailySpendRules.closeDay(epochDay, getPrunedReceipts());
+case AdminCommand.MarkDaysFinal(int beforeDay) -> dailySpendRules.markDaysFinal(beforeDay);
+case AdminCommand.RestoreDays(var recorded) -> getPendingRestore().isPending() ? dailySpendRules.restoreDays(recorded) : new Refused(Reason.WRONG_STATE, "no restore is pending");
+case AdminCommand.StoreDaySegment _ -> dailySpendRules.allocateSegmentId();
             case AdminCommand.CommitRollup rollup -> dailySpendRules.commitRollup(rollup, getPrunedReceipts());
             case AdminCommand.RecordLateReceipts(var receipts) ->
                 lateReceiptRules.recordReceipts(receipts, formatVersion);
@@ -182,7 +188,7 @@ public final class Ledger {
                 yield new Applied();
             }
             case AdminCommand.UpdateArchive update -> updateArchive(update, formatVersion);
-            case AdminCommand.RestoreCampaigns restore -> restoreRules.applyRecordedCampaigns(restore);
+            case AdminCommand.RestoreCampaigns restore -> restoreRules.applyRecordedCampaigns(restore, formatVersion);
             case AdminCommand.FinishRestore finish -> {
                 if (getPendingRestore().isPending()) {
                     maxAsOfMillis = Math.max(maxAsOfMillis, finish.maxAsOfMillis());
@@ -284,12 +290,8 @@ public final class Ledger {
     }
 
     private void keepDailyTotals(List<RecoveredReceipt> prunedReceipts) {
-        var totals = new DailyTotals();
-        prunedReceipts.stream()
-                .filter(recovered -> !leases.isReportedBid(recovered))
-                .forEach(recovered -> totals.addReceipt(recovered.kind(), recovered.receipt()));
-        dailySpendRules.addPrunedTotals(totals, getPrunedReceipts());
-    }
+        dailySpendRules.coverPrunedReceipts(prunedReceipts, leases, getPrunedReceipts());
+}
 
     private CommandResult openLease(LeaderCommand.OpenLease command, long term, int formatVersion) {
         NodeInfo gateway = command.terms().gateway();
@@ -400,7 +402,7 @@ public final class Ledger {
         return archiveIndex.extents();
     }
 
-    public long getLeaderEpochDay() {
+    long getLeaderEpochDay() {
         return dailySpendRules.getLeaderEpochDay();
     }
 
@@ -446,7 +448,7 @@ public final class Ledger {
      */
     public SpendReport getSpendReport(int campaignIndex, long readStartMillis, Map<Long, Long> overdueLeases) {
         boolean isOverdue = getPendingRestore().isPending();
-        long asOfMillis = Math.min(readStartMillis, getLeaderDayEndMillis());
+        long asOfMillis = readStartMillis;
         if (isOverdue) {
             // A backup's time that follows the read came from a clock that was ahead, and proves nothing.
             long backupMillis = getPendingRestore().asOfMillis();
@@ -475,13 +477,6 @@ public final class Ledger {
                 accounts.get(campaignIndex, Field.PRESUMED),
                 asOfMillis,
                 isOverdue);
-    }
-
-    /** A report that passes a day makes it final, so the reader's clock alone must not pass it. */
-    private long getLeaderDayEndMillis() {
-        return getLeaderEpochDay() == 0
-                ? Long.MAX_VALUE
-                : (Math.max(getLeaderEpochDay(), DailyRow.toEpochDay(maxAsOfMillis)) + 1) * DailyRow.DAY_MILLIS - 1;
     }
 
     /** Returns whether the requested budget binds, and every cell that could bid has the latest definition. */

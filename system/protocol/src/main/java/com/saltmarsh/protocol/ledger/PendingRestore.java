@@ -84,8 +84,8 @@ public record PendingRestore(
                 backup.tokens(),
                 backup.clusterHistory(),
                 RetiredExports.EMPTY,
-                0,
-                backup.maxAsOfMillis(),
+                backup.leaderEpochDay(),
+backup.maxAsOfMillis(),
                 backup.nextAdjustmentId());
     }
 

@@ -16,7 +16,7 @@ final class RestoreRules {
     private final LeaseTable leases;
     private final Escrow escrow;
     private final NodeTable nodes;
-    private final DailySpendRules dailySpendRules;
+    private final AdvertiserRules advertiserRules;
     private PendingRestore pendingRestore;
 
     RestoreRules(
@@ -25,8 +25,8 @@ final class RestoreRules {
             LeaseTable leases,
             Escrow escrow,
             NodeTable nodes,
-            DailySpendRules dailySpendRules) {
-        this.dailySpendRules = dailySpendRules;
+            AdvertiserRules advertiserRules) {
+this.advertiserRules = advertiserRules;
         this.nodes = nodes;
         this.pendingRestore = pendingRestore;
         this.campaigns = campaigns;
@@ -69,11 +69,11 @@ final class RestoreRules {
         });
     }
 
-    CommandResult applyRecordedCampaigns(AdminCommand.RestoreCampaigns command) {
+    CommandResult applyRecordedCampaigns(AdminCommand.RestoreCampaigns command, int formatVersion) {
         return campaigns.takeChanges(command.campaigns(), changes -> {
             // Otherwise the command of another replica has been applied first.
             if (pendingRestore.isPending() && pendingRestore.appliedVersion() == command.expectedVersion()) {
-                mergeRecordedChanges(changes, command.campaigns(), command.formerAdvertisers());
+                mergeRecordedChanges(changes, command.campaigns(), command.formerAdvertisers(), formatVersion);
                 pendingRestore = pendingRestore.withAppliedVersion(command.restoreId(), command.version());
             }
             return new CommandResult.Applied();
@@ -85,7 +85,7 @@ final class RestoreRules {
             return new CommandResult.Refused(CommandResult.Reason.WRONG_STATE, "no restore is pending");
         }
         CommandResult result = formatVersion >= 3
-                ? campaigns.takeChanges(command.campaigns(), changes -> restoreCampaigns(changes, command))
+                ? campaigns.takeChanges(command.campaigns(), changes -> restoreCampaigns(changes, command, formatVersion))
                 : chargeWithoutAudit(command, formatVersion);
         if (result instanceof CommandResult.Refused) {
             return result;
@@ -93,11 +93,12 @@ final class RestoreRules {
         leases.adoptRestoredStreams(command.streams(), command.lastId());
         command.removedGateways().forEach(name -> nodes.removeNode(name, /* changesHistory= */ false));
         nodes.setHistory(command.history());
+advertiserRules.finishRestore(command.lastId());
         pendingRestore = PendingRestore.NONE;
         return new CommandResult.Applied();
     }
 
-    private CommandResult restoreCampaigns(List<CampaignChange> changes, AdminCommand.FinishRestore command) {
+    private CommandResult restoreCampaigns(List<CampaignChange> changes, AdminCommand.FinishRestore command, int formatVersion) {
         var confirmedMicros = new LongColumn();
         var presumedMicros = new LongColumn();
         command.confirmedSpend().forEach(confirmedMicros::add);
@@ -111,7 +112,7 @@ final class RestoreRules {
                         recovered.receipt().campaignIndex(), recovered.receipt().priceMicros());
             }
         }
-        mergeRecordedChanges(changes, command.campaigns(), command.formerAdvertisers());
+        mergeRecordedChanges(changes, command.campaigns(), command.formerAdvertisers(), formatVersion);
         Accounts accounts = campaigns.getAccounts();
         for (int index = 0; index < campaigns.size(); index++) {
             // A negative adjustment lacks the spend that it offsets if the operator has accepted missing receipts.
@@ -132,13 +133,21 @@ final class RestoreRules {
     private void mergeRecordedChanges(
             List<CampaignChange> changes,
             AdminCommand.PutCampaigns command,
-            List<DailySpend.FormerAdvertiser> formerAdvertisers) {
-        changes.forEach(change -> restoreCampaign(change, command));
-        dailySpendRules.replaceFormerAdvertisers(formerAdvertisers.stream()
-                .filter(former -> (pendingRestore.editedFieldMasks().get(former.campaignIndex())
-                                & CampaignField.ADVERTISER_ID.getMask())
-                        == 0)
-                .toList());
+            List<DailySpend.FormerAdvertiser> formerAdvertisers, int formatVersion) {
+        List<DailySpend.FormerAdvertiser> restored = new ArrayList<>(formerAdvertisers);
+        for (CampaignChange change : changes) {
+            restoreCampaign(change, command);
+            int index = campaigns.findIndex(change.definition().id());
+            if ((pendingRestore.editedFieldMasks().get(index) & CampaignField.ADVERTISER_ID.getMask()) != 0 && formatVersion >= 4) {
+                // The operator's edit follows all recorded changes, although it was applied before them.
+                restored.add(AdvertiserRules.createReplacedAdvertiser(index, change.definition()));
+            }
+        }
+        if (formatVersion < 4) {
+            restored.removeIf(former -> (pendingRestore.editedFieldMasks().get(former.campaignIndex())
+                            & CampaignField.ADVERTISER_ID.getMask()) != 0);
+        }
+        advertiserRules.replaceFormerAdvertisers(restored);
     }
 
     private void restoreCampaign(CampaignChange change, AdminCommand.PutCampaigns command) {

@@ -3,46 +3,55 @@ package com.saltmarsh.protocol.model;
 import it.unimi.dsi.fastutil.ints.Int2ObjectRBTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectSortedMap;
 import it.unimi.dsi.fastutil.ints.IntSortedSet;
-import java.util.BitSet;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Arrays;
 import java.util.List;
 
-/** Sums receipts and rows by UTC day and campaign. */
+/** Sums receipts and rows by UTC day, campaign and {@link DailyRow#changeCount}. */
 public final class DailyTotals {
-    private static final class DayColumns {
-        final LongColumn bidCounts = new LongColumn();
-        final LongColumn confirmedMicros = new LongColumn();
-        final LongColumn presumedMicros = new LongColumn();
-        final BitSet campaignIndexes = new BitSet();
+    private static final class Sums {
+        long bidCount;
+        long confirmedMicros;
+        long presumedMicros;
     }
 
-    private final Int2ObjectSortedMap<DayColumns> days = new Int2ObjectRBTreeMap<>();
+    /** The key within a day has the campaign index in its upper half, and the change count in its lower half. */
+    private final Int2ObjectSortedMap<Long2ObjectMap<Sums>> days = new Int2ObjectRBTreeMap<>();
+
     private long totalConfirmedMicros;
     private int rowCount;
 
-    public void addReceipt(RecoveredReceipt.Kind kind, Receipt receipt) {
-        int epochDay = DailyRow.toEpochDay(receipt.timeMillis());
+    public void addReceipt(int epochDay, int changeCount, RecoveredReceipt.Kind kind, Receipt receipt) {
+        Sums sums = getSums(epochDay, receipt.campaignIndex(), changeCount);
         if (kind == RecoveredReceipt.Kind.CONFIRMED) {
-            addSpend(epochDay, receipt.campaignIndex(), 1, receipt.priceMicros(), 0);
+            addSpend(sums, 1, receipt.priceMicros(), 0);
         } else {
-            addSpend(epochDay, receipt.campaignIndex(), 0, 0, receipt.priceMicros());
+            addSpend(sums, 0, 0, receipt.priceMicros());
         }
     }
 
     public void addRow(DailyRow row) {
-        addSpend(row.epochDay(), row.campaignIndex(), row.bidCount(), row.confirmedMicros(), row.presumedMicros());
+        Sums sums = getSums(row.epochDay(), row.campaignIndex(), row.changeCount());
+        addSpend(sums, row.bidCount(), row.confirmedMicros(), row.presumedMicros());
     }
 
-    private void addSpend(int epochDay, int campaignIndex, long bidCount, long confirmedMicros, long presumedMicros) {
-        DayColumns day = days.computeIfAbsent(epochDay, _ -> new DayColumns());
-        if (!day.campaignIndexes.get(campaignIndex)) {
-            day.campaignIndexes.set(campaignIndex);
+    private Sums getSums(int epochDay, int campaignIndex, int changeCount) {
+        Long2ObjectMap<Sums> day = days.computeIfAbsent(epochDay, _ -> new Long2ObjectOpenHashMap<>());
+        long key = ((long) campaignIndex << Integer.SIZE) | changeCount;
+        Sums sums = day.get(key);
+        if (sums == null) {
+            sums = new Sums();
+            day.put(key, sums);
             rowCount++;
         }
-        day.bidCounts.add(campaignIndex, bidCount);
-        day.confirmedMicros.add(campaignIndex, confirmedMicros);
-        if (presumedMicros != 0) {
-            day.presumedMicros.add(campaignIndex, presumedMicros);
-        }
+        return sums;
+    }
+
+    private void addSpend(Sums sums, long bidCount, long confirmedMicros, long presumedMicros) {
+        sums.bidCount += bidCount;
+        sums.confirmedMicros = Math.addExact(sums.confirmedMicros, confirmedMicros);
+        sums.presumedMicros = Math.addExact(sums.presumedMicros, presumedMicros);
         totalConfirmedMicros += confirmedMicros;
     }
 
@@ -61,7 +70,7 @@ public final class DailyTotals {
         return days.keySet();
     }
 
-    /** Returns the rows that are not zero, ordered by day and campaign index. */
+    /** Returns the rows that are not zero, ordered by day, campaign index and change count. */
     public List<DailyRow> listRows() {
         return days.keySet()
                 .intStream()
@@ -71,17 +80,22 @@ public final class DailyTotals {
     }
 
     public List<DailyRow> listRows(int epochDay) {
-        DayColumns day = days.get(epochDay);
+        Long2ObjectMap<Sums> day = days.get(epochDay);
         if (day == null) {
             return List.of();
         }
-        return day.campaignIndexes.stream()
-                .mapToObj(index -> new DailyRow(
-                        epochDay,
-                        index,
-                        day.bidCounts.get(index),
-                        day.confirmedMicros.get(index),
-                        day.presumedMicros.get(index)))
+        return Arrays.stream(day.keySet().toLongArray())
+                .sorted()
+                .mapToObj(key -> {
+                    Sums sums = day.get(key);
+                    return new DailyRow(
+                            epochDay,
+                            (int) (key >>> Integer.SIZE),
+                            (int) key,
+                            sums.bidCount,
+                            sums.confirmedMicros,
+                            sums.presumedMicros);
+                })
                 .filter(row -> row.bidCount() != 0 || row.presumedMicros() != 0)
                 .toList();
     }

@@ -1,5 +1,8 @@
 package com.saltmarsh.receipt.finance;
 
+import com.saltmarsh.protocol.ledger.DailySpend.CoveredRange;
+import com.saltmarsh.protocol.ledger.CoveredRanges;
+import com.saltmarsh.protocol.model.AdvertiserCutoff;
 import com.saltmarsh.protocol.ledger.CellLease;
 import com.saltmarsh.protocol.ledger.ClosedStream;
 import com.saltmarsh.protocol.ledger.Ledger;
@@ -61,7 +64,9 @@ public final class ChargedReceipts {
     private final List<RecoveredReceipt> recoveredReceipts = new ArrayList<>();
     private final Long2LongOpenHashMap prunedSequences;
     private final Long2LongOpenHashMap omittedSequences;
-    private final Map<Long, Long> omittedPositions;
+    private final CoveredRanges omittedRanges;
+private final List<AdvertiserCutoff> cutoffs;
+private final Map<Long, Long> omittedPositions;
     private final Map<Long, Long> prunedPositions;
     private final Long2LongOpenHashMap reportedSequences = new Long2LongOpenHashMap();
     private final Map<Long, Set<Long>> streamIdsByLease = new HashMap<>();
@@ -74,16 +79,18 @@ public final class ChargedReceipts {
 
     /** {@code inventory} must be newer than {@code ledger}. */
     public ChargedReceipts(Ledger ledger, ScanContext context, Inventory inventory) {
-        this(ledger, context, inventory, List.of(), List.of());
+        this(ledger, context, inventory, List.of(), List.of(), List.of(), List.of());
     }
 
-    /** Omits the confirmed bids below {@code streams}, and reads each log after its position in {@code logs}. */
+    /** Omits the confirmed bids below {@code streams} and in {@code ranges}, reads each log after its position in {@code logs}, and splits sums at {@code cutoffs}. */
     ChargedReceipts(
             Ledger ledger,
             ScanContext context,
             Inventory inventory,
             List<PrunedReceipts.StreamBound> streams,
-            List<PrunedReceipts.LogBound> logs) {
+            List<PrunedReceipts.LogBound> logs, List<CoveredRange> ranges, List<AdvertiserCutoff> cutoffs) {
+omittedRanges = new CoveredRanges(ranges);
+this.cutoffs = cutoffs;
         omittedSequences = new Long2LongOpenHashMap(PrunedReceipts.StreamBound.mapSequences(streams));
         omittedPositions = PrunedReceipts.LogBound.mapPositions(logs);
         this.context = context;
@@ -226,7 +233,7 @@ public final class ChargedReceipts {
                         log.getValue(),
                         omittedPositions.getOrDefault(log.getKey(), 0L) + 1,
                         filter,
-                        listSummedRanges(log.getKey(), sequenceLimits)))
+                        listSummedRanges(log.getKey(), sequenceLimits), cutoffs))
                 .toList();
         LogReader.readLogs(context, cursors, new LogReader.Visitor() {
             @Override
@@ -261,8 +268,10 @@ public final class ChargedReceipts {
             }
             ranges.add(new SequenceRange(streamId, fromSequence, toSequence));
         }
-        ranges.removeIf(range -> range.fromSequence() >= range.toSequence());
-        return ranges;
+        return ranges.stream()
+.flatMap(range -> omittedRanges.listMissingParts(new CoveredRange(range.streamId(), range.fromSequence(), range.toSequence(), 0)).stream())
+.map(part -> new SequenceRange(part.streamId(), part.fromSequence(), part.toSequence()))
+.toList();
     }
 
     private boolean isChargedFromLog(Receipt receipt) {
@@ -279,7 +288,7 @@ public final class ChargedReceipts {
     }
 
     private boolean isOmitted(Receipt receipt) {
-        return receipt.sequence() < omittedSequences.get(receipt.streamId());
+        return receipt.sequence() < omittedSequences.get(receipt.streamId()) || omittedRanges.findRange(receipt.streamId(), receipt.sequence()) != null;
     }
 
     private boolean isPruned(Receipt receipt) {

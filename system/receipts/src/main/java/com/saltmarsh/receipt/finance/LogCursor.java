@@ -1,5 +1,6 @@
 package com.saltmarsh.receipt.finance;
 
+import com.saltmarsh.protocol.model.AdvertiserCutoff;
 import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.receipt.replication.Inventory.Part;
@@ -20,11 +21,17 @@ final class LogCursor {
     private final Queue<Part> remainingParts;
     private final ReceiptFilter filter;
     private final List<SequenceRange> summedRanges;
+private final List<AdvertiserCutoff> cutoffs;
     private final Set<NodeInfo> failedStores = new HashSet<>();
     private List<LoggedReceipt> undecidedReceipts = List.of();
     private long position;
 
     LogCursor(List<Part> parts, long firstPosition, ReceiptFilter filter, List<SequenceRange> summedRanges) {
+this(parts, firstPosition, filter, summedRanges, List.of());
+}
+
+LogCursor(List<Part> parts, long firstPosition, ReceiptFilter filter, List<SequenceRange> summedRanges, List<AdvertiserCutoff> cutoffs) {
+this.cutoffs = cutoffs;
         this.filter = filter;
         this.summedRanges = summedRanges;
         leaseId = parts.getFirst().extent().leaseId();
@@ -48,7 +55,7 @@ final class LogCursor {
     LogScanner.Query createQuery() {
         Extent part = remainingParts.element().extent();
         var extent = new Extent(leaseId, Math.max(position, part.firstPosition()), part.lastPosition());
-        return new LogScanner.Query(extent, filter, summedRanges, undecidedReceipts);
+        return new LogScanner.Query(extent, filter, summedRanges, cutoffs, undecidedReceipts);
     }
 
     void recordPage(LogScanner.Page page) {

@@ -60,6 +60,7 @@ public final class RestorePlanner {
     private final RecordedCampaigns campaigns;
     private final RecordedSettlements settlements;
     private final RecordedPresumedSpend recordedPresumedSpend;
+private final RecordedDays days;
     private final Map<Long, Long> storedPositions;
     private final List<Extent> storedExtents;
     private final List<Part> parts;
@@ -130,7 +131,9 @@ public final class RestorePlanner {
         recordedSequences =
                 StreamBound.mapSequences(evidence.getLatestMembership().openStreams());
         recordedPresumedSpend = new RecordedPresumedSpend(readTable(RecordedPresumedSpend.TABLE_NAME));
-        parts = inventory.listParts(ledger).stream()
+        days = new RecordedDays(ledger, RestoreTable.readLatestCopy(
+RecordedDays.TABLE_NAME, evidence, logsByStore.keySet(), context.clients(), (_, version) -> RecordedDays.isNewer(version, ledger)));
+parts = inventory.listParts(ledger).stream()
                 .filter(part -> part.extent().lastPosition()
                         > replayPositions.getOrDefault(part.extent().leaseId(), Long.MAX_VALUE))
                 .toList();
@@ -306,7 +309,11 @@ public final class RestorePlanner {
         }
     }
 
-    /** Returns how many recorded campaigns were created or edited after the backup. */
+    public RecordedDays getRecordedDays() {
+return days;
+}
+
+/** Returns how many recorded campaigns were created or edited after the backup. */
     public int getRestoredCampaignCount() {
         return campaigns.getChangedCount();
     }

@@ -1,5 +1,14 @@
 package com.saltmarsh.receipt.finance;
 
+import com.saltmarsh.receipt.storage.ReceiptSummary;
+import com.saltmarsh.protocol.model.Receipt;
+import com.saltmarsh.protocol.ledger.PrunedReceipts.StreamBound;
+import com.saltmarsh.protocol.ledger.DailySpend.CoveredRange;
+import com.saltmarsh.protocol.ledger.DailySpend.CoveredAmount;
+import com.saltmarsh.protocol.ledger.CoveredRanges;
+import com.saltmarsh.protocol.ledger.AdvertiserHistory;
+import com.saltmarsh.protocol.ledger.InvoiceDays;
+import java.util.stream.Stream;
 import com.saltmarsh.protocol.ledger.Accounts;
 import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.CellLease;
@@ -23,19 +32,30 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** The receipts of one state of the ledger that its {@link DailySpend} does not cover, summed by day. */
+/** The receipts of one state of the ledger that its {@link DailySpend} does not cover, summed by invoice day. */
 public final class UncoveredSpend {
     private final Ledger ledger;
     private final ChargedReceipts receipts;
-    /** The bids that gateways reported, which the next rollup covers. */
-    private final DailyTotals reportedTotals = new DailyTotals();
-    /** What can still change: the bids of incomplete logs, and the other recovered receipts, which only a prune covers. */
-    private final DailyTotals provisionalTotals = new DailyTotals();
+    private final InvoiceDays invoiceDays;
+    private final AdvertiserHistory advertisers;
+    private final int firstOpenDay;
+
+    /** What the next rollup covers. */
+    private final DailyTotals newTotals = new DailyTotals();
+
+    private final CoveredRanges newRanges = new CoveredRanges(List.of());
+    private final List<CoveredAmount> newAmounts = new ArrayList<>();
+
+    /** The logged receipts whose outcome is in a missing part. They can still turn out to be sent, so no rollup covers them. */
+    private final DailyTotals undecidedTotals = new DailyTotals();
 
     private final ReceiptLoss loss;
 
-    /** The streams of the logs in {@link #loss}. */
+    /** The streams of the logs in {@link #loss}. Their bounds must not advance, because missing receipts can return. */
     private final Set<Long> incompleteStreamIds = new HashSet<>();
+
+    /** The streams that can have a newly reported bid with the time of a closed day. */
+    private final Set<Long> lateStreamIds = new HashSet<>();
 
     /** Reads the ends of the logs. {@code ledger} must be a private copy. */
     public UncoveredSpend(Ledger ledger, ScanContext context) throws IOException {
@@ -45,36 +65,96 @@ public final class UncoveredSpend {
     UncoveredSpend(Ledger ledger, ScanContext context, Inventory inventory) throws IOException {
         this.ledger = ledger;
         DailySpend rollup = ledger.getDailySpend();
-        receipts = new ChargedReceipts(ledger, context, inventory, rollup.streams(), rollup.logs());
-        List<RecoveredReceipt> listedReceipts = new ArrayList<>();
-        Map<Long, DailyTotals> totalsByLease = new HashMap<>();
+        invoiceDays = new InvoiceDays(ledger);
+        advertisers = new AdvertiserHistory(rollup.formerAdvertisers());
+        firstOpenDay = rollup.closedDays().firstOpenDay();
+        receipts = new ChargedReceipts(
+                ledger, context, inventory, rollup.streams(), rollup.logs(), rollup.coveredRanges(), advertisers.getCutoffs());
+        Scan scan = scanReceipts(Set.of());
+        loss = measureLoss(scan);
+        loss.leaseIds().forEach(leaseId -> incompleteStreamIds.addAll(receipts.getStreamIds(leaseId)));
+        if (!incompleteStreamIds.isEmpty()) {
+            // A sum does not say which bids of an incomplete log it includes.
+            scan = scanReceipts(incompleteStreamIds);
+        }
+        scan.listedReceipts.forEach(this::coverReceipt);
+        scan.summedTotals.listRows().forEach(newTotals::addRow);
+        lateStreamIds.addAll(scan.lateStreamIds);
+        scan.undecidedReceipts.forEach(receipt -> undecidedTotals.addReceipt(
+                Math.max(DailyRow.toEpochDay(receipt.timeMillis()), firstOpenDay),
+                advertisers.countChanges(receipt),
+                Kind.PRESUMED,
+                receipt));
+    }
+
+    /** The result of one pass over the uncovered bids, and over all presumed receipts and adjustments. */
+    private final class Scan implements ChargedReceipts.Visitor {
+        final List<RecoveredReceipt> listedReceipts = new ArrayList<>();
+        final List<Receipt> undecidedReceipts = new ArrayList<>();
+        final DailyTotals summedTotals = new DailyTotals();
+        final Set<Long> lateStreamIds = new HashSet<>();
+
+        @Override
+        public void onReceipt(Kind kind, Receipt receipt) {
+            listedReceipts.add(new RecoveredReceipt(kind, receipt));
+        }
+
+        @Override
+        public void onLogReceipt(Kind kind, Receipt receipt, long leaseId, long position) {
+            if (kind == Kind.CONFIRMED) {
+                onReceipt(kind, receipt);
+            } else {
+                undecidedReceipts.add(receipt);
+            }
+        }
+
+        void addSummary(ReceiptSummary summary) {
+            summary.rows()
+                    .forEach(row -> summedTotals.addRow(row.withKey(
+                            Math.max(row.epochDay(), firstOpenDay),
+                            advertisers.countChanges(row.campaignIndex(), row.changeCount()))));
+            if (summary.rows().stream().anyMatch(row -> row.epochDay() < firstOpenDay)) {
+                summary.bounds().forEach(range -> lateStreamIds.add(range.streamId()));
+            }
+        }
+    }
+
+    /** The stores sum the logged bids, except those of {@code listedStreamIds}. */
+    private Scan scanReceipts(Set<Long> listedStreamIds) throws IOException {
+        var scan = new Scan();
         receipts.sumReceipts(
                 ReceiptFilter.ALL,
-                _ -> Long.MAX_VALUE,
-                (kind, receipt) -> listedReceipts.add(new RecoveredReceipt(kind, receipt)),
-                (summary, leaseId) ->
-                        summary.rows().forEach(totalsByLease.computeIfAbsent(leaseId, _ -> new DailyTotals())::addRow));
-        loss = measureLoss(listedReceipts, totalsByLease.values());
-        loss.leaseIds().forEach(leaseId -> incompleteStreamIds.addAll(receipts.getStreamIds(leaseId)));
-        listedReceipts.forEach(this::addReceipt);
-        totalsByLease.forEach((leaseId, totals) -> totals.listRows()
-                .forEach((loss.leaseIds().contains(leaseId) ? provisionalTotals : reportedTotals)::addRow));
+                streamId -> listedStreamIds.contains(streamId) ? 0 : Long.MAX_VALUE,
+                scan,
+                (summary, _) -> scan.addSummary(summary));
+        return scan;
     }
 
-    private void addReceipt(RecoveredReceipt listed) {
-        boolean isCovered = ledger.getLeaseTable().isReportedBid(listed)
-                && !incompleteStreamIds.contains(listed.receipt().streamId());
-        (isCovered ? reportedTotals : provisionalTotals).addReceipt(listed.kind(), listed.receipt());
+    private void coverReceipt(RecoveredReceipt listed) {
+        Receipt receipt = listed.receipt();
+        InvoiceDays.Assignment day = invoiceDays.assignDay(listed.kind(), receipt);
+        if (day.isCovered()) {
+            return;
+        }
+        newTotals.addReceipt(day.epochDay(), advertisers.countChanges(receipt), listed.kind(), receipt);
+        boolean isLate = day.epochDay() > DailyRow.toEpochDay(receipt.timeMillis());
+        if (listed.kind() != Kind.CONFIRMED) {
+            newAmounts.add(new CoveredAmount(
+                    receipt.campaignIndex(), receipt.priceMicros(), receipt.timeMillis(), day.epochDay()));
+        } else if (!ledger.getLeaseTable().isReportedBid(listed) || incompleteStreamIds.contains(receipt.streamId())) {
+            newRanges.addRange(new CoveredRange(
+                    receipt.streamId(), receipt.sequence(), receipt.sequence() + 1, isLate ? day.epochDay() : 0));
+        } else if (isLate) {
+            lateStreamIds.add(receipt.streamId());
+        }
     }
 
-    private ReceiptLoss measureLoss(List<RecoveredReceipt> listedReceipts, Collection<DailyTotals> summedTotals) {
+    private ReceiptLoss measureLoss(Scan scan) {
         Accounts accounts = ledger.getCampaigns().getAccounts();
         long missingMicros = -ledger.getDailySpend().coveredMicros()
-                - summedTotals.stream()
-                        .mapToLong(DailyTotals::getTotalConfirmedMicros)
-                        .sum()
-                - listedReceipts.stream()
-                        .filter(listed -> listed.kind() == Kind.CONFIRMED)
+                - scan.summedTotals.getTotalConfirmedMicros()
+                - scan.listedReceipts.stream()
+.filter(listed -> listed.kind() == Kind.CONFIRMED)
                         .mapToLong(listed -> listed.receipt().priceMicros())
                         .sum();
         for (int index = 0; index < ledger.getCampaigns().size(); index++) {
@@ -123,7 +203,7 @@ public final class UncoveredSpend {
     /** Returns the totals of everything that is in no segment. */
     public DailyTotals sumUnstoredRows() {
         DailyTotals totals = sumRollupRows();
-        provisionalTotals.listRows().forEach(totals::addRow);
+        undecidedTotals.listRows().forEach(totals::addRow);
         return totals;
     }
 
@@ -131,11 +211,11 @@ public final class UncoveredSpend {
     public DailyTotals sumRollupRows() {
         var totals = new DailyTotals();
         ledger.getDailySpend().recentRows().forEach(totals::addRow);
-        reportedTotals.listRows().forEach(totals::addRow);
+        newTotals.listRows().forEach(totals::addRow);
         return totals;
     }
 
-    /** Returns the command that covers the reported bids of complete logs, and accepts the loss and {@code lostExtents}. */
+    /** Returns the command that covers the readable receipts, and accepts the loss and {@code lostExtents}. */
     public AdminCommand.CommitRollup createCommand(
             List<DailyRow> recentRows, List<DailySpend.DaySegment> segments, List<Extent> lostExtents) {
         DailySpend rollup = ledger.getDailySpend();
@@ -156,15 +236,25 @@ public final class UncoveredSpend {
                 Extent.mergeExtents(
                         receipts.listReadableExtents(),
                         ledger.getPrunedReceipts().listExtents()));
+        List<StreamBound> streams = receipts.listAdvancedStreams().stream()
+                .filter(stream -> !incompleteStreamIds.contains(stream.streamId()))
+                .toList();
+        Map<Long, Long> coveredSequences = StreamBound.mapSequences(rollup.streams());
+        Stream<CoveredRange> lateRanges = streams.stream()
+                .filter(stream -> lateStreamIds.contains(stream.streamId()))
+                .map(stream -> new CoveredRange(
+                        stream.streamId(),
+                        coveredSequences.getOrDefault(stream.streamId(), 0L),
+                        stream.sequence(),
+                        firstOpenDay));
         return new AdminCommand.CommitRollup(
                 rollup.revision(),
-                rollup.coveredMicros() + reportedTotals.getTotalConfirmedMicros(),
-                receipts.listAdvancedStreams().stream()
-                        .filter(stream -> !incompleteStreamIds.contains(stream.streamId()))
-                        .toList(),
-                logs,
+                rollup.coveredMicros() + newTotals.getTotalConfirmedMicros(),
+                streams,
+logs,
                 recentRows,
                 segments,
-                new ReceiptLoss(loss.micros(), loss.leaseIds(), acceptedExtents));
+                new ReceiptLoss(loss.micros(), loss.leaseIds(), acceptedExtents),
+Stream.concat(newRanges.listRanges().stream(), lateRanges).toList(), newAmounts);
     }
 }

@@ -1,5 +1,7 @@
 package com.saltmarsh.receipt.storage;
 
+import com.saltmarsh.protocol.model.DailyRow;
+import com.saltmarsh.protocol.model.AdvertiserCutoff;
 import com.saltmarsh.protocol.model.DailyTotals;
 import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.protocol.model.OfferId;
@@ -30,12 +32,14 @@ public final class LogScanner implements LogRecord.Visitor {
      * Asks for the first page of {@code extent}.
      *
      * @param summedRanges the bids to sum instead of listing; a stream's ranges are ascending, not empty and not adjacent
+     * @param cutoffs in order; the sums are separate for the bids between any two of them
      * @param undecidedReceipts those of the previous page
      */
     public record Query(
             Extent extent,
             ReceiptFilter filter,
             List<SequenceRange> summedRanges,
+List<AdvertiserCutoff> cutoffs,
             List<LoggedReceipt> undecidedReceipts) {}
 
     /** The matching receipts before {@code nextPosition}. An undecided receipt in a summed range has empty ids. */
@@ -61,6 +65,7 @@ public final class LogScanner implements LogRecord.Visitor {
     }
 
     private final ReceiptFilter filter;
+private final List<AdvertiserCutoff> cutoffs;
     private final Long2ObjectMap<StreamState> streams = new Long2ObjectOpenHashMap<>();
     private final List<LoggedReceipt> listedReceipts = new ArrayList<>();
     private final DailyTotals totals = new DailyTotals();
@@ -70,6 +75,7 @@ public final class LogScanner implements LogRecord.Visitor {
 
     private LogScanner(Query query) {
         filter = query.filter();
+cutoffs = query.cutoffs();
         for (SequenceRange range : query.summedRanges()) {
             LongArrayList boundaries = getStream(range.streamId()).rangeBoundaries;
             boundaries.add(range.fromSequence());
@@ -137,7 +143,7 @@ public final class LogScanner implements LogRecord.Visitor {
                     + receipt.requestId().length()
                     + receipt.impressionId().length();
         } else if (sent) {
-            totals.addReceipt(RecoveredReceipt.Kind.CONFIRMED, receipt);
+            totals.addReceipt(DailyRow.toEpochDay(receipt.timeMillis()), AdvertiserCutoff.countPassedCutoffs(cutoffs, receipt), RecoveredReceipt.Kind.CONFIRMED, receipt);
             summedCount++;
             firstSummedPosition = Math.min(firstSummedPosition, undecided.position());
             stream.minSummedSequence = Math.min(stream.minSummedSequence, receipt.sequence());

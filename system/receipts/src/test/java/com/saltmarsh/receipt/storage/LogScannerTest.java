@@ -93,7 +93,7 @@ class LogScannerTest {
             List<LoggedReceipt> undecided =
                     pages.isEmpty() ? List.of() : pages.getLast().undecidedReceipts();
             var query = new LogScanner.Query(
-                    new Extent(LEASE_ID, position, lastPosition), filter, SUMMED_RANGES, undecided);
+                    new Extent(LEASE_ID, position, lastPosition), filter, SUMMED_RANGES, List.of(), undecided);
             pages.add(LogScanner.scanPage(store, query, Duration.ZERO));
         }
         return pages;
