@@ -1,14 +1,12 @@
 package com.saltmarsh.admin;
 
-import com.saltmarsh.protocol.model.Receipt;
-import com.saltmarsh.protocol.ledger.AdvertiserHistory;
 import com.saltmarsh.campaign.CampaignCodec;
+import com.saltmarsh.protocol.ledger.AdvertiserHistory;
 import com.saltmarsh.protocol.ledger.DailySpend;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.model.DailyRow;
+import com.saltmarsh.protocol.model.Receipt;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** The advertiser of each daily row and receipt, who is the one that had the campaign at the time of the spend. */

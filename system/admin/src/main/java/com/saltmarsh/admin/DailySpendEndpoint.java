@@ -1,11 +1,7 @@
 package com.saltmarsh.admin;
 
-import com.saltmarsh.admin.format.ExportFormat;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.util.Comparator;
-import java.util.HashMap;
 import com.saltmarsh.admin.format.DailyRowWriter;
+import com.saltmarsh.admin.format.ExportFormat;
 import com.saltmarsh.http.HttpExchange;
 import com.saltmarsh.http.HttpProblem;
 import com.saltmarsh.protocol.ledger.DailySpend;
@@ -18,12 +14,16 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Serves the rows of invoices: the ledger's {@link DailySpend}, plus the receipts since its last rollup for open days. */
 final class DailySpendEndpoint {
@@ -35,19 +35,16 @@ final class DailySpendEndpoint {
     private final LedgerClient ledgerClient;
     private final CompleteLedgerReader ledgerReader;
     private final SpendRollup rollup;
-    
+
     private final ReceiptScans scans;
 
     DailySpendEndpoint(
-            LedgerClient ledgerClient,
-            CompleteLedgerReader ledgerReader,
-            SpendRollup rollup,
-            
-            ReceiptScans scans) {
+            LedgerClient ledgerClient, CompleteLedgerReader ledgerReader, SpendRollup rollup, ReceiptScans scans) {
+
         this.ledgerClient = ledgerClient;
         this.ledgerReader = ledgerReader;
         this.rollup = rollup;
-        
+
         this.scans = scans;
     }
 
@@ -58,16 +55,16 @@ final class DailySpendEndpoint {
             throw new HttpProblem(
                     400, "from=%s must be earlier than to=%s, which is excluded".formatted(fromDate, toDate));
         }
-        ExportFormat format = ExportFormat.parseName(Exchanges.getChoice(exchange, "format", "ndjson", ExportFormat.listNames()));
+        ExportFormat format =
+                ExportFormat.parseName(Exchanges.getChoice(exchange, "format", "ndjson", ExportFormat.listNames()));
         boolean allowIncomplete = Exchanges.getBoolean(exchange, "allow_incomplete");
         int fromDay = toEpochDay(fromDate);
         int toDay = toEpochDay(toDate);
         tryCloseDays(toDay);
-        
+
         Ledger ledger = scans.runScan(_ -> {}, ledgerReader::copyLedger);
         DailySpend spend = ledger.getDailySpend();
-        if (!allowIncomplete
-                && spend.completeFromMillis() > Math.max(0, fromDay * DailyRow.DAY_MILLIS)) {
+        if (!allowIncomplete && spend.completeFromMillis() > Math.max(0, fromDay * DailyRow.DAY_MILLIS)) {
             throw new HttpProblem(
                     410,
                     "release 0.1.0 pruned the receipts before %s and kept no daily rows; start at a later date, or set allow_incomplete"
@@ -89,9 +86,11 @@ final class DailySpendEndpoint {
 
         // A day without spend has no row that could say whether it is final.
         int finalBeforeDay = spend.closedDays().finalBeforeDay();
-        exchange.setHeader("X-Final-Before", LocalDate.ofEpochDay(finalBeforeDay).toString());
+        exchange.setHeader(
+                "X-Final-Before", LocalDate.ofEpochDay(finalBeforeDay).toString());
         DailyRowWriter writer = DailyRowWriter.open(new LazyResponseStream(exchange, format.getContentType()), format);
-        for (Map.Entry<Integer, List<Long>> day : segmentIdsByDay.subMap(fromDay, toDay).entrySet()) {
+        for (Map.Entry<Integer, List<Long>> day :
+                segmentIdsByDay.subMap(fromDay, toDay).entrySet()) {
             var totals = new DailyTotals();
             Map<RowKey, Integer> changeCounts = new HashMap<>();
             Stream.concat(
@@ -119,9 +118,10 @@ final class DailySpendEndpoint {
 
     /** Makes the requested days final if they can be, instead of leaving that to the leader's next rollup. */
     private void tryCloseDays(int toDay) {
-        boolean hasClosableDay = ledgerClient.readLedger(ledger -> !ledger.getPendingRestore().isPending()
-                && ledger.getDailySpend().closedDays().finalBeforeDay()
-                        < Math.min(toDay, SpendRollup.findReportedDay(ledger)));
+        boolean hasClosableDay =
+                ledgerClient.readLedger(ledger -> !ledger.getPendingRestore().isPending()
+                        && ledger.getDailySpend().closedDays().finalBeforeDay()
+                                < Math.min(toDay, SpendRollup.findReportedDay(ledger)));
         if (!hasClosableDay) {
             return;
         }

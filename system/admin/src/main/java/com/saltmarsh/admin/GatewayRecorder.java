@@ -48,7 +48,7 @@ final class GatewayRecorder implements RestoreRecorder {
     private final TableCopier settlementCopier;
     private final PresumedSpendRecorder presumedSpend;
     private final ClosedDayRecorder closedDays;
-private final CampaignRecovery recovery;
+    private final CampaignRecovery recovery;
     private final Clock clock;
     /** The restore that this process has announced to a gateway. A later restore reads only announced ledgers' copies. */
     private volatile long publishedRestoreId;
@@ -62,7 +62,7 @@ private final CampaignRecovery recovery;
         campaignCopier = new TableCopier(clientFactory);
         settlementCopier = new TableCopier(clientFactory);
         presumedSpend = new PresumedSpendRecorder(ledgerClient, clientFactory);
-closedDays = new ClosedDayRecorder(ledgerClient, clientFactory);
+        closedDays = new ClosedDayRecorder(ledgerClient, clientFactory);
     }
 
     /** Starts threads that run until the process exits, and work while {@code isLeader} holds. */
@@ -138,22 +138,22 @@ closedDays = new ClosedDayRecorder(ledgerClient, clientFactory);
 
     @Override
     public Set<Integer> recordPresumedSpend() {
-return presumedSpend.awaitCopy();
-}
+        return presumedSpend.awaitCopy();
+    }
 
-@Override
-public boolean recordClosedDays() {
-// A cluster that never had a lease has no rows, and no gateway to store them.
-if (ledgerClient.readLocalLedger(ledger -> ledger.getLeaseTable().getLastId() == 0)) {
-return true;
-}
-try (StoreClients clients = clientFactory.get()) {
-return copySettlementsAndDays(clients);
-} catch (InterruptedException _) {
-Thread.currentThread().interrupt();
-return false;
-}
-}
+    @Override
+    public boolean recordClosedDays() {
+        // A cluster that never had a lease has no rows, and no gateway to store them.
+        if (ledgerClient.readLocalLedger(ledger -> ledger.getLeaseTable().getLastId() == 0)) {
+            return true;
+        }
+        try (StoreClients clients = clientFactory.get()) {
+            return copySettlementsAndDays(clients);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            return false;
+        }
+    }
 
     @Override
     public void recoverCampaigns() {
@@ -188,12 +188,14 @@ return false;
     }
 
     /** A restore needs the settlements and the campaigns that the closed days refer to, so a later state of those is copied first. */
-private boolean copySettlementsAndDays(StoreClients clients) throws InterruptedException {
-Ledger ledger = copyLocalLedger();
-return copySettlements(clients) && (ledger.getDailySpend().closedDays().firstOpenDay() == 0 || (copyCampaigns() && closedDays.copyTable(ledger)));
-}
+    private boolean copySettlementsAndDays(StoreClients clients) throws InterruptedException {
+        Ledger ledger = copyLocalLedger();
+        return copySettlements(clients)
+                && (ledger.getDailySpend().closedDays().firstOpenDay() == 0
+                        || (copyCampaigns() && closedDays.copyTable(ledger)));
+    }
 
-private synchronized boolean copySettlements(StoreClients clients) throws InterruptedException {
+    private synchronized boolean copySettlements(StoreClients clients) throws InterruptedException {
         Ledger ledger = copyLocalLedger();
         // Older totals would restore presumed spend that the settlements have since confirmed.
         if (!isRecordable(ledger) || !presumedSpend.copyTable(ledger)) {

@@ -32,12 +32,11 @@ import org.slf4j.LoggerFactory;
  */
 final class HistoryFiles<R> {
     private static final Logger LOG = LoggerFactory.getLogger(HistoryFiles.class);
-    
 
     private final Path directory;
     private final String filePrefix;
     /** The codec of each format version, from version 1. Files are written in the last one. */
-private final List<Codec<R>> rowCodecs;
+    private final List<Codec<R>> rowCodecs;
 
     private final Executor writeExecutor;
     private final Consumer<Throwable> failureHandler;
@@ -58,7 +57,9 @@ private final List<Codec<R>> rowCodecs;
         var _ = addFile(
                 number,
                 file -> ChecksummedFile.write(
-                        file, rowCodecs.size(), output -> output.writeList(
+                        file,
+                        rowCodecs.size(),
+                        output -> output.writeList(
                                 values, (value, _) -> rowCodecs.getLast().write(rowFactory.apply(value), output))));
     }
 
@@ -160,11 +161,12 @@ private final List<Codec<R>> rowCodecs;
     private Optional<List<R>> tryReadRows(Path file) {
         try {
             List<R> rows = ChecksummedFile.readAnyVersion(file, (version, input) -> {
-if (version < 1 || version > rowCodecs.size()) {
-throw new IOException("file=%s has formatVersion=%d, expected 1 to %d".formatted(file, version, rowCodecs.size()));
-}
-return input.readList(rowCodecs.get(version - 1).reader());
-});
+                if (version < 1 || version > rowCodecs.size()) {
+                    throw new IOException("file=%s has formatVersion=%d, expected 1 to %d"
+                            .formatted(file, version, rowCodecs.size()));
+                }
+                return input.readList(rowCodecs.get(version - 1).reader());
+            });
             damagedFiles.remove(file);
             return Optional.of(rows);
         } catch (IOException exception) {

@@ -42,7 +42,9 @@ public final class LedgerHistory {
                 failureHandler);
         daySegments = new HistoryFiles<>(
                 dataDirectory.resolve("spend"),
-                List.of(new Codec<>(DailyRow::write, input -> DailyRow.read(input, /* hasChangeCount= */ false)), new Codec<>(DailyRow::write, DailyRow::read)),
+                List.of(
+                        new Codec<>(DailyRow::write, input -> DailyRow.read(input, /* hasChangeCount= */ false)),
+                        new Codec<>(DailyRow::write, DailyRow::read)),
                 writeExecutor,
                 failureHandler);
     }

@@ -1,16 +1,16 @@
 package com.saltmarsh.admin;
 
-import java.util.stream.Collectors;
-import java.util.Set;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.receipt.finance.RecordedPresumedSpend;
 import com.saltmarsh.receipt.replication.StoreClients;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** Copies the {@link RecordedPresumedSpend} to the gateways. Thread-safe. */
 final class PresumedSpendRecorder {
@@ -43,7 +43,7 @@ final class PresumedSpendRecorder {
     }
 
     private synchronized Set<Integer> listUnstoredIndexes() {
-        
+
         return currentAmounts.entrySet().stream()
                 .filter(amount -> !amount.getValue().equals(storedAmounts.get(amount.getKey())))
                 .map(Map.Entry::getKey)
@@ -61,7 +61,7 @@ final class PresumedSpendRecorder {
         var ledger = new Ledger(ledgerClient.readLocalLedger(Ledger::captureQuerySnapshot));
         Map<Integer, Long> amounts = RecordedPresumedSpend.mapPresumedMicros(ledger);
         currentAmounts = amounts;
-        
+
         if (GatewayRecorder.isRecordable(ledger) && !amounts.equals(storedAmounts)) {
             attempt = CompletableFuture.runAsync(() -> runAttempt(ledger, amounts), Thread::startVirtualThread);
             waitEnd = attempt.copy().completeOnTimeout(null, REPORT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);

@@ -1,16 +1,16 @@
 package com.saltmarsh.admin;
 
-import com.saltmarsh.receipt.finance.ScanContext;
-import java.io.IOException;
 import static com.saltmarsh.security.Scope.ADMIN;
 import static com.saltmarsh.security.Scope.READ_ONLY;
 
 import com.saltmarsh.http.Router;
 import com.saltmarsh.protocol.Clock;
 import com.saltmarsh.protocol.Timeouts;
+import com.saltmarsh.receipt.finance.ScanContext;
 import com.saltmarsh.receipt.replication.StoreClients;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
@@ -31,12 +31,11 @@ public final class ReceiptApi {
         var ledgerReader = new CompleteLedgerReader(ledgerClient);
         this.clientFactory = clientFactory;
         recorder = new GatewayRecorder(ledgerClient, clientFactory, clock);
-rollup = new SpendRollup(ledgerClient, ledgerReader, recorder, clock);
+        rollup = new SpendRollup(ledgerClient, ledgerReader, recorder, clock);
         receipts = new ReceiptEndpoints(ledgerClient, ledgerReader, rollup, scans, clock, timeouts.leaseTtl());
         dailySpend = new DailySpendEndpoint(ledgerClient, ledgerReader, rollup, scans);
         archive = new ArchiveEndpoint(ledgerClient, scans);
         backups = new BackupEndpoints(ledgerClient, scans, clock);
-        
     }
 
     public RestoreRecorder getRestoreRecorder() {
@@ -51,7 +50,7 @@ rollup = new SpendRollup(ledgerClient, ledgerReader, recorder, clock);
                 .callback(callback -> callback.call((double) rollup.getFailureSeconds()))
                 .register(registry);
         recorder.startLeaderTasks(isLeader);
-        
+
         Thread.ofPlatform().daemon().name("spend-rollup").start(() -> rollup.runPeriodically(isLeader, clientFactory));
         Thread.ofPlatform()
                 .daemon()
@@ -66,10 +65,10 @@ rollup = new SpendRollup(ledgerClient, ledgerReader, recorder, clock);
     }
 
     void runRollupRound() throws IOException {
-try (StoreClients clients = clientFactory.get()) {
-rollup.closeDays(new ScanContext(clients, _ -> {}), 0);
-}
-}
+        try (StoreClients clients = clientFactory.get()) {
+            rollup.closeDays(new ScanContext(clients, _ -> {}), 0);
+        }
+    }
 
     void runArchiveRound() {
         try (StoreClients clients = clientFactory.get()) {

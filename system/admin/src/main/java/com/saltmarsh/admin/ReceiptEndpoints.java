@@ -1,12 +1,14 @@
 package com.saltmarsh.admin;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.saltmarsh.admin.format.ExportFormat;
 import com.saltmarsh.admin.format.ReceiptWriter;
 import com.saltmarsh.admin.format.TimeParser;
 import com.saltmarsh.http.ApiJson;
 import com.saltmarsh.http.HttpExchange;
 import com.saltmarsh.http.HttpProblem;
 import com.saltmarsh.protocol.Clock;
+import com.saltmarsh.protocol.ledger.InvoiceDays;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.PrunedReceipts;
 import com.saltmarsh.protocol.model.Extent;
@@ -64,8 +66,8 @@ final class ReceiptEndpoints {
                     "from=%s must be earlier than to=%s, which is excluded"
                             .formatted(exchange.getQueryParameter("from"), exchange.getQueryParameter("to")));
         }
-        boolean isCsv = Exchanges.getChoice(exchange, "format", "ndjson", "ndjson", "csv")
-                .equals("csv");
+        ExportFormat format =
+                ExportFormat.parseName(Exchanges.getChoice(exchange, "format", "ndjson", ExportFormat.listNames()));
         boolean allowIncomplete = Exchanges.getBoolean(exchange, "allow_incomplete");
         String campaignId = exchange.getQueryParameter("campaign_id");
         int campaignIndex =
@@ -90,18 +92,23 @@ final class ReceiptEndpoints {
                         Map.of("missing_extents", missingExtents));
             }
             receipts.requireArchivedRecords();
-            var output = new LazyResponseStream(exchange, isCsv ? "text/csv; charset=utf-8" : Exchanges.NDJSON);
+            var output = new LazyResponseStream(exchange, format.getContentType());
             if (exchange.getMethod().equals("HEAD")) {
                 output.flush();
                 return true;
             }
-            ReceiptWriter writer =
-                    isCsv ? new ReceiptWriter.Csv(output, campaignIds) : new ReceiptWriter.Ndjson(output, campaignIds);
+            ReceiptWriter writer = format == ExportFormat.NDJSON
+                    ? new ReceiptWriter.Ndjson(output, campaignIds)
+                    : new ReceiptWriter.Csv(output, campaignIds, format);
+            var invoiceDays = new InvoiceDays(ledger);
+            var advertisers = new CampaignAdvertisers(ledger);
             Predicate<Receipt> isExpired = ledger.getPrunedReceipts().createExpiryTest();
             try {
                 receipts.visitReceipts(new ReceiptFilter(timeRange, campaignIndex), (kind, receipt) -> {
                     if (allowIncomplete || !isExpired.test(receipt)) {
-                        writer.writeReceipt(kind, receipt);
+                        int invoiceDay = invoiceDays.assignDay(kind, receipt).epochDay();
+                        writer.writeReceipt(
+                                kind, receipt, advertisers.getAdvertiserId(receipt, invoiceDay), invoiceDay);
                     }
                 });
             } catch (StoreUnavailableException exception) {

@@ -17,13 +17,13 @@ public interface RestoreRecorder {
 
         @Override
         public Set<Integer> recordPresumedSpend() {
-return Set.of();
-}
+            return Set.of();
+        }
 
-@Override
-public boolean recordClosedDays() {
-return true;
-}
+        @Override
+        public boolean recordClosedDays() {
+            return true;
+        }
 
         @Override
         public void recoverCampaigns() {}
@@ -42,8 +42,8 @@ return true;
     void recordLeases() throws InterruptedException;
 
     /** Blocks briefly until a gateway has the presumed spend of this replica's ledger, and returns the indexes of the campaigns for which none has. */
-Set<Integer> recordPresumedSpend();
+    Set<Integer> recordPresumedSpend();
 
-/** Returns whether a gateway has the closed days of this replica's ledger. */
-boolean recordClosedDays();
+    /** Returns whether a gateway has the closed days of this replica's ledger. */
+    boolean recordClosedDays();
 }

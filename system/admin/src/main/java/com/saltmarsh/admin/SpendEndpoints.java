@@ -1,6 +1,5 @@
 package com.saltmarsh.admin;
 
-import java.util.Set;
 import com.alibaba.fastjson2.JSON;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonFactoryBuilder;
@@ -18,6 +17,7 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,10 +89,13 @@ final class SpendEndpoints {
         int index = ledgerClient.requireLocalCampaignIndex(campaignId);
         SpendReport report = ledgerClient.readLocalLedger(ledger -> barrier.readReport(ledger, index));
         boolean isUnrecorded = recorder.recordPresumedSpend().contains(index);
-if (isUnrecorded && allowStale == AllowStale.FALSE) {
-throw new HttpProblem(503, "the report is stale: no gateway has stored presumed_micros=%d of campaign %s, so a restore would lose it; start a gateway, or set allow_stale=true".formatted(report.presumedMicros(), report.campaignId()));
-}
-boolean isStale = isUnrecorded || barrier.isStale(report, clock.getEpochMillis());
+        if (isUnrecorded && allowStale == AllowStale.FALSE) {
+            throw new HttpProblem(
+                    503,
+                    "the report is stale: no gateway has stored presumed_micros=%d of campaign %s, so a restore would lose it; start a gateway, or set allow_stale=true"
+                            .formatted(report.presumedMicros(), report.campaignId()));
+        }
+        boolean isStale = isUnrecorded || barrier.isStale(report, clock.getEpochMillis());
         String asOf = formatTime(report.asOfMillis());
         if (isStale && allowStale == AllowStale.FALSE) {
             throw new HttpProblem(
@@ -116,13 +119,18 @@ boolean isStale = isUnrecorded || barrier.isStale(report, clock.getEpochMillis()
             barrier.requireQuorum();
         }
         Set<Integer> unrecordedIndexes = recorder.recordPresumedSpend();
-long nowMillis = clock.getEpochMillis();
+        long nowMillis = clock.getEpochMillis();
         Map<Long, String> formattedTimes = new HashMap<>();
         try (JsonGenerator output = JSON.createGenerator(exchange.openResponseStream(200, Exchanges.NDJSON))) {
             for (int index = 0; index < ledger.getCampaigns().size(); index++) {
                 SpendReport report = barrier.readReport(ledger, index);
                 String asOf = formattedTimes.computeIfAbsent(report.asOfMillis(), SpendEndpoints::formatTime);
-                writeReport(report, asOf, unrecordedIndexes.contains(index) || barrier.isStale(report, nowMillis), allowStale, output);
+                writeReport(
+                        report,
+                        asOf,
+                        unrecordedIndexes.contains(index) || barrier.isStale(report, nowMillis),
+                        allowStale,
+                        output);
             }
         }
     }

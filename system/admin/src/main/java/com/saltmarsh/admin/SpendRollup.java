@@ -1,11 +1,11 @@
 package com.saltmarsh.admin;
 
-import com.saltmarsh.protocol.ledger.DailySpend.ClosedDays;
 import com.saltmarsh.http.HttpProblem;
 import com.saltmarsh.protocol.Clock;
 import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.DailySpend;
+import com.saltmarsh.protocol.ledger.DailySpend.ClosedDays;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.ReceiptLoss;
 import com.saltmarsh.protocol.model.DailyRow;
@@ -34,7 +34,6 @@ final class SpendRollup {
     /** A rollup that keeps failing reads ever more, so it waits this many times its duration. */
     private static final int FAILURE_DELAY_FACTOR = 20;
 
-    
     private static final Duration MAX_FAILURE_DELAY = Duration.ofMinutes(10);
     /** A day's rows stay in the ledger a little longer, so that the last reports rarely need a second segment. */
     private static final Duration SEGMENT_DELAY = Duration.ofMinutes(5);
@@ -42,11 +41,11 @@ final class SpendRollup {
     private final LedgerClient ledgerClient;
     private final CompleteLedgerReader ledgerReader;
     private final RestoreRecorder recorder;
-private final Clock clock;
+    private final Clock clock;
     private volatile long failingSinceMillis;
 
     SpendRollup(LedgerClient ledgerClient, CompleteLedgerReader ledgerReader, RestoreRecorder recorder, Clock clock) {
-this.recorder = recorder;
+        this.recorder = recorder;
         this.ledgerClient = ledgerClient;
         this.ledgerReader = ledgerReader;
         this.clock = clock;
@@ -80,8 +79,8 @@ this.recorder = recorder;
                         503, "nothing was pruned, because receipts became unreachable during the prune; repeat it");
             }
             int reportedDay = findReportedDay(ledger);
-            int firstRecentDay = Math.max(
-                    reportedDay, DailyRow.toEpochDay(ledger.getMaxAsOfMillis() - SEGMENT_DELAY.toMillis()));
+            int firstRecentDay =
+                    Math.max(reportedDay, DailyRow.toEpochDay(ledger.getMaxAsOfMillis() - SEGMENT_DELAY.toMillis()));
             AdminCommand.CommitRollup command =
                     storeSegments(uncovered, firstRecentDay, plannedLoss == null ? List.of() : plannedLoss.extents());
             if (isEmpty(command, ledger.getDailySpend()) || tryCommit(command)) {
@@ -100,7 +99,8 @@ this.recorder = recorder;
                 .reduce(ledger.getMaxAsOfMillis(), Math::min);
         ClosedDays closedDays = ledger.getDailySpend().closedDays();
         return Math.max(
-                DailyRow.toEpochDay(reportedMillis), Math.max(closedDays.firstOpenDay(), closedDays.inheritedOpenDay()));
+                DailyRow.toEpochDay(reportedMillis),
+                Math.max(closedDays.firstOpenDay(), closedDays.inheritedOpenDay()));
     }
 
     private static boolean isEmpty(AdminCommand.CommitRollup command, DailySpend rollup) {

@@ -154,7 +154,15 @@ class DailySpendTest extends ReceiptApiFixture {
     @Test
     void refusesRollupThatWasComputedBeforeAnother() {
         var outdated = new AdminCommand.CommitRollup(
-                getRollup().revision(), 0, List.of(), List.of(), List.of(), List.of(), ReceiptLoss.NONE, List.of(), List.of());
+                getRollup().revision(),
+                0,
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                ReceiptLoss.NONE,
+                List.of(),
+                List.of());
         runRollup();
         assertThat(wallet.applyCommand(outdated)).isInstanceOf(CommandResult.Refused.class);
         assertRowsEqualExport(admin, "");

@@ -71,7 +71,8 @@ public final class ChecksummedFile {
     }
 
     /** Like {@link #read}, but passes the format version to {@code contentReader}. */
-    public static <T> T readAnyVersion(Path file, IOBiFunction<Integer, WireReader, T> contentReader) throws IOException {
+    public static <T> T readAnyVersion(Path file, IOBiFunction<Integer, WireReader, T> contentReader)
+            throws IOException {
         // Both passes use one descriptor, because a repair can replace the file between them.
         try (var source = new RandomAccessFile(file.toFile(), "r");
                 var fileInput = new FileInputStream(source.getFD())) {

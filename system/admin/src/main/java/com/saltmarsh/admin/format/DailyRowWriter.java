@@ -19,15 +19,18 @@ public interface DailyRowWriter extends Flushable {
 
     static DailyRowWriter open(OutputStream output, ExportFormat format) throws IOException {
         if (format != ExportFormat.NDJSON) {
-            return new Csv(format, format.openPrinter(
-                    new BufferedWriter(new OutputStreamWriter(output, StandardCharsets.UTF_8)),
-List.of(
-                            "date",
-                            "advertiser_id",
-                            "campaign_id",
-                            "bid_count",
-                            "confirmed_micros",
-                            "presumed_micros", "final")));
+            return new Csv(
+                    format,
+                    format.openPrinter(
+                            new BufferedWriter(new OutputStreamWriter(output, StandardCharsets.UTF_8)),
+                            List.of(
+                                    "date",
+                                    "advertiser_id",
+                                    "campaign_id",
+                                    "bid_count",
+                                    "confirmed_micros",
+                                    "presumed_micros",
+                                    "final")));
         }
         return new Ndjson(new JsonFactory().setRootValueSeparator("").createGenerator(output));
     }
@@ -44,7 +47,7 @@ List.of(
             json.writeNumberField("confirmed_micros", row.confirmedMicros());
             json.writeNumberField("presumed_micros", row.presumedMicros());
             json.writeBooleanField("final", isFinal);
-json.writeEndObject();
+            json.writeEndObject();
             json.writeRaw('\n');
         }
 
@@ -55,7 +58,7 @@ json.writeEndObject();
     }
 
     /** CSV rows. */
-record Csv(ExportFormat format, CSVPrinter printer) implements DailyRowWriter {
+    record Csv(ExportFormat format, CSVPrinter printer) implements DailyRowWriter {
         @Override
         public void writeRow(DailyRow row, String advertiserId, String campaignId, boolean isFinal) throws IOException {
             printer.printRecord(
@@ -63,7 +66,9 @@ record Csv(ExportFormat format, CSVPrinter printer) implements DailyRowWriter {
                     format.encodeCell(advertiserId),
                     format.encodeCell(campaignId),
                     row.bidCount(),
-                    row.confirmedMicros(), row.presumedMicros(), isFinal);
+                    row.confirmedMicros(),
+                    row.presumedMicros(),
+                    isFinal);
         }
 
         @Override

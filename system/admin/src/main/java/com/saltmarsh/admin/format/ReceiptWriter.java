@@ -6,16 +6,16 @@ import com.fasterxml.jackson.core.io.SerializedString;
 import com.saltmarsh.campaign.Dollars;
 import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.Flushable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
+import java.time.LocalDate;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.function.IntFunction;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.commons.csv.CSVPrinter;
 
@@ -29,7 +29,15 @@ public abstract class ReceiptWriter implements Flushable {
     private long formattedMillis;
     private String formattedTime = Instant.EPOCH.toString();
 
-    public final void writeReceipt(Kind kind, Receipt receipt) throws IOException {
+    private int formattedDay;
+    private String formattedDate = LocalDate.EPOCH.toString();
+
+    /** {@code advertiserId} and {@code invoiceDay} name the daily row that includes the receipt. */
+    public final void writeReceipt(Kind kind, Receipt receipt, String advertiserId, int invoiceDay) throws IOException {
+        if (invoiceDay != formattedDay) {
+            formattedDay = invoiceDay;
+            formattedDate = LocalDate.ofEpochDay(invoiceDay).toString();
+        }
         if (receipt.timeMillis() != formattedMillis) {
             formattedMillis = receipt.timeMillis();
             formattedTime = Instant.ofEpochMilli(formattedMillis).toString();
@@ -38,10 +46,14 @@ public abstract class ReceiptWriter implements Flushable {
                 receipt,
                 kind == Kind.ADJUSTMENT ? "" : receipt.formatBidId(),
                 formattedTime,
-                STATUSES.get(kind.ordinal()));
+                STATUSES.get(kind.ordinal()),
+                advertiserId,
+                formattedDate);
     }
 
-    abstract void writeRow(Receipt receipt, String bidId, String time, String status) throws IOException;
+    abstract void writeRow(
+            Receipt receipt, String bidId, String time, String status, String advertiserId, String invoiceDate)
+            throws IOException;
 
     /** JSON objects, with prices in micros. */
     public static final class Ndjson extends ReceiptWriter {
@@ -52,6 +64,8 @@ public abstract class ReceiptWriter implements Flushable {
         private static final SerializedString PRICE_MICROS = new SerializedString("price_micros");
         private static final SerializedString TIME = new SerializedString("time");
         private static final SerializedString STATUS = new SerializedString("status");
+        private static final SerializedString ADVERTISER_ID = new SerializedString("advertiser_id");
+        private static final SerializedString INVOICE_DATE = new SerializedString("invoice_date");
 
         private final JsonGenerator json;
         private final List<String> campaignIds;
@@ -62,7 +76,9 @@ public abstract class ReceiptWriter implements Flushable {
         }
 
         @Override
-        void writeRow(Receipt receipt, String bidId, String time, String status) throws IOException {
+        void writeRow(
+                Receipt receipt, String bidId, String time, String status, String advertiserId, String invoiceDate)
+                throws IOException {
             json.writeStartObject();
             writeField(BID_ID, bidId);
             writeField(CAMPAIGN_ID, campaignIds.get(receipt.campaignIndex()));
@@ -72,6 +88,8 @@ public abstract class ReceiptWriter implements Flushable {
             json.writeNumber(receipt.priceMicros());
             writeField(TIME, time);
             writeField(STATUS, status);
+            writeField(ADVERTISER_ID, advertiserId);
+            writeField(INVOICE_DATE, invoiceDate);
             json.writeEndObject();
             json.writeRaw('\n');
         }
@@ -87,32 +105,49 @@ public abstract class ReceiptWriter implements Flushable {
         }
     }
 
-    /** Spreadsheet rows, with prices in dollars. Callers choose request ids, so no text may act as a formula. */
+    /** CSV rows, with prices in dollars. Callers choose request ids, so no text may act as a formula in a spreadsheet. */
     public static final class Csv extends ReceiptWriter {
         private static final int BUFFER_LENGTH = 64 << 10;
 
         private final OutputStream output;
         private final StringBuilder buffer = new StringBuilder();
         private final CSVPrinter printer;
-        private final Int2ObjectMap<String> campaignCells = new Int2ObjectOpenHashMap<>();
-        private final IntFunction<String> campaignCellEncoder;
+        private final ExportFormat format;
+        private final List<String> campaignIds;
+        /** Campaign and advertiser ids repeat, and escaping them is slow. */
+        private final Map<String, String> cellsById = new HashMap<>();
 
-        public Csv(OutputStream output, List<String> campaignIds) throws IOException {
+        public Csv(OutputStream output, List<String> campaignIds, ExportFormat format) throws IOException {
             this.output = output;
-            campaignCellEncoder = campaignIndex -> CsvText.encodeText(campaignIds.get(campaignIndex));
-            printer = CsvText.openPrinter(
-                    buffer, List.of("bid_id", "campaign_id", "request_id", "imp_id", "price_usd", "time", "status"));
+            this.campaignIds = campaignIds;
+            this.format = format;
+            printer = format.openPrinter(
+                    buffer,
+                    List.of(
+                            "bid_id",
+                            "campaign_id",
+                            "request_id",
+                            "imp_id",
+                            "price_usd",
+                            "time",
+                            "status",
+                            "advertiser_id",
+                            "invoice_date"));
         }
 
         @Override
-        void writeRow(Receipt receipt, String bidId, String time, String status) throws IOException {
+        void writeRow(
+                Receipt receipt, String bidId, String time, String status, String advertiserId, String invoiceDate)
+                throws IOException {
             printer.print(bidId);
-            printer.print(campaignCells.computeIfAbsent(receipt.campaignIndex(), campaignCellEncoder));
-            printer.print(CsvText.encodeText(receipt.requestId()));
-            printer.print(CsvText.encodeText(receipt.impressionId()));
+            printer.print(cellsById.computeIfAbsent(campaignIds.get(receipt.campaignIndex()), format::encodeCell));
+            printer.print(format.encodeCell(receipt.requestId()));
+            printer.print(format.encodeCell(receipt.impressionId()));
             printer.print(Dollars.TOTAL.formatMicros(receipt.priceMicros()));
             printer.print(time);
             printer.print(status);
+            printer.print(cellsById.computeIfAbsent(advertiserId, format::encodeCell));
+            printer.print(invoiceDate);
             printer.println();
             if (buffer.length() >= BUFFER_LENGTH) {
                 flush();

@@ -241,7 +241,6 @@ public sealed interface AdminCommand extends Command {
     /** Applies, during a pending restore, the rollup of the lost ledger. Its segments are those of the days that were open in the backup. */
     record RestoreDays(DailySpend recorded) implements AdminCommand {}
 
-
     /** Changes the ledger's index of the records that the receipt archive holds, unless its {@link ArchiveIndex#removalCount} has changed. */
     record UpdateArchive(
             List<Extent> addedExtents,

@@ -1,8 +1,8 @@
 package com.saltmarsh.protocol.ledger;
 
+import com.saltmarsh.campaign.CampaignCodec;
 import com.saltmarsh.protocol.ledger.DailySpend.FormerAdvertiser;
 import com.saltmarsh.protocol.model.AdvertiserCutoff;
-import com.saltmarsh.campaign.CampaignCodec;
 import com.saltmarsh.protocol.model.CampaignDefinition;
 import com.saltmarsh.protocol.model.DailyRow;
 import com.saltmarsh.wire.WireFormatException;
@@ -64,7 +64,8 @@ final class AdvertiserRules {
                 .filter(CellLease::isOpen)
                 .mapToLong(CellLease::getId)
                 .reduce(lastId + 1, Math::min);
-        // The write's time is more recent than the committed one. The upper limit excludes a time from before a correction.
+        // The write's time is more recent than the committed one. The upper limit excludes a time from before a
+        // correction.
         long ledgerMillis = ledger.getMaxAsOfMillis();
         long changeMillis = Math.clamp(writeMillis, ledgerMillis, ledgerMillis + SpendReport.MAX_AGE_MILLIS);
         // Within a stream, no cutoff may precede an earlier one.

@@ -50,9 +50,9 @@ public final class CommandCodec {
             RetiredCommand.RestoreExports.class,
             LeaderCommand.MarkAsOfUnproven.class,
             AdminCommand.RevokeToken.class,
-AdminCommand.CloseDay.class,
-AdminCommand.MarkDaysFinal.class,
-AdminCommand.RestoreDays.class));
+            AdminCommand.CloseDay.class,
+            AdminCommand.MarkDaysFinal.class,
+            AdminCommand.RestoreDays.class));
 
     private CommandCodec() {}
 }

@@ -37,7 +37,8 @@ public final class CoveredRanges {
         List<CoveredRange> parts = new ArrayList<>();
         CoveredRange first = findRange(range.streamId(), range.fromSequence());
         long fromSequence = first == null ? range.fromSequence() : first.toSequence();
-        for (CoveredRange next : getRanges(range.streamId()).tailMap(fromSequence).values()) {
+        for (CoveredRange next :
+                getRanges(range.streamId()).tailMap(fromSequence).values()) {
             if (next.fromSequence() >= range.toSequence()) {
                 break;
             }

@@ -155,7 +155,8 @@ final class DailySpendRules {
             return new Applied();
         }
         if (hasRowBefore(recentRows, epochDay + 1) || closedDays.inheritedOpenDay() != 0) {
-            return new Refused(Reason.SUPERSEDED, "no rollup has stored all rows up to epochDay=%d".formatted(epochDay));
+            return new Refused(
+                    Reason.SUPERSEDED, "no rollup has stored all rows up to epochDay=%d".formatted(epochDay));
         }
         startRevision(pruned);
         closedDays = new ClosedDays(epochDay + 1, closedDays.finalBeforeDay());

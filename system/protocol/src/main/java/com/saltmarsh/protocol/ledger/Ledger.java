@@ -7,7 +7,6 @@ import com.saltmarsh.protocol.ledger.CommandResult.Opened;
 import com.saltmarsh.protocol.ledger.CommandResult.Reason;
 import com.saltmarsh.protocol.ledger.CommandResult.Refused;
 import com.saltmarsh.protocol.model.DailyRow;
-import com.saltmarsh.protocol.model.DailyTotals;
 import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.protocol.model.LeaseState;
 import com.saltmarsh.protocol.model.NodeInfo;
@@ -77,7 +76,8 @@ public final class Ledger {
         archiveIndex = snapshot.archiveIndex();
         maxAsOfMillis = snapshot.maxAsOfMillis();
         nodes = new NodeTable(snapshot.nodes(), snapshot.clusterHistory());
-        restoreRules = new RestoreRules(snapshot.pendingRestore(), campaigns, leases, escrow, nodes, dailySpendRules.advertiserRules);
+        restoreRules = new RestoreRules(
+                snapshot.pendingRestore(), campaigns, leases, escrow, nodes, dailySpendRules.advertiserRules);
     }
 
     /** Applies a committed log entry of the current format version. */
@@ -91,9 +91,9 @@ public final class Ledger {
      */
     public CommandResult applyCommand(long index, long term, int formatVersion, Command command) {
         if (formatVersion >= 4) {
-dailySpendRules.inheritFinalDays(this);
-}
-long auditVersion = campaigns.getAuditLog().getLastVersion();
+            dailySpendRules.inheritFinalDays(this);
+        }
+        long auditVersion = campaigns.getAuditLog().getLastVersion();
         CommandResult result = dispatchCommand(index, term, formatVersion, command);
         if (formatVersion >= 3
                 && campaigns.getAuditLog().getLastVersion() > auditVersion
@@ -176,9 +176,12 @@ long auditVersion = campaigns.getAuditLog().getLastVersion();
                 yield dailySpendRules.setLeaderEpochDay(epochDay);
             }
             case AdminCommand.CloseDay(int epochDay) -> dailySpendRules.closeDay(epochDay, getPrunedReceipts());
-case AdminCommand.MarkDaysFinal(int beforeDay) -> dailySpendRules.markDaysFinal(beforeDay);
-case AdminCommand.RestoreDays(var recorded) -> getPendingRestore().isPending() ? dailySpendRules.restoreDays(recorded) : new Refused(Reason.WRONG_STATE, "no restore is pending");
-case AdminCommand.StoreDaySegment _ -> dailySpendRules.allocateSegmentId();
+            case AdminCommand.MarkDaysFinal(int beforeDay) -> dailySpendRules.markDaysFinal(beforeDay);
+            case AdminCommand.RestoreDays(var recorded) ->
+                getPendingRestore().isPending()
+                        ? dailySpendRules.restoreDays(recorded)
+                        : new Refused(Reason.WRONG_STATE, "no restore is pending");
+            case AdminCommand.StoreDaySegment _ -> dailySpendRules.allocateSegmentId();
             case AdminCommand.CommitRollup rollup -> dailySpendRules.commitRollup(rollup, getPrunedReceipts());
             case AdminCommand.RecordLateReceipts(var receipts) ->
                 lateReceiptRules.recordReceipts(receipts, formatVersion);
@@ -291,7 +294,7 @@ case AdminCommand.StoreDaySegment _ -> dailySpendRules.allocateSegmentId();
 
     private void keepDailyTotals(List<RecoveredReceipt> prunedReceipts) {
         dailySpendRules.coverPrunedReceipts(prunedReceipts, leases, getPrunedReceipts());
-}
+    }
 
     private CommandResult openLease(LeaderCommand.OpenLease command, long term, int formatVersion) {
         NodeInfo gateway = command.terms().gateway();

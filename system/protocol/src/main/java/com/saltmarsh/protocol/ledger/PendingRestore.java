@@ -85,7 +85,7 @@ public record PendingRestore(
                 backup.clusterHistory(),
                 RetiredExports.EMPTY,
                 backup.leaderEpochDay(),
-backup.maxAsOfMillis(),
+                backup.maxAsOfMillis(),
                 backup.nextAdjustmentId());
     }
 

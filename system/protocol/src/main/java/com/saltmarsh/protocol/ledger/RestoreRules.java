@@ -26,7 +26,7 @@ final class RestoreRules {
             Escrow escrow,
             NodeTable nodes,
             AdvertiserRules advertiserRules) {
-this.advertiserRules = advertiserRules;
+        this.advertiserRules = advertiserRules;
         this.nodes = nodes;
         this.pendingRestore = pendingRestore;
         this.campaigns = campaigns;
@@ -85,7 +85,8 @@ this.advertiserRules = advertiserRules;
             return new CommandResult.Refused(CommandResult.Reason.WRONG_STATE, "no restore is pending");
         }
         CommandResult result = formatVersion >= 3
-                ? campaigns.takeChanges(command.campaigns(), changes -> restoreCampaigns(changes, command, formatVersion))
+                ? campaigns.takeChanges(
+                        command.campaigns(), changes -> restoreCampaigns(changes, command, formatVersion))
                 : chargeWithoutAudit(command, formatVersion);
         if (result instanceof CommandResult.Refused) {
             return result;
@@ -93,12 +94,13 @@ this.advertiserRules = advertiserRules;
         leases.adoptRestoredStreams(command.streams(), command.lastId());
         command.removedGateways().forEach(name -> nodes.removeNode(name, /* changesHistory= */ false));
         nodes.setHistory(command.history());
-advertiserRules.finishRestore(command.lastId());
+        advertiserRules.finishRestore(command.lastId());
         pendingRestore = PendingRestore.NONE;
         return new CommandResult.Applied();
     }
 
-    private CommandResult restoreCampaigns(List<CampaignChange> changes, AdminCommand.FinishRestore command, int formatVersion) {
+    private CommandResult restoreCampaigns(
+            List<CampaignChange> changes, AdminCommand.FinishRestore command, int formatVersion) {
         var confirmedMicros = new LongColumn();
         var presumedMicros = new LongColumn();
         command.confirmedSpend().forEach(confirmedMicros::add);
@@ -133,19 +135,22 @@ advertiserRules.finishRestore(command.lastId());
     private void mergeRecordedChanges(
             List<CampaignChange> changes,
             AdminCommand.PutCampaigns command,
-            List<DailySpend.FormerAdvertiser> formerAdvertisers, int formatVersion) {
+            List<DailySpend.FormerAdvertiser> formerAdvertisers,
+            int formatVersion) {
         List<DailySpend.FormerAdvertiser> restored = new ArrayList<>(formerAdvertisers);
         for (CampaignChange change : changes) {
             restoreCampaign(change, command);
             int index = campaigns.findIndex(change.definition().id());
-            if ((pendingRestore.editedFieldMasks().get(index) & CampaignField.ADVERTISER_ID.getMask()) != 0 && formatVersion >= 4) {
+            if ((pendingRestore.editedFieldMasks().get(index) & CampaignField.ADVERTISER_ID.getMask()) != 0
+                    && formatVersion >= 4) {
                 // The operator's edit follows all recorded changes, although it was applied before them.
                 restored.add(AdvertiserRules.createReplacedAdvertiser(index, change.definition()));
             }
         }
         if (formatVersion < 4) {
             restored.removeIf(former -> (pendingRestore.editedFieldMasks().get(former.campaignIndex())
-                            & CampaignField.ADVERTISER_ID.getMask()) != 0);
+                            & CampaignField.ADVERTISER_ID.getMask())
+                    != 0);
         }
         advertiserRules.replaceFormerAdvertisers(restored);
     }

@@ -120,7 +120,15 @@ class AgedLedgerTest {
                 .mapToObj(id -> new LogBound(id, toStreamId))
                 .toList();
         applyCommand(new AdminCommand.CommitRollup(
-                ledger.getDailySpend().revision(), 0, streams, logs, List.of(), List.of(), ReceiptLoss.NONE, List.of(), List.of()));
+                ledger.getDailySpend().revision(),
+                0,
+                streams,
+                logs,
+                List.of(),
+                List.of(),
+                ReceiptLoss.NONE,
+                List.of(),
+                List.of()));
         applyCommand(new AdminCommand.PruneReceipts(
                 ledger.getPrunedReceipts().pruneCount(),
                 0,

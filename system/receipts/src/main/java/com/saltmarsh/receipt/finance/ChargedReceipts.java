@@ -1,12 +1,12 @@
 package com.saltmarsh.receipt.finance;
 
-import com.saltmarsh.protocol.ledger.DailySpend.CoveredRange;
-import com.saltmarsh.protocol.ledger.CoveredRanges;
-import com.saltmarsh.protocol.model.AdvertiserCutoff;
 import com.saltmarsh.protocol.ledger.CellLease;
 import com.saltmarsh.protocol.ledger.ClosedStream;
+import com.saltmarsh.protocol.ledger.CoveredRanges;
+import com.saltmarsh.protocol.ledger.DailySpend.CoveredRange;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.PrunedReceipts;
+import com.saltmarsh.protocol.model.AdvertiserCutoff;
 import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
@@ -65,8 +65,8 @@ public final class ChargedReceipts {
     private final Long2LongOpenHashMap prunedSequences;
     private final Long2LongOpenHashMap omittedSequences;
     private final CoveredRanges omittedRanges;
-private final List<AdvertiserCutoff> cutoffs;
-private final Map<Long, Long> omittedPositions;
+    private final List<AdvertiserCutoff> cutoffs;
+    private final Map<Long, Long> omittedPositions;
     private final Map<Long, Long> prunedPositions;
     private final Long2LongOpenHashMap reportedSequences = new Long2LongOpenHashMap();
     private final Map<Long, Set<Long>> streamIdsByLease = new HashMap<>();
@@ -88,9 +88,11 @@ private final Map<Long, Long> omittedPositions;
             ScanContext context,
             Inventory inventory,
             List<PrunedReceipts.StreamBound> streams,
-            List<PrunedReceipts.LogBound> logs, List<CoveredRange> ranges, List<AdvertiserCutoff> cutoffs) {
-omittedRanges = new CoveredRanges(ranges);
-this.cutoffs = cutoffs;
+            List<PrunedReceipts.LogBound> logs,
+            List<CoveredRange> ranges,
+            List<AdvertiserCutoff> cutoffs) {
+        omittedRanges = new CoveredRanges(ranges);
+        this.cutoffs = cutoffs;
         omittedSequences = new Long2LongOpenHashMap(PrunedReceipts.StreamBound.mapSequences(streams));
         omittedPositions = PrunedReceipts.LogBound.mapPositions(logs);
         this.context = context;
@@ -233,7 +235,8 @@ this.cutoffs = cutoffs;
                         log.getValue(),
                         omittedPositions.getOrDefault(log.getKey(), 0L) + 1,
                         filter,
-                        listSummedRanges(log.getKey(), sequenceLimits), cutoffs))
+                        listSummedRanges(log.getKey(), sequenceLimits),
+                        cutoffs))
                 .toList();
         LogReader.readLogs(context, cursors, new LogReader.Visitor() {
             @Override
@@ -269,9 +272,12 @@ this.cutoffs = cutoffs;
             ranges.add(new SequenceRange(streamId, fromSequence, toSequence));
         }
         return ranges.stream()
-.flatMap(range -> omittedRanges.listMissingParts(new CoveredRange(range.streamId(), range.fromSequence(), range.toSequence(), 0)).stream())
-.map(part -> new SequenceRange(part.streamId(), part.fromSequence(), part.toSequence()))
-.toList();
+                .flatMap(range -> omittedRanges
+                        .listMissingParts(
+                                new CoveredRange(range.streamId(), range.fromSequence(), range.toSequence(), 0))
+                        .stream())
+                .map(part -> new SequenceRange(part.streamId(), part.fromSequence(), part.toSequence()))
+                .toList();
     }
 
     private boolean isChargedFromLog(Receipt receipt) {
@@ -288,7 +294,8 @@ this.cutoffs = cutoffs;
     }
 
     private boolean isOmitted(Receipt receipt) {
-        return receipt.sequence() < omittedSequences.get(receipt.streamId()) || omittedRanges.findRange(receipt.streamId(), receipt.sequence()) != null;
+        return receipt.sequence() < omittedSequences.get(receipt.streamId())
+                || omittedRanges.findRange(receipt.streamId(), receipt.sequence()) != null;
     }
 
     private boolean isPruned(Receipt receipt) {

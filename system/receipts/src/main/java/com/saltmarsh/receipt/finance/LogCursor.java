@@ -21,17 +21,22 @@ final class LogCursor {
     private final Queue<Part> remainingParts;
     private final ReceiptFilter filter;
     private final List<SequenceRange> summedRanges;
-private final List<AdvertiserCutoff> cutoffs;
+    private final List<AdvertiserCutoff> cutoffs;
     private final Set<NodeInfo> failedStores = new HashSet<>();
     private List<LoggedReceipt> undecidedReceipts = List.of();
     private long position;
 
     LogCursor(List<Part> parts, long firstPosition, ReceiptFilter filter, List<SequenceRange> summedRanges) {
-this(parts, firstPosition, filter, summedRanges, List.of());
-}
+        this(parts, firstPosition, filter, summedRanges, List.of());
+    }
 
-LogCursor(List<Part> parts, long firstPosition, ReceiptFilter filter, List<SequenceRange> summedRanges, List<AdvertiserCutoff> cutoffs) {
-this.cutoffs = cutoffs;
+    LogCursor(
+            List<Part> parts,
+            long firstPosition,
+            ReceiptFilter filter,
+            List<SequenceRange> summedRanges,
+            List<AdvertiserCutoff> cutoffs) {
+        this.cutoffs = cutoffs;
         this.filter = filter;
         this.summedRanges = summedRanges;
         leaseId = parts.getFirst().extent().leaseId();

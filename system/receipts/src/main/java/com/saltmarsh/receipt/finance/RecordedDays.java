@@ -1,6 +1,5 @@
 package com.saltmarsh.receipt.finance;
 
-import java.util.Objects;
 import com.saltmarsh.protocol.ledger.DailySpend;
 import com.saltmarsh.protocol.ledger.DailySpend.ClosedDays;
 import com.saltmarsh.protocol.ledger.DailySpend.DaySegment;
@@ -17,6 +16,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
@@ -73,7 +73,8 @@ public final class RecordedDays {
 
     /** Returns whether the table at {@code version} has a closed day that {@code ledger} lacks. */
     static boolean isNewer(long version, Ledger ledger) {
-        return version >= computeVersion(2L * (ledger.getDailySpend().closedDays().firstOpenDay() + 1), 0, 0);
+        return version
+                >= computeVersion(2L * (ledger.getDailySpend().closedDays().firstOpenDay() + 1), 0, 0);
     }
 
     /** Returns the table of {@code ledger}, a private copy with a closed day. {@code segmentReader} returns the rows of a segment id. */
@@ -93,13 +94,17 @@ public final class RecordedDays {
                 rollupParts.getLast().version(),
                 // Each day is read when the copy reaches it, which bounds the memory of a first copy.
                 afterVersion -> Stream.concat(
-        segmentsByDay.headMap((long) firstOpenDay).entrySet().stream()
-                .filter(day -> computeVersion(2 * day.getKey() + 2, 0, 0) > afterVersion)
-                .flatMap(day -> encodeRows(day.getKey(), readRows(day.getValue(), segmentReader)).stream()),
-        rollupParts.stream()).filter(part -> part.version() > afterVersion).iterator());
-}
+                                segmentsByDay.headMap((long) firstOpenDay).entrySet().stream()
+                                        .filter(day -> computeVersion(2 * day.getKey() + 2, 0, 0) > afterVersion)
+                                        .flatMap(day ->
+                                                encodeRows(day.getKey(), readRows(day.getValue(), segmentReader))
+                                                        .stream()),
+                                rollupParts.stream())
+                        .filter(part -> part.version() > afterVersion)
+                        .iterator());
+    }
 
-private static List<DailyRow> readRows(List<DaySegment> segments, LongFunction<List<DailyRow>> segmentReader) {
+    private static List<DailyRow> readRows(List<DaySegment> segments, LongFunction<List<DailyRow>> segmentReader) {
         var totals = new DailyTotals();
         segments.forEach(segment -> segmentReader.apply(segment.segmentId()).forEach(totals::addRow));
         return totals.listRows();
@@ -110,8 +115,8 @@ private static List<DailyRow> readRows(List<DaySegment> segments, LongFunction<L
                 .mapToObj(part -> new ChangeFile.Entry(
                         Math.toIntExact(((epochDay + 1) << PART_BITS) + part),
                         computeVersion(2 * epochDay + 1, 0, part),
-                        ROWS_CODEC.encode(new Rows(
-                                rows.subList(part * ROWS_PER_PART, Math.min(rows.size(), (part + 1) * ROWS_PER_PART))))))
+                        ROWS_CODEC.encode(new Rows(rows.subList(
+                                part * ROWS_PER_PART, Math.min(rows.size(), (part + 1) * ROWS_PER_PART))))))
                 .toList();
     }
 

@@ -60,7 +60,7 @@ public final class RestorePlanner {
     private final RecordedCampaigns campaigns;
     private final RecordedSettlements settlements;
     private final RecordedPresumedSpend recordedPresumedSpend;
-private final RecordedDays days;
+    private final RecordedDays days;
     private final Map<Long, Long> storedPositions;
     private final List<Extent> storedExtents;
     private final List<Part> parts;
@@ -131,9 +131,15 @@ private final RecordedDays days;
         recordedSequences =
                 StreamBound.mapSequences(evidence.getLatestMembership().openStreams());
         recordedPresumedSpend = new RecordedPresumedSpend(readTable(RecordedPresumedSpend.TABLE_NAME));
-        days = new RecordedDays(ledger, RestoreTable.readLatestCopy(
-RecordedDays.TABLE_NAME, evidence, logsByStore.keySet(), context.clients(), (_, version) -> RecordedDays.isNewer(version, ledger)));
-parts = inventory.listParts(ledger).stream()
+        days = new RecordedDays(
+                ledger,
+                RestoreTable.readLatestCopy(
+                        RecordedDays.TABLE_NAME,
+                        evidence,
+                        logsByStore.keySet(),
+                        context.clients(),
+                        (_, version) -> RecordedDays.isNewer(version, ledger)));
+        parts = inventory.listParts(ledger).stream()
                 .filter(part -> part.extent().lastPosition()
                         > replayPositions.getOrDefault(part.extent().leaseId(), Long.MAX_VALUE))
                 .toList();
@@ -310,10 +316,10 @@ parts = inventory.listParts(ledger).stream()
     }
 
     public RecordedDays getRecordedDays() {
-return days;
-}
+        return days;
+    }
 
-/** Returns how many recorded campaigns were created or edited after the backup. */
+    /** Returns how many recorded campaigns were created or edited after the backup. */
     public int getRestoredCampaignCount() {
         return campaigns.getChangedCount();
     }

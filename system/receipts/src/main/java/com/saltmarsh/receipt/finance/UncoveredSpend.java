@@ -1,36 +1,34 @@
 package com.saltmarsh.receipt.finance;
 
-import com.saltmarsh.receipt.storage.ReceiptSummary;
-import com.saltmarsh.protocol.model.Receipt;
-import com.saltmarsh.protocol.ledger.PrunedReceipts.StreamBound;
-import com.saltmarsh.protocol.ledger.DailySpend.CoveredRange;
-import com.saltmarsh.protocol.ledger.DailySpend.CoveredAmount;
-import com.saltmarsh.protocol.ledger.CoveredRanges;
-import com.saltmarsh.protocol.ledger.AdvertiserHistory;
-import com.saltmarsh.protocol.ledger.InvoiceDays;
-import java.util.stream.Stream;
 import com.saltmarsh.protocol.ledger.Accounts;
 import com.saltmarsh.protocol.ledger.AdminCommand;
+import com.saltmarsh.protocol.ledger.AdvertiserHistory;
 import com.saltmarsh.protocol.ledger.CellLease;
+import com.saltmarsh.protocol.ledger.CoveredRanges;
 import com.saltmarsh.protocol.ledger.DailySpend;
+import com.saltmarsh.protocol.ledger.DailySpend.CoveredAmount;
+import com.saltmarsh.protocol.ledger.DailySpend.CoveredRange;
+import com.saltmarsh.protocol.ledger.InvoiceDays;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.PrunedReceipts.LogBound;
+import com.saltmarsh.protocol.ledger.PrunedReceipts.StreamBound;
 import com.saltmarsh.protocol.ledger.ReceiptLoss;
 import com.saltmarsh.protocol.model.DailyRow;
 import com.saltmarsh.protocol.model.DailyTotals;
 import com.saltmarsh.protocol.model.Extent;
+import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;
 import com.saltmarsh.receipt.replication.Inventory;
 import com.saltmarsh.receipt.storage.ReceiptFilter;
+import com.saltmarsh.receipt.storage.ReceiptSummary;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** The receipts of one state of the ledger that its {@link DailySpend} does not cover, summed by invoice day. */
 public final class UncoveredSpend {
@@ -69,7 +67,13 @@ public final class UncoveredSpend {
         advertisers = new AdvertiserHistory(rollup.formerAdvertisers());
         firstOpenDay = rollup.closedDays().firstOpenDay();
         receipts = new ChargedReceipts(
-                ledger, context, inventory, rollup.streams(), rollup.logs(), rollup.coveredRanges(), advertisers.getCutoffs());
+                ledger,
+                context,
+                inventory,
+                rollup.streams(),
+                rollup.logs(),
+                rollup.coveredRanges(),
+                advertisers.getCutoffs());
         Scan scan = scanReceipts(Set.of());
         loss = measureLoss(scan);
         loss.leaseIds().forEach(leaseId -> incompleteStreamIds.addAll(receipts.getStreamIds(leaseId)));
@@ -154,7 +158,7 @@ public final class UncoveredSpend {
         long missingMicros = -ledger.getDailySpend().coveredMicros()
                 - scan.summedTotals.getTotalConfirmedMicros()
                 - scan.listedReceipts.stream()
-.filter(listed -> listed.kind() == Kind.CONFIRMED)
+                        .filter(listed -> listed.kind() == Kind.CONFIRMED)
                         .mapToLong(listed -> listed.receipt().priceMicros())
                         .sum();
         for (int index = 0; index < ledger.getCampaigns().size(); index++) {
@@ -251,10 +255,11 @@ public final class UncoveredSpend {
                 rollup.revision(),
                 rollup.coveredMicros() + newTotals.getTotalConfirmedMicros(),
                 streams,
-logs,
+                logs,
                 recentRows,
                 segments,
                 new ReceiptLoss(loss.micros(), loss.leaseIds(), acceptedExtents),
-Stream.concat(newRanges.listRanges().stream(), lateRanges).toList(), newAmounts);
+                Stream.concat(newRanges.listRanges().stream(), lateRanges).toList(),
+                newAmounts);
     }
 }

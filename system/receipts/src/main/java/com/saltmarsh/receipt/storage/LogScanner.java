@@ -1,7 +1,7 @@
 package com.saltmarsh.receipt.storage;
 
-import com.saltmarsh.protocol.model.DailyRow;
 import com.saltmarsh.protocol.model.AdvertiserCutoff;
+import com.saltmarsh.protocol.model.DailyRow;
 import com.saltmarsh.protocol.model.DailyTotals;
 import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.protocol.model.OfferId;
@@ -39,7 +39,7 @@ public final class LogScanner implements LogRecord.Visitor {
             Extent extent,
             ReceiptFilter filter,
             List<SequenceRange> summedRanges,
-List<AdvertiserCutoff> cutoffs,
+            List<AdvertiserCutoff> cutoffs,
             List<LoggedReceipt> undecidedReceipts) {}
 
     /** The matching receipts before {@code nextPosition}. An undecided receipt in a summed range has empty ids. */
@@ -65,7 +65,7 @@ List<AdvertiserCutoff> cutoffs,
     }
 
     private final ReceiptFilter filter;
-private final List<AdvertiserCutoff> cutoffs;
+    private final List<AdvertiserCutoff> cutoffs;
     private final Long2ObjectMap<StreamState> streams = new Long2ObjectOpenHashMap<>();
     private final List<LoggedReceipt> listedReceipts = new ArrayList<>();
     private final DailyTotals totals = new DailyTotals();
@@ -75,7 +75,7 @@ private final List<AdvertiserCutoff> cutoffs;
 
     private LogScanner(Query query) {
         filter = query.filter();
-cutoffs = query.cutoffs();
+        cutoffs = query.cutoffs();
         for (SequenceRange range : query.summedRanges()) {
             LongArrayList boundaries = getStream(range.streamId()).rangeBoundaries;
             boundaries.add(range.fromSequence());
@@ -143,7 +143,11 @@ cutoffs = query.cutoffs();
                     + receipt.requestId().length()
                     + receipt.impressionId().length();
         } else if (sent) {
-            totals.addReceipt(DailyRow.toEpochDay(receipt.timeMillis()), AdvertiserCutoff.countPassedCutoffs(cutoffs, receipt), RecoveredReceipt.Kind.CONFIRMED, receipt);
+            totals.addReceipt(
+                    DailyRow.toEpochDay(receipt.timeMillis()),
+                    AdvertiserCutoff.countPassedCutoffs(cutoffs, receipt),
+                    RecoveredReceipt.Kind.CONFIRMED,
+                    receipt);
             summedCount++;
             firstSummedPosition = Math.min(firstSummedPosition, undecided.position());
             stream.minSummedSequence = Math.min(stream.minSummedSequence, receipt.sequence());
