@@ -116,7 +116,7 @@ public final class Consensus {
         if (entryTerm != term) {
             return;
         }
-        cluster.observers.forEach(observer -> observer.onAppend(command.unwrapCommand()));
+        cluster.observers.forEach(observer -> observer.onAppend(command));
         uncommitted.add(new Entry(term, cluster.transcodeValue(CommandCodec.INSTANCE, command)));
         if (countReachableReplicas(getLeaderNode()) > 1) {
             replicatedCount = uncommitted.size();
@@ -150,8 +150,7 @@ public final class Consensus {
             replicatedCount = Math.max(0, replicatedCount - 1);
             committed.add(entry);
             CommandResult result = ledger.applyCommand(committed.size(), entry.term(), entry.command());
-            cluster.observers.forEach(
-                    observer -> observer.onCommit(entry.command().unwrapCommand(), result));
+            cluster.observers.forEach(observer -> observer.onCommit(entry.command(), result));
         }
     }
 

@@ -9,6 +9,7 @@ import com.saltmarsh.protocol.ledger.AdminCommand.RemoveNode;
 import com.saltmarsh.protocol.ledger.AdminCommand.RevokeToken;
 import com.saltmarsh.protocol.ledger.Command;
 import com.saltmarsh.protocol.ledger.CommandResult;
+import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.TokenTable;
 import com.saltmarsh.simulator.cluster.CheckFailure;
 import com.saltmarsh.simulator.cluster.ClusterObserver;
@@ -42,7 +43,8 @@ final class AdminCaller implements ClusterObserver {
 
     /** The import id of the command is the number of the call. */
     void putCampaign(Campaign campaign) {
-        List<CampaignChange> changes = List.of(CampaignChange.of(campaign, CampaignChange.ANY_VERSION));
+        List<CampaignChange> changes = List.of(CampaignChange.of(campaign, 0)
+                .withExpectedVersion(cluster.getLedger().getCampaigns().getWriteVersion(campaign.id())));
         proposeCommand(new PutCampaigns(
                 ++callCount, 0, changes, "simulator", cluster.getScheduler().getEpochMillis()));
     }
@@ -57,7 +59,7 @@ final class AdminCaller implements ClusterObserver {
         if (command instanceof RevokeToken) {
             revocationCalls.put(command, call);
         }
-        scheduleProposals(command);
+        proposeCommand(command);
     }
 
     /** A token must not be valid once a revocation that was called after its creation has been committed. */
@@ -74,21 +76,17 @@ final class AdminCaller implements ClusterObserver {
     /** Like the API, removes only a gateway that has no lease at the time of the call. */
     void removeGateway(String name) {
         if (!hasLease(name)) {
-            proposeCommand(new RemoveNode(name));
+            NodeInfo node = cluster.getLedger().findNode(name);
+            // No gateway has the incarnation of an absent one.
+            proposeCommand(new RemoveNode(name, false, node == null ? -1 : node.incarnation()));
         }
     }
 
     void proposeCommand(AdminCommand command) {
-        var write =
-                new AdminCommand.Conditional(cluster.getLedger().getWriteOrder().getWriteCount(), command);
-        scheduleProposals(write);
-    }
-
-    private void scheduleProposals(AdminCommand write) {
         for (int copyCount = random.nextInt(4) == 0 ? 2 : 1; copyCount > 0; copyCount--) {
             long delayNanos = random.nextInt(3) == 0 ? random.nextLong(MAX_DELAY_NANOS) : 0;
             cluster.getScheduler()
-                    .scheduleAfter(delayNanos, () -> cluster.getConsensus().proposeCommand(write));
+                    .scheduleAfter(delayNanos, () -> cluster.getConsensus().proposeCommand(command));
         }
     }
 

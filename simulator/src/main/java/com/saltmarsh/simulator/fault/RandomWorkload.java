@@ -84,7 +84,7 @@ final class RandomWorkload {
                     default -> campaign.withBudgetMicros(nearSpendMicros);
                 });
         if (random.nextInt(4) == 0) {
-            // This changes nothing if the first call is delayed, and must supersede it all the same.
+            // This changes nothing if the first call is delayed, and must defeat it all the same.
             adminCaller.putCampaign(campaign);
         }
     }

@@ -94,7 +94,7 @@ final class CampaignWriter {
             }
             if (!stages.isEmpty()) {
                 // If this fails too, later imports evict the staged changes.
-                var _ = ledgerClient.startProposal(new AdminCommand.DropWrite(importId));
+                var _ = ledgerClient.startProposal(new AdminCommand.DropImport(importId));
             }
             throw problem;
         }

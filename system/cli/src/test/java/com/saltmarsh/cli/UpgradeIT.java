@@ -203,7 +203,7 @@ class UpgradeIT {
         runCommand(
                 "wallet", "restore", backup, "--data-dir", replicas.getFirst().dataDir(), "--replicas", addresses);
         startCluster();
-        waitUntil(() -> wallet.sendRequest("POST", "/v1/wallet:finish-restore" + query, "")
+        waitUntil(() -> wallet.sendRequest("POST", "/v1/wallet:finish-restore" + query, "", "If-Match", "*")
                         .getStatus()
                 == 200);
     }

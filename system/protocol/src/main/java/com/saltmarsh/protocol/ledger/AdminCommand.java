@@ -11,9 +11,6 @@ import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
 import com.saltmarsh.protocol.model.TokenTable;
 import com.saltmarsh.wire.Since;
-import com.saltmarsh.wire.WireReader;
-import com.saltmarsh.wire.WireWriter;
-import com.saltmarsh.wire.Writable;
 import java.util.List;
 
 /** A command that any replica may propose. None of them takes money that the leader may have promised to a cell. */
@@ -71,65 +68,8 @@ public sealed interface AdminCommand extends Command {
         }
     }
 
-    /**
-     * The form in which every write is proposed. See {@link WriteOrder}.
-     *
-     * @param readWriteCount the ledger's write count when the request arrived
-     * @param callerWriteCount the count that the caller read before it sent the request, or {@link Long#MAX_VALUE}
-     * @param writeId that of its {@link WriteRequest}, or 0 if it has none
-     */
-    record Conditional(long readWriteCount, AdminCommand command, long callerWriteCount, long writeId)
-            implements AdminCommand, Writable {
-        public Conditional(long readWriteCount, AdminCommand command) {
-            this(readWriteCount, command, Long.MAX_VALUE, 0);
-        }
-
-        @Override
-        public void write(WireWriter output) {
-            output.writeLong(readWriteCount);
-            CommandCodec.INSTANCE.write(command, output);
-            output.writeLong(callerWriteCount);
-            output.writeLong(writeId);
-        }
-
-        public static Conditional read(WireReader input) {
-            long readWriteCount = input.readLong();
-            var command = (AdminCommand) CommandCodec.INSTANCE.read(input);
-            return input.getFormatVersion() >= 3
-                    ? new Conditional(readWriteCount, command, input.readLong(), input.readLong())
-                    : new Conditional(readWriteCount, command);
-        }
-    }
-
-    /** Counts as a write of each named target, for a request that is answered without another command. It has the number of the open write {@code importId}, unless that is 0. */
-    record RecordWrite(WriteOrder.TargetKind kind, List<String> names, long importId) implements AdminCommand {}
-
-    /**
-     * A request that writes targets of one kind.
-     *
-     * @param writeId also the {@code importId} of its {@link PutCampaigns}
-     * @param campaignId empty unless it writes a single campaign
-     * @param previousAttemptId the {@code writeId} of the superseded attempt that it repeats, or 0
-     */
-    record WriteRequest(long writeId, WriteOrder.TargetKind kind, String campaignId, long previousAttemptId) {
-        public boolean isImport() {
-            return kind == WriteOrder.TargetKind.CAMPAIGN && campaignId.isEmpty();
-        }
-
-        public boolean mayShareTarget(WriteRequest other) {
-            return kind == other.kind && (isImport() || other.isImport() || campaignId.equals(other.campaignId));
-        }
-    }
-
-    /**
-     * Gives those {@code requests} that have no number yet the next ones in the {@link WriteOrder}.
-     *
-     * @param replicaIds the replica processes that reported their earlier requests for this command
-     */
-    record OpenWrites(List<WriteRequest> requests, List<Long> replicaIds, long timeMillis) implements AdminCommand {}
-
-    /** Forgets an open write that failed, and its staged changes. */
-    record DropWrite(long importId) implements AdminCommand {}
+    /** Forgets the staged changes of an import that failed. */
+    record DropImport(long importId) implements AdminCommand {}
 
     /** A campaign's version in the audit log. */
     record CampaignVersion(int campaignIndex, long version) {}

@@ -211,8 +211,9 @@ public final class CampaignTable {
         return new CommandResult.Applied();
     }
 
-    void dropStagedImport(long importId) {
+    CommandResult dropStagedImport(long importId) {
         stagedImports.remove(importId);
+        return new CommandResult.Applied();
     }
 
     CommandResult putCampaigns(AdminCommand.PutCampaigns command, boolean mayCreate, int formatVersion) {

@@ -25,7 +25,7 @@ public final class CommandCodec {
             AdminCommand.RemoveNode.class,
             AdminCommand.PruneReceipts.class,
             AdminCommand.FinishRestore.class,
-            AdminCommand.Conditional.class,
+            RetiredCommand.Conditional.class,
             AdminCommand.InitializeTokens.class,
             AdminCommand.AddToken.class,
             AdminCommand.MergeTokens.class,
@@ -41,9 +41,9 @@ public final class CommandCodec {
             RetiredCommand.StartExport.class,
             RetiredCommand.FinishExport.class,
             AdminCommand.SetLeaderDay.class,
-            AdminCommand.RecordWrite.class,
-            AdminCommand.OpenWrites.class,
-            AdminCommand.DropWrite.class,
+            RetiredCommand.RecordWrite.class,
+            RetiredCommand.OpenWrites.class,
+            RetiredCommand.DropWrite.class,
             AdminCommand.KeepDecreases.class,
             AdminCommand.RestoreCampaigns.class,
             LeaderCommand.LowerAsOf.class,
@@ -52,7 +52,8 @@ public final class CommandCodec {
             AdminCommand.RevokeToken.class,
             AdminCommand.CloseDay.class,
             AdminCommand.MarkDaysFinal.class,
-            AdminCommand.RestoreDays.class));
+            AdminCommand.RestoreDays.class,
+            AdminCommand.DropImport.class));
 
     private CommandCodec() {}
 }

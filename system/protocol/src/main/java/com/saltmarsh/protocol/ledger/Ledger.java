@@ -32,7 +32,7 @@ public final class Ledger {
     private static final List<LeaseState> ANY_STATE = List.of(LeaseState.values());
 
     private final CampaignTable campaigns;
-    private final WriteOrder writeOrder;
+    private final LegacyWriteOrder writeOrder;
     private final LeaseTable leases;
     private final PagedList<RecoveredReceipt> recoveredReceipts;
     private final NodeTable nodes;
@@ -61,7 +61,7 @@ public final class Ledger {
         appliedIndex = snapshot.appliedIndex();
         campaigns = new CampaignTable(
                 snapshot.campaigns(), snapshot.leases().restoreId(), campaignListener, this::isRevisionConfirmed);
-        writeOrder = new WriteOrder(snapshot.writes(), campaigns, this::getTokens);
+        writeOrder = new LegacyWriteOrder(snapshot.writes(), campaigns, this::getTokens);
         recoveredReceipts = PagedList.copyOf(snapshot.recoveredReceipts());
         adjustmentIds = new AdjustmentIds(snapshot.nextAdjustmentId(), recoveredReceipts);
         escrow = new Escrow(campaigns.getAccounts(), recoveredReceipts, adjustmentIds, campaignListener);
@@ -157,12 +157,13 @@ public final class Ledger {
                         report.leaseId(), RECOVERING, lease -> recoveryRules.recoverLog(lease, report, formatVersion));
             case LeaderCommand.ReadBarrier _ -> new Applied();
             case LeaderCommand.LowerBudgets lower -> campaigns.lowerBudgets(lower, formatVersion);
-            case AdminCommand.Conditional write ->
+            case RetiredCommand.Conditional write ->
                 writeOrder.applyWrite(
                         write, formatVersion, () -> dispatchCommand(index, term, formatVersion, write.command()));
-            case AdminCommand.RecordWrite write -> writeOrder.recordWrite(write);
-            case AdminCommand.OpenWrites open -> writeOrder.openWrites(open);
-            case AdminCommand.DropWrite(long importId) -> writeOrder.dropWrite(importId);
+            case RetiredCommand.RecordWrite write -> writeOrder.recordWrite(write);
+            case RetiredCommand.OpenWrites open -> writeOrder.openWrites(open);
+            case RetiredCommand.DropWrite(long writeId) -> writeOrder.dropWrite(writeId);
+            case AdminCommand.DropImport(long importId) -> campaigns.dropStagedImport(importId);
             case AdminCommand.KeepDecreases keep -> campaigns.keepDecreases(keep);
             case AdminCommand.StageCampaigns stage -> campaigns.stageCampaigns(stage);
             case AdminCommand.PutCampaigns put ->
@@ -361,10 +362,6 @@ public final class Ledger {
 
     public CampaignTable getCampaigns() {
         return campaigns;
-    }
-
-    public WriteOrder getWriteOrder() {
-        return writeOrder;
     }
 
     public LeaseTable getLeaseTable() {

@@ -50,12 +50,12 @@ public record LedgerSnapshot(
             @Since(3) LongColumn earlierEndTimes,
             @Since(4) TouchTable.Snapshot touches) {}
 
-    /** The state of a {@link WriteOrder}. */
+    /** The state of a {@link LegacyWriteOrder}. */
     public record Writes(
             long writeCount,
             LongColumn lastWrites,
             @Since(3) LongColumn lastWritesByHash,
-            @Since(3) List<WriteOrder.OpenWrite> openWrites,
+            @Since(3) List<LegacyWriteOrder.OpenWrite> openWrites,
             @Since(3) LongColumn lastCommits,
             @Since(3) LongColumn lastCommitsByHash,
             @Since(3) List<Long> recentWriteIds) {}

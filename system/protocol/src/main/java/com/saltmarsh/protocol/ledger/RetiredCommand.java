@@ -1,5 +1,8 @@
 package com.saltmarsh.protocol.ledger;
 
+import com.saltmarsh.wire.WireReader;
+import com.saltmarsh.wire.WireWriter;
+import com.saltmarsh.wire.Writable;
 import java.util.List;
 
 /** A command that only the logs of earlier releases contain. It is decoded and replayed, and never proposed. */
@@ -19,4 +22,42 @@ public sealed interface RetiredCommand extends Command {
 
     /** Raises the ledger's latest time to {@code maxAsOfMillis}. */
     record RestoreExports(RetiredExports recorded, long maxAsOfMillis) implements RetiredCommand {}
+
+    /**
+     * Applies {@code command} unless the {@link LegacyWriteOrder} refuses it.
+     *
+     * @param readWriteCount the ledger's write count when the request arrived
+     * @param callerWriteCount the count that the caller read before it sent the request, or {@link Long#MAX_VALUE}
+     * @param writeId that of its {@link WriteRequest}, or 0 if it has none
+     */
+    record Conditional(long readWriteCount, Command command, long callerWriteCount, long writeId)
+            implements RetiredCommand, Writable {
+        @Override
+        public void write(WireWriter output) {
+            output.writeLong(readWriteCount);
+            CommandCodec.INSTANCE.write(command, output);
+            output.writeLong(callerWriteCount);
+            output.writeLong(writeId);
+        }
+
+        public static Conditional read(WireReader input) {
+            long readWriteCount = input.readLong();
+            Command command = CommandCodec.INSTANCE.read(input);
+            return input.getFormatVersion() >= 3
+                    ? new Conditional(readWriteCount, command, input.readLong(), input.readLong())
+                    : new Conditional(readWriteCount, command, Long.MAX_VALUE, 0);
+        }
+    }
+
+    /** Counts as a write of each named target, with the number of the open write {@code writeId} if that exists. */
+    record RecordWrite(LegacyWriteOrder.TargetKind kind, List<String> names, long writeId) implements RetiredCommand {}
+
+    /** {@code previousAttemptId} is the {@code writeId} of the refused attempt that the request repeats, or 0. */
+    record WriteRequest(long writeId, LegacyWriteOrder.TargetKind kind, String campaignId, long previousAttemptId) {}
+
+    /** Gives write numbers to those {@code requests} that have none. */
+    record OpenWrites(List<WriteRequest> requests, List<Long> replicaIds, long timeMillis) implements RetiredCommand {}
+
+    /** Forgets an open write, and its staged changes. */
+    record DropWrite(long writeId) implements RetiredCommand {}
 }

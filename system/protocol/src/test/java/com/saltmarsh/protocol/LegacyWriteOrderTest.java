@@ -4,19 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.AdminCommand.CampaignChange;
-import com.saltmarsh.protocol.ledger.AdminCommand.Conditional;
 import com.saltmarsh.protocol.ledger.Command;
 import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.LedgerSnapshot;
-import com.saltmarsh.protocol.ledger.WriteOrder;
+import com.saltmarsh.protocol.ledger.LegacyWriteOrder;
+import com.saltmarsh.protocol.ledger.RetiredCommand;
+import com.saltmarsh.protocol.ledger.RetiredCommand.Conditional;
+import com.saltmarsh.protocol.ledger.WriteVersion;
 import com.saltmarsh.protocol.model.CampaignDefinition;
 import com.saltmarsh.protocol.model.NodeInfo;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-class WriteOrderTest {
+/** Log entries of releases 0.2.0 and 0.3.0 are accepted and refused as they were then. */
+class LegacyWriteOrderTest {
     private static final NodeInfo NODE = (NodeInfo) ValueGenerator.createValue(NodeInfo.class, 1);
 
     private Ledger ledger = new Ledger(LedgerSnapshot.createEmpty());
@@ -29,14 +32,14 @@ class WriteOrderTest {
                 prepareWrite(new AdminCommand.PutCampaigns(7, 1, List.of(createChange("b", 3)), "test", 0));
         applyCommand(preparePut("a", 2));
 
-        assertSuperseded(delayed);
+        assertRefused(delayed);
         assertThat(ledger.getCampaigns().size()).isEqualTo(1);
         assertThat(applyCommand(prepareWrite(delayed.command()))).isInstanceOf(CommandResult.CampaignsPut.class);
     }
 
     @Test
     void appliesOpenWritesOnlyInTheOrderOfTheirNumbers() {
-        List<AdminCommand.WriteRequest> requests = LongStream.rangeClosed(1, 4)
+        List<RetiredCommand.WriteRequest> requests = LongStream.rangeClosed(1, 4)
                 .mapToObj(id -> createRequest(id, 0))
                 .toList();
         List<Conditional> writes = LongStream.rangeClosed(1, 4)
@@ -51,11 +54,11 @@ class WriteOrderTest {
         assertThat(applyCommand(writes.get(0))).isInstanceOf(CommandResult.CampaignsPut.class);
         assertThat(applyCommand(writes.get(2))).isInstanceOf(CommandResult.CampaignsPut.class);
 
-        assertSuperseded(writes.get(1));
-        assertSuperseded(writes.get(2));
-        assertThat(ledger.getWriteOrder().listOpenWrites(_ -> true))
-                .extracting(WriteOrder.OpenWrite::writeNumber)
-                .containsExactly(4L);
+        assertRefused(writes.get(1));
+        assertRefused(writes.get(2));
+        assertThat(listOpenWrites())
+                .extracting(LegacyWriteOrder.OpenWrite::writeNumber)
+                .containsExactly(2L, 4L);
     }
 
     @Test
@@ -70,19 +73,18 @@ class WriteOrderTest {
             assertThat(applyCommand(new Conditional(id - 1, put, Long.MAX_VALUE, id)))
                     .isInstanceOf(CommandResult.CampaignsPut.class);
         }
-        assertThat(ledger.getWriteOrder().listOpenWrites(_ -> true)).hasSize(2998);
+        assertThat(listOpenWrites()).hasSize(2998);
     }
 
     @Test
     void numbersRequestOnceEvenAfterItHasEnded() {
-        applyCommand(new AdminCommand.DropWrite(1));
+        applyCommand(new RetiredCommand.DropWrite(1));
         openWrites(List.of(createRequest(1, 0), createRequest(2, 0), createRequest(3, 0)));
-        applyCommand(new AdminCommand.DropWrite(2));
+        applyCommand(new RetiredCommand.DropWrite(2));
 
         openWrites(List.of(createRequest(2, 0), createRequest(3, 0)));
 
-        assertThat(ledger.getWriteOrder().listOpenWrites(_ -> true))
-                .containsExactly(new WriteOrder.OpenWrite(createRequest(3, 0), 2, 0));
+        assertThat(listOpenWrites()).containsExactly(new LegacyWriteOrder.OpenWrite(createRequest(3, 0), 2, 0));
     }
 
     @Test
@@ -91,17 +93,17 @@ class WriteOrderTest {
 
         openWrites(List.of(createRequest(3, 1), createRequest(4, 1)));
 
-        assertThat(ledger.getWriteOrder().listOpenWrites(_ -> true))
+        assertThat(listOpenWrites())
                 .extracting(open -> open.request().writeId() + "=" + open.writeNumber())
                 .containsExactly("3=1", "2=2", "4=3");
     }
 
     @Test
     void refusesRegistrationWhoseCountWasReadBeforeTheCommitOfAnOpenRemoval() {
-        openWrites(List.of(new AdminCommand.WriteRequest(1, WriteOrder.TargetKind.NODE, "", 0)));
+        openWrites(List.of(new RetiredCommand.WriteRequest(1, LegacyWriteOrder.TargetKind.NODE, "", 0)));
         applyCommand(new Conditional(0, new AdminCommand.RemoveNode(NODE.name()), Long.MAX_VALUE, 1));
 
-        assertSuperseded(new Conditional(1, new AdminCommand.RegisterNode(NODE), 1, 0));
+        assertRefused(new Conditional(1, new AdminCommand.RegisterNode(NODE), 1, 0));
     }
 
     @Test
@@ -109,7 +111,7 @@ class WriteOrderTest {
         Conditional delayed = preparePut("a", 3);
         applyCommand(preparePut("a", 2));
 
-        assertSuperseded(delayed);
+        assertRefused(delayed);
     }
 
     @Test
@@ -125,7 +127,7 @@ class WriteOrderTest {
         Conditional delayed = prepareWrite(new AdminCommand.RegisterNode(NODE));
         applyCommand(prepareWrite(new AdminCommand.RemoveNode(NODE.name())));
 
-        assertSuperseded(delayed);
+        assertRefused(delayed);
         assertThat(ledger.getNodes()).isEmpty();
     }
 
@@ -134,7 +136,7 @@ class WriteOrderTest {
         Conditional write = prepareWrite(new AdminCommand.RegisterNode(NODE));
         applyCommand(write);
 
-        assertSuperseded(write);
+        assertRefused(write);
     }
 
     @Test
@@ -153,25 +155,36 @@ class WriteOrderTest {
         ledger.applyCommand(1, 1, 2, prepareWrite(new AdminCommand.PutCampaigns(0, 0, List.of(), "test", 0)));
 
         assertThat(ledger.applyCommand(2, 1, 2, creation))
-                .hasFieldOrPropertyWithValue("reason", CommandResult.Reason.SUPERSEDED);
+                .hasFieldOrPropertyWithValue("reason", CommandResult.Reason.VERSION_MISMATCH);
     }
 
-    private void openWrites(List<AdminCommand.WriteRequest> requests) {
-        applyCommand(new AdminCommand.OpenWrites(requests, List.of(), 0));
+    @Test
+    void replaysWriteThatChangedNothingWithoutNewVersion() {
+        applyCommand(preparePut("a", 2));
+        applyCommand(preparePut("a", 2));
+
+        // An old entry decodes with touch number 0.
+        CampaignChange raise = createChange("a", 3).withExpectedVersion(new WriteVersion(1, 0));
+        assertThat(applyCommand(prepareWrite(new AdminCommand.PutCampaigns(0, 0, List.of(raise), "test", 0))))
+                .isInstanceOf(CommandResult.CampaignsPut.class);
     }
 
-    private static AdminCommand.WriteRequest createRequest(long writeId, long previousAttemptId) {
-        return new AdminCommand.WriteRequest(writeId, WriteOrder.TargetKind.CAMPAIGN, "a", previousAttemptId);
+    private void openWrites(List<RetiredCommand.WriteRequest> requests) {
+        applyCommand(new RetiredCommand.OpenWrites(requests, List.of(), 0));
     }
 
-    private void assertSuperseded(Conditional write) {
-        assertThat(applyCommand(write)).hasFieldOrPropertyWithValue("reason", CommandResult.Reason.SUPERSEDED);
+    private static RetiredCommand.WriteRequest createRequest(long writeId, long previousAttemptId) {
+        return new RetiredCommand.WriteRequest(writeId, LegacyWriteOrder.TargetKind.CAMPAIGN, "a", previousAttemptId);
+    }
+
+    private void assertRefused(Conditional write) {
+        assertThat(applyCommand(write)).hasFieldOrPropertyWithValue("reason", CommandResult.Reason.VERSION_MISMATCH);
     }
 
     /** Restarts the ledger from a snapshot first, so that every test also covers the stored state. */
     private CommandResult applyCommand(Command command) {
         ledger = new Ledger(LedgerSnapshot.CODEC.decode(LedgerSnapshot.CODEC.encode(ledger.captureSnapshot())));
-        return ledger.applyCommand(ledger.getAppliedIndex() + 1, 1, command);
+        return ledger.applyCommand(ledger.getAppliedIndex() + 1, 1, 3, command);
     }
 
     private Conditional preparePut(String campaignId, long budgetMicros) {
@@ -179,8 +192,12 @@ class WriteOrderTest {
                 new AdminCommand.PutCampaigns(0, 0, List.of(createChange(campaignId, budgetMicros)), "test", 0));
     }
 
-    private Conditional prepareWrite(AdminCommand command) {
-        return new Conditional(ledger.getWriteOrder().getWriteCount(), command);
+    private Conditional prepareWrite(Command command) {
+        return new Conditional(ledger.captureSnapshot().writes().writeCount(), command, Long.MAX_VALUE, 0);
+    }
+
+    private List<LegacyWriteOrder.OpenWrite> listOpenWrites() {
+        return ledger.captureSnapshot().writes().openWrites();
     }
 
     private static CampaignChange createChange(String campaignId, long budgetMicros) {

@@ -8,19 +8,17 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Numbers the admin writes, and refuses one whose target was written after its request arrived. A delayed or duplicated
- * write therefore never overwrites a later one.
+ * Replays the write numbering of format versions 2 and 3, which refused a write whose target was written after its
+ * request arrived. An old entry must be refused again if it was refused then, and a snapshot can precede one, so the
+ * state stays in snapshots. No entry of a later format version changes it.
  *
- * <p>Each existing campaign is one target. Other names share a target if their hashes collide, which only refuses more.
- * A write counts even if it changes nothing or is refused, because its caller relies on that reply too.
+ * <p>Each existing campaign is one target. Other names share a target if their hashes collide.
  */
-public final class WriteOrder {
+public final class LegacyWriteOrder {
     /** Before format version 3, the index in {@link #lastWrites} of all that is not an existing campaign. */
     private static final int SHARED_TARGET = 0;
 
@@ -39,7 +37,7 @@ public final class WriteOrder {
     }
 
     /** A request that has its write number, and is neither applied nor dropped. */
-    public record OpenWrite(AdminCommand.WriteRequest request, long writeNumber, long timeMillis) {}
+    public record OpenWrite(RetiredCommand.WriteRequest request, long writeNumber, long timeMillis) {}
 
     private record Targets(TargetKind kind, List<String> names) {
         static final Targets DEFAULT = new Targets(TargetKind.CLUSTER, List.of("the cluster's state"));
@@ -65,7 +63,7 @@ public final class WriteOrder {
 
     private long writeCount;
 
-    WriteOrder(LedgerSnapshot.Writes snapshot, CampaignTable campaigns, Supplier<TokenTable> tokens) {
+    LegacyWriteOrder(LedgerSnapshot.Writes snapshot, CampaignTable campaigns, Supplier<TokenTable> tokens) {
         this.campaigns = campaigns;
         this.tokens = tokens;
         this.lastWrites = snapshot.lastWrites().copy();
@@ -77,44 +75,7 @@ public final class WriteOrder {
         this.writeCount = snapshot.writeCount();
     }
 
-    public long getWriteCount() {
-        return writeCount;
-    }
-
-    /** Returns the open writes that match {@code filter}, oldest first, except those that are known to be superseded. */
-    public List<OpenWrite> listOpenWrites(Predicate<OpenWrite> filter) {
-        // A crashed replica can leave thousands, so the filter precedes the costlier lookup of each target.
-        return openWrites.stream()
-                .filter(filter)
-                .filter(open -> open.request().campaignId().isEmpty()
-                        || findSlot(TargetKind.CAMPAIGN, open.request().campaignId(), LedgerSnapshot.FORMAT_VERSION)
-                                        .getWriteNumber()
-                                < open.writeNumber())
-                .toList();
-    }
-
-    /** Returns the numbers that the targets of {@code command} have, and those that an open write may still give them. */
-    public LongStream listConflictingNumbers(AdminCommand.WriteRequest request, AdminCommand command) {
-        Targets targets = listTargets(command);
-        long[] targetNumbers = targets.names().stream()
-                .mapToLong(name -> findSlot(targets.kind(), name, LedgerSnapshot.FORMAT_VERSION)
-                        .getWriteNumber())
-                .toArray();
-        long minNumber = LongStream.of(targetNumbers).min().orElse(Long.MAX_VALUE);
-        return LongStream.concat(
-                LongStream.of(targetNumbers),
-                openWrites.stream()
-                        .filter(open ->
-                                open.writeNumber() > minNumber && open.request().mayShareTarget(request))
-                        .mapToLong(OpenWrite::writeNumber));
-    }
-
-    /** Returns whether the request {@code writeId} was recently opened or dropped. */
-    public boolean isKnownWrite(long writeId) {
-        return recentWriteIds.contains(writeId);
-    }
-
-    CommandResult applyWrite(AdminCommand.Conditional write, int formatVersion, Supplier<CommandResult> action) {
+    CommandResult applyWrite(RetiredCommand.Conditional write, int formatVersion, Supplier<CommandResult> action) {
         Targets targets = listTargets(write.command());
         if (formatVersion < 3 && targets.names().isEmpty()) {
             targets = Targets.DEFAULT;
@@ -124,33 +85,13 @@ public final class WriteOrder {
             Slot slot = findSlot(targets.kind(), name, formatVersion);
             if (slot.getWriteNumber() > write.readWriteCount()
                     || slot.commits().get(slot.index()) > write.callerWriteCount()) {
-                // The loser of a race between conditional edits gains nothing from repeating its own.
-                if (formatVersion >= 3
-                        && write.command() instanceof AdminCommand.PutCampaigns put
-                        && put.stagedCount() == 0) {
-                    Refused refusal = campaigns.checkChange(put.changes().getFirst());
-                    if (refusal != null && refusal.reason() == Reason.VERSION_MISMATCH) {
-                        return refusal;
-                    }
-                }
-                // So does the loser of a race for a token's name, whose action is refused without a change.
-                if (write.command() instanceof AdminCommand.AddToken
-                        && !tokens.get().listDigests(name).isEmpty()
-                        && open != null
-                        && open.writeNumber() < slot.getWriteNumber()) {
-                    return action.get();
-                }
-                return new Refused(
-                        Reason.SUPERSEDED,
-                        "another write to %s followed this request's writeCount=%d, so the change is not in effect; repeat it"
-                                .formatted(name, write.readWriteCount()));
+                return new Refused(Reason.VERSION_MISMATCH, "a later write has reached target=" + name);
             }
         }
         CommandResult result = action.get();
         if (result instanceof Refused refusal
                 && (refusal.reason() == Reason.VERSION_MISMATCH
                         || (refusal.reason() == Reason.DEFINITION_CHANGED && formatVersion >= 3))) {
-            // The proposer reads again, and then repeats the write or records its refusal.
             return result;
         }
         writeCount++;
@@ -168,17 +109,17 @@ public final class WriteOrder {
         return result;
     }
 
-    CommandResult recordWrite(AdminCommand.RecordWrite command) {
-        OpenWrite open = findOpenWrite(command.importId());
+    CommandResult recordWrite(RetiredCommand.RecordWrite command) {
+        OpenWrite open = findOpenWrite(command.writeId());
         recordWrite(
                 new Targets(command.kind(), command.names()),
                 open == null ? ++writeCount : open.writeNumber(),
-                LedgerSnapshot.FORMAT_VERSION);
+                /* formatVersion= */ 3);
         return new CommandResult.Applied();
     }
 
-    CommandResult openWrites(AdminCommand.OpenWrites command) {
-        for (AdminCommand.WriteRequest request : command.requests()) {
+    CommandResult openWrites(RetiredCommand.OpenWrites command) {
+        for (RetiredCommand.WriteRequest request : command.requests()) {
             if (!addRecentWrite(request.writeId()) || findOpenWrite(request.writeId()) != null) {
                 continue;
             }
@@ -200,11 +141,10 @@ public final class WriteOrder {
         return new CommandResult.Applied();
     }
 
-    CommandResult dropWrite(long importId) {
-        var _ = addRecentWrite(importId);
-        openWrites.removeIf(open -> open.request().writeId() == importId);
-        campaigns.dropStagedImport(importId);
-        return new CommandResult.Applied();
+    CommandResult dropWrite(long writeId) {
+        var _ = addRecentWrite(writeId);
+        openWrites.removeIf(open -> open.request().writeId() == writeId);
+        return campaigns.dropStagedImport(writeId);
     }
 
     LedgerSnapshot.Writes captureSnapshot() {
@@ -218,7 +158,7 @@ public final class WriteOrder {
                 List.copyOf(recentWriteIds));
     }
 
-    public @Nullable OpenWrite findOpenWrite(long writeId) {
+    private @Nullable OpenWrite findOpenWrite(long writeId) {
         return openWrites.stream()
                 .filter(open -> open.request().writeId() == writeId)
                 .findFirst()
@@ -241,7 +181,7 @@ public final class WriteOrder {
         }
     }
 
-    private Targets listTargets(AdminCommand command) {
+    private Targets listTargets(Command command) {
         return switch (command) {
             case AdminCommand.PutCampaigns put -> new Targets(TargetKind.CAMPAIGN, campaigns.listIds(put));
             case AdminCommand.RegisterNode register ->
@@ -261,7 +201,7 @@ public final class WriteOrder {
                 new Targets(TargetKind.LEASE, List.of("lease " + writeOff.leaseId()));
             case AdminCommand.ConfirmLog confirm ->
                 new Targets(TargetKind.LEASE, List.of("lease " + confirm.leaseId()));
-            case AdminCommand.RecordWrite write -> new Targets(write.kind(), write.names());
+            case RetiredCommand.RecordWrite write -> new Targets(write.kind(), write.names());
             default -> Targets.DEFAULT;
         };
     }
