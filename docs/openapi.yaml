@@ -403,7 +403,7 @@ paths:
         - {name: from, in: query, schema: {type: string}, description: The first date or time to include}
         - {name: to, in: query, schema: {type: string}, description: The first date or time to exclude}
         - {name: campaign_id, in: query, schema: {type: string}}
-        - {name: format, in: query, schema: {enum: [ndjson, csv], default: ndjson}}
+        - $ref: "#/components/parameters/ExportFormat"
         - $ref: "#/components/parameters/AllowIncomplete"
       responses:
         "200":
@@ -424,11 +424,15 @@ paths:
         - {name: from, in: query, required: true, schema: {type: string, format: date}, description: The first day to include}
         - {name: to, in: query, required: true, schema: {type: string, format: date}, description: The first day to exclude}
         - $ref: "#/components/parameters/AdvertiserId"
-        - {name: format, in: query, schema: {enum: [ndjson, csv], default: ndjson}}
+        - $ref: "#/components/parameters/ExportFormat"
         - $ref: "#/components/parameters/AllowIncomplete"
       responses:
         "200":
-          description: One line per day and campaign with spend, ordered by day and then by the campaigns' creation
+          description: One line per day, campaign and advertiser with spend, ordered by day and then by the campaigns' creation
+          headers:
+            X-Final-Before:
+              schema: {type: string, format: date}
+              description: Every day before this one is final, including those without a row
           content:
             application/x-ndjson:
               schema: {$ref: "#/components/schemas/DailyRow"}
@@ -611,6 +615,11 @@ components:
         Return the last known figures of a stale report. Without a quorum, local returns this replica's figures, which can
         be below another replica's earlier report, and true returns 503.
     DryRun: {name: dry_run, in: query, schema: {type: boolean, default: false}}
+    ExportFormat:
+      name: format
+      in: query
+      schema: {enum: [ndjson, csv, raw-csv], default: ndjson}
+      description: csv escapes text for spreadsheets. raw-csv has exact text and no byte order mark, for databases and scripts
     AllowIncomplete:
       {name: allow_incomplete, in: query, schema: {type: boolean, default: false}, description: Accept missing receipts}
     Progress:
@@ -926,7 +935,7 @@ components:
         dur: {type: integer}
     Receipt:
       type: object
-      required: [bid_id, campaign_id, request_id, imp_id, price_micros, time, status]
+      required: [bid_id, campaign_id, request_id, imp_id, price_micros, time, status, advertiser_id, invoice_date]
       properties:
         bid_id: {type: string}
         campaign_id: {type: string}
@@ -935,16 +944,19 @@ components:
         price_micros: {type: integer}
         time: {type: string, format: date-time}
         status: {enum: [confirmed, presumed, adjustment], description: An adjustment changes presumed spend and is no bid}
+        advertiser_id: {type: string, description: The campaign's advertiser at the receipt's time}
+        invoice_date: {type: string, format: date, description: "The date of its daily row: that of time, or the first open day if it arrived after that was closed"}
     DailyRow:
       type: object
-      required: [date, advertiser_id, campaign_id, bid_count, confirmed_micros, presumed_micros]
+      required: [date, advertiser_id, campaign_id, bid_count, confirmed_micros, presumed_micros, final]
       properties:
         date: {type: string, format: date}
-        advertiser_id: {type: string, description: The campaign's present advertiser}
+        advertiser_id: {type: string, description: The campaign's advertiser at the time of the spend}
         campaign_id: {type: string}
         bid_count: {type: integer, description: The confirmed bids}
         confirmed_micros: {type: integer}
         presumed_micros: {type: integer, description: "Presumed receipts plus adjustments, so it can be negative"}
+        final: {type: boolean, description: "The rows of the day never change, and a restore recovers them"}
     Reconciliation:
       type: object
       required: [reconciled, spent_micros, receipt_micros, pruned_micros, mismatches, missing_extents]
