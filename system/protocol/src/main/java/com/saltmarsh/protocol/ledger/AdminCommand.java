@@ -116,6 +116,13 @@ public sealed interface AdminCommand extends Command {
     /** See {@link TokenTable#mergeTable}. */
     record MergeTokens(TokenTable changes) implements AdminCommand {}
 
+    /** Removes the gateways and bidders of a host or a zone from the {@link Topology}, unless one has registered after {@code expectedVersion}. */
+    record ForgetLocation(boolean isZone, String name, long expectedVersion) implements AdminCommand {
+        public boolean containsNode(NodeInfo node) {
+            return name.equals(isZone ? node.zone() : node.hostId());
+        }
+    }
+
     /** Lets the named gateways bid, and sets the {@link ClusterHistory#clusterId} if there is none. */
     record AdmitGateways(long clusterId, long expectedRevision, List<String> names) implements AdminCommand {}
 

@@ -53,7 +53,11 @@ public final class CommandCodec {
             AdminCommand.CloseDay.class,
             AdminCommand.MarkDaysFinal.class,
             AdminCommand.RestoreDays.class,
-            AdminCommand.DropImport.class));
+            AdminCommand.DropImport.class,
+            LeaderCommand.RegisterBidder.class,
+            LeaderCommand.DeregisterBidder.class,
+            LeaderCommand.DeregisterGateway.class,
+            AdminCommand.ForgetLocation.class));
 
     private CommandCodec() {}
 }

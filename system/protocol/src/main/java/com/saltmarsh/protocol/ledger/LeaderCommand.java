@@ -28,6 +28,15 @@ public sealed interface LeaderCommand extends Command {
     /** Records receipts that a fence would presume. */
     record RecordPending(long leaseId, List<Receipt> receipts) implements LeaderCommand {}
 
+    /** Returns a running bidder to the {@link Topology}, after an operator has removed it. {@link OpenStream} registers all others. */
+    record RegisterBidder(NodeInfo bidder) implements LeaderCommand {}
+
+    /** Removes a draining bidder from the {@link Topology}. */
+    record DeregisterBidder(NodeInfo bidder) implements LeaderCommand {}
+
+    /** Removes a drained gateway from the {@link Topology}. */
+    record DeregisterGateway(String name) implements LeaderCommand {}
+
     /** Ends all grants and renewals of a lease. */
     record FenceLease(long leaseId) implements LeaderCommand {}
 

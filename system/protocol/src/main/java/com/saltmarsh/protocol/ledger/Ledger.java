@@ -36,6 +36,7 @@ public final class Ledger {
     private final LeaseTable leases;
     private final PagedList<RecoveredReceipt> recoveredReceipts;
     private final NodeTable nodes;
+    private final Topology topology;
     private final AdjustmentIds adjustmentIds;
     private final Escrow escrow;
     private final ReportValidator validator;
@@ -75,6 +76,7 @@ public final class Ledger {
         dailySpendRules = new DailySpendRules(snapshot.dailySpend(), snapshot.leaderEpochDay());
         archiveIndex = snapshot.archiveIndex();
         maxAsOfMillis = snapshot.maxAsOfMillis();
+        topology = new Topology(snapshot.topology(), leases);
         nodes = new NodeTable(snapshot.nodes(), snapshot.clusterHistory());
         restoreRules = new RestoreRules(
                 snapshot.pendingRestore(), campaigns, leases, escrow, nodes, dailySpendRules.advertiserRules);
@@ -95,6 +97,9 @@ public final class Ledger {
         }
         long auditVersion = campaigns.getAuditLog().getLastVersion();
         CommandResult result = dispatchCommand(index, term, formatVersion, command);
+        if (formatVersion >= 4) {
+            topology.onApplied(index, command, result);
+        }
         if (formatVersion >= 3
                 && campaigns.getAuditLog().getLastVersion() > auditVersion
                 && !(command.unwrapCommand() instanceof AdminCommand.FinishRestore)
@@ -212,6 +217,10 @@ public final class Ledger {
             case AdminCommand.RevokeToken revoke -> tokenRules.revokeToken(revoke);
             case AdminCommand.MergeTokens(var changes) -> tokenRules.mergeTokens(changes, formatVersion);
             case AdminCommand.RegisterNode register -> nodes.registerReplica(register, formatVersion);
+            case LeaderCommand.RegisterBidder(var bidder) -> topology.registerNode(bidder, index);
+            case LeaderCommand.DeregisterBidder(var bidder) -> topology.deregisterBidder(bidder);
+            case LeaderCommand.DeregisterGateway(var name) -> topology.deregisterGateway(name);
+            case AdminCommand.ForgetLocation forget -> topology.forgetLocation(forget);
             case AdminCommand.AdmitGateways admit -> nodes.admitGateways(admit);
             case AdminCommand.RemoveNode remove -> removeNode(remove, formatVersion);
         };
@@ -362,6 +371,10 @@ public final class Ledger {
 
     public CampaignTable getCampaigns() {
         return campaigns;
+    }
+
+    public Topology getTopology() {
+        return topology;
     }
 
     public LeaseTable getLeaseTable() {
@@ -538,6 +551,7 @@ public final class Ledger {
                 RetiredExports.EMPTY,
                 dailySpendRules.getLeaderEpochDay(),
                 maxAsOfMillis,
-                adjustmentIds.getNextId());
+                adjustmentIds.getNextId(),
+                topology.listMembers());
     }
 }

@@ -33,7 +33,8 @@ public record LedgerSnapshot(
         @Since(3) RetiredExports retiredExports,
         @Since(3) long leaderEpochDay,
         @Since(3) long maxAsOfMillis,
-        @Since(4) long nextAdjustmentId) {
+        @Since(4) long nextAdjustmentId,
+        @Since(4) List<Topology.Member> topology) {
     /** The version of the stored forms of the ledger: its snapshots, commands and backups. */
     public static final int FORMAT_VERSION = 4;
 
@@ -134,6 +135,7 @@ public record LedgerSnapshot(
                 RetiredExports.EMPTY,
                 0,
                 0,
-                0);
+                0,
+                List.of());
     }
 }

@@ -86,7 +86,8 @@ public record PendingRestore(
                 RetiredExports.EMPTY,
                 backup.leaderEpochDay(),
                 backup.maxAsOfMillis(),
-                backup.nextAdjustmentId());
+                backup.nextAdjustmentId(),
+                /* topology= */ List.of());
     }
 
     PendingRestore withEditedFieldMasks(LongColumn masks) {
