@@ -3,6 +3,7 @@ package com.saltmarsh.cli;
 import com.saltmarsh.os.CpuSet;
 import com.saltmarsh.os.TemporaryDirectory;
 import com.saltmarsh.transport.Address;
+import com.saltmarsh.transport.NameCache;
 import java.io.FileDescriptor;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -42,6 +43,7 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
+        NameCache.configureCache();
         // Help has ANSI styles and no users' text, so it keeps the original stream.
         var helpOutput = new PrintWriter(System.out, true, System.out.charset());
         System.setOut(EscapingOutputStream.createPrintStream(FileDescriptor.out));

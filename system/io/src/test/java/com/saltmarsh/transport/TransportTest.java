@@ -72,6 +72,38 @@ class TransportTest {
     }
 
     @Test
+    void deliversNoFrameToAnotherNodeThanTheAddressee() throws Exception {
+        var serverListener = new RecordingListener();
+        try (var other = transport.listen(new Address("127.0.0.1", 0), "other", Map.of(ECHO, () -> serverListener))) {
+            String address = "127.0.0.1:" + other.getPort();
+            transport.connect(Addressee.ofNode("server", address), ECHO, client).send(new byte[1]);
+
+            assertNeverOpened();
+            assertThat(serverListener.wasOpened).isFalse();
+            assertThat(serverListener.frames).isEmpty();
+        }
+    }
+
+    @Test
+    void refusesAddressThatTheServerDoesNotAdvertiseAndNamesTheServer() throws Exception {
+        transport.connect(Addressee.ofAdvertisedAddress("localhost:" + server.getPort()), ECHO, client);
+
+        assertNeverOpened();
+        assertThat(client.closed.get().findServerIdentity())
+                .contains(new ServerIdentity("server", addressee.address()));
+    }
+
+    @Test
+    void acceptsAdvertisedAddressAndAnySeed() throws Exception {
+        for (Addressee accepted : List.of(
+                Addressee.ofAdvertisedAddress(addressee.address()),
+                Addressee.ofSeed(new Address("localhost", server.getPort())))) {
+            transport.connect(accepted, ECHO, client).send(new byte[1]);
+            assertThat(client.frames.take()).hasSize(1);
+        }
+    }
+
+    @Test
     void refusesCertificateOfAnotherCluster() throws Exception {
         Path otherDirectory = directory.resolve("other");
         SecretsDirectory.initialize(otherDirectory);

@@ -14,6 +14,8 @@ import com.saltmarsh.security.ClusterTls;
 import com.saltmarsh.security.SecretsDirectory;
 import com.saltmarsh.transport.Address;
 import com.saltmarsh.transport.EventLoops;
+import com.saltmarsh.transport.ServerIdentity;
+import com.saltmarsh.transport.ServerSocket;
 import com.saltmarsh.transport.Transport;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
@@ -110,6 +112,64 @@ class WalletDialerTest {
             isAliasDown.set(true);
             loop.execute(() -> aliasConnections.forEach(WalletConnection::close));
             assertThat(advertisedEvents.poll(30, TimeUnit.SECONDS)).isEqualTo("message");
+        } finally {
+            loop.shutdownGracefully();
+        }
+    }
+
+    @Test
+    void redialsAnnouncedSeedThatReachedAnotherReplica(@TempDir Path secrets) throws Exception {
+        SecretsDirectory.initialize(secrets);
+        var loop = EventLoops.createLoop("test");
+        var transport = new Transport(loop, ClusterTls.load(secrets));
+        WalletReplica follower = createReplica();
+        var isFollowerConnected = new CompletableFuture<Boolean>();
+        var followerHandler = new ReplicaHandler(follower, _ -> {}) {
+            @Override
+            public void onConnected(WalletConnection connection) {
+                super.onConnected(connection);
+                isFollowerConnected.complete(true);
+            }
+        };
+        Address followerAddress = serveReplica(transport, followerHandler);
+        // The leader's address leads to the follower at first, as after an outdated name lookup.
+        ServerSocket misdirectedSocket = transport.listen(
+                new Address("127.0.0.1", 0),
+                _ -> new ServerIdentity("follower", followerAddress.toString()),
+                Map.of(WalletConnection.SERVICE, () -> new WalletConnection(Runnable::run, followerHandler)));
+        var leaderAddress = new Address("127.0.0.1", misdirectedSocket.getPort());
+        follower.applyCommand(
+                1,
+                1,
+                new RegisterNode(
+                        new NodeInfo(NodeInfo.Role.WALLET, "leader", 1, "a", "", leaderAddress.toString(), "")));
+        follower.applyCommand(
+                2,
+                1,
+                new RegisterNode(
+                        new NodeInfo(NodeInfo.Role.WALLET, "follower", 1, "c", "", followerAddress.toString(), "")));
+        WalletReplica leader = createReplica();
+        leader.onLeaderStart(1);
+        var leaderMessage = new CompletableFuture<Message>();
+        var leaderHandler = new ReplicaHandler(leader, leaderMessage::complete);
+
+        var context = new NodeContext(
+                loop,
+                transport,
+                List.of(leaderAddress),
+                new PrometheusRegistry(),
+                (_, _) -> {},
+                new TokenRequester(loop, new NodeTokens()));
+        try (var bidder = createBidder(context)) {
+            bidder.joinCluster();
+            assertThat(isFollowerConnected.get(30, TimeUnit.SECONDS)).isTrue();
+            misdirectedSocket.stopAccepting();
+            transport.listen(
+                    leaderAddress,
+                    "leader",
+                    Map.of(WalletConnection.SERVICE, () -> new WalletConnection(Runnable::run, leaderHandler)));
+
+            assertThat(leaderMessage).succeedsWithin(30, TimeUnit.SECONDS);
         } finally {
             loop.shutdownGracefully();
         }

@@ -19,11 +19,13 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Requests and responses between Raft ports, over mutual TLS. It has its own event loop, so that heartbeats do not
@@ -108,10 +110,11 @@ public final class RaftTransport implements AutoCloseable {
     }
 
     /** Closes both connections, because an idle one would not detect that its peer was restarted or partitioned. */
-    private void closeConnections(String address) {
+    private void closeConnections(String address, RaftRequestException connectFailure) {
         for (TrafficClass trafficClass : TrafficClass.values()) {
             PeerConnection peer = connections.remove(new Route(address, trafficClass));
             if (peer != null) {
+                peer.connectFailure = connectFailure;
                 peer.connection.close();
             }
         }
@@ -146,6 +149,9 @@ public final class RaftTransport implements AutoCloseable {
         private boolean isOpen;
         private boolean isSilent;
         private long silenceStartNanos;
+
+        /** Set by whichever connection to this address ends first, because only that one may have learned the cause. */
+        private @Nullable RaftRequestException connectFailure;
 
         PeerConnection(Route route) {
             this.address = route.address();
@@ -205,12 +211,13 @@ public final class RaftTransport implements AutoCloseable {
             discardConnections();
             var failure = isOpen
                     ? new RaftRequestException(RaftError.ECANCELED, "lost the connection to replica=" + address)
-                    : createConnectFailure(closed);
+                    : Objects.requireNonNull(connectFailure);
             List.copyOf(pendingRequests.keySet()).forEach(requestId -> failRequest(requestId, failure));
         }
 
-        private RaftRequestException createConnectFailure(FramedConnection closed) {
-            return closed.findServerIdentity()
+        private RaftRequestException createConnectFailure() {
+            return connection
+                    .findServerIdentity()
                     .filter(server -> !Addressee.ofAdvertisedAddress(address).matchesServer(server))
                     .map(server -> RaftRequestException.createWrongAddressee(address, server))
                     .orElseGet(() ->
@@ -231,7 +238,7 @@ public final class RaftTransport implements AutoCloseable {
 
         private void discardConnections() {
             if (connections.containsValue(this)) {
-                closeConnections(address);
+                closeConnections(address, createConnectFailure());
             }
         }
 
