@@ -6,13 +6,19 @@ import org.jspecify.annotations.Nullable;
 
 /** The part of a creative that decides its eligibility. */
 record IndexedCreative(
-        long formatTerm, AdvertiserClass advertiser, ContentClass content, MarkupClass markup, long[] podKeys) {
+        long idTerm,
+        long formatTerm,
+        AdvertiserClass advertiser,
+        ContentClass content,
+        MarkupClass markup,
+        long[] podKeys) {
     private static final long[] NO_POD_KEYS = {};
 
     static IndexedCreative of(Campaign campaign, int creativeIndex, Terms terms) {
         Creative creative = campaign.creatives().get(creativeIndex);
         boolean isVideo = creative.format() == Creative.Format.VIDEO;
         return new IndexedCreative(
+                terms.hashId(creative.id()),
                 isVideo ? Terms.VIDEO : terms.hashBannerSize(creative.width(), creative.height()),
                 terms.internValue(AdvertiserClass.of(campaign.seat(), creative, terms)),
                 terms.internValue(ContentClass.of(creative, terms)),
@@ -40,6 +46,12 @@ record IndexedCreative(
         if (violation == null) {
             violation = markup.findViolation(query);
         }
-        return violation == null && query.isDuplicateInPod(this) ? Rule.PODDEDUPE : violation;
+        if (violation != null) {
+            return violation;
+        }
+        if (query.isDuplicateInPod(this)) {
+            return Rule.PODDEDUPE;
+        }
+        return query.excludedCreativeIds.contains(idTerm) ? Rule.EXCLUDED_CREATIVES : null;
     }
 }

@@ -49,6 +49,7 @@ final class Query {
     final TermSet requiredDurations = new TermSet(work);
     final TermSet protocols = new TermSet(work);
     final TermSet deliveryMethods = new TermSet(work);
+    final TermSet excludedCreativeIds = new TermSet(work);
 
     /** The deals that are omitted because no price is valid on them. */
     final TermSet unusableDeals = new TermSet(work);
@@ -109,6 +110,7 @@ final class Query {
         loadNumbers(blockedBannerTypes, impression.banner.blockedTypes);
         loadNumbers(requiredDurations, impression.video.requiredDurationsSeconds);
         loadNumbers(deliveryMethods, impression.video.deliveryMethods);
+        loadStrings(excludedCreativeIds, impression.excludedCreativeIds, Normalization.NONE);
         long protocolList = impression.video.protocols;
         loadNumbers(protocols, protocolList == Spans.EMPTY ? impression.video.deprecatedProtocols : protocolList);
         loadDeals(impression);

@@ -39,6 +39,7 @@ public enum Rule {
     PODDUR("the creative is longer than what remains of poddur"),
     MAXSEQ("the pod already has maxseq bids"),
     PODDEDUPE("poddedupe excludes the creative as a duplicate of another bid in the pod"),
+    EXCLUDED_CREATIVES("imp.ext.excluded_creatives lists the creative's id"),
     PRIVATE_AUCTION("the auction is private, and the campaign has no deal"),
     DEAL_IDS("the impression offers none of targeting.deal_ids"),
     UNUSABLE_FLOOR("the floor is not in USD or above every valid price, or a fixed-price deal has no price"),

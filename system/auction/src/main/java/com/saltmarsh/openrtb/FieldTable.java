@@ -5,13 +5,18 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Finds a {@link Field} by the bytes of its name. A key is two words: up to 15 bytes, and the length. */
+/**
+ * Finds a {@link Field} by the bytes of its name. A key is two words: up to 15 bytes, and the length. A longer name is
+ * compared in full after its key has matched.
+ */
 final class FieldTable {
-    private static final int MAX_NAME_LENGTH = 15;
+    private static final int MAX_KEY_LENGTH = 15;
+    private static final int MAX_NAME_LENGTH = 18;
     private static final int SLOT_BITS = 9;
     private static final int SLOT_COUNT = 1 << SLOT_BITS;
     private static final long[] KEYS = new long[2 * SLOT_COUNT];
     private static final @Nullable Field[] FIELDS = new Field[SLOT_COUNT];
+    private static final byte[][] NAMES = new byte[SLOT_COUNT][];
 
     static {
         for (Field field : Field.values()) {
@@ -26,6 +31,7 @@ final class FieldTable {
             KEYS[2 * slot] = lowKey;
             KEYS[2 * slot + 1] = highKey;
             FIELDS[slot] = field;
+            NAMES[slot] = name;
         }
     }
 
@@ -35,9 +41,16 @@ final class FieldTable {
     static @Nullable Field findField(byte[] text, long span) {
         int start = Spans.getStart(span);
         int length = Spans.getLength(span);
-        return length > MAX_NAME_LENGTH
-                ? null
-                : FIELDS[findSlot(getLowKey(text, start, length), getHighKey(text, start, length))];
+        if (length > MAX_NAME_LENGTH) {
+            return null;
+        }
+        int slot = findSlot(getLowKey(text, start, length), getHighKey(text, start, length));
+        Field field = FIELDS[slot];
+        return field == null
+                        || length <= MAX_KEY_LENGTH
+                        || Arrays.equals(text, start, start + length, NAMES[slot], 0, length)
+                ? field
+                : null;
     }
 
     /** Returns the slot that has the key, or else the empty slot at which its probe sequence ends. */
@@ -54,7 +67,8 @@ final class FieldTable {
     }
 
     private static long getHighKey(byte[] text, int start, int length) {
-        long tail = length > Long.BYTES ? Words.readPrefix(text, start + Long.BYTES, length - Long.BYTES) : 0;
+        int tailLength = Math.min(length, MAX_KEY_LENGTH) - Long.BYTES;
+        long tail = tailLength > 0 ? Words.readPrefix(text, start + Long.BYTES, tailLength) : 0;
         return tail | ((long) length << 56);
     }
 }

@@ -127,6 +127,9 @@ public final class Impression {
     /** Whether {@code ext.billing_id} lists several accounts, of which a bid must name one. */
     public boolean requiresBillingId;
 
+    /** The list of {@code ext.excluded_creatives[].buyer_creative_id}. */
+    public long excludedCreativeIds;
+
     /** A span of {@link BidRequest#getDeal}. */
     public long deals;
 
@@ -146,6 +149,6 @@ public final class Impression {
         banner.clear();
         video.clear();
         isSecure = isPrivateAuction = hasMultiplier = requiresBillingId = false;
-        id = deals = Spans.EMPTY;
+        id = deals = excludedCreativeIds = Spans.EMPTY;
     }
 }

@@ -71,9 +71,16 @@ final class ImpressionReader {
     }
 
     private void readExtension(Impression impression) throws InvalidRequestException {
-        if (values.enterExtension()) {
-            while (values.findField(Field.BILLING_ID)) {
-                impression.requiresBillingId = values.countElements() > 1;
+        if (!values.enterExtension()) {
+            return;
+        }
+        for (Field field; (field = json.nextField()) != null; ) {
+            switch (field) {
+                case BILLING_ID -> impression.requiresBillingId = values.countElements() > 1;
+                case EXCLUDED_CREATIVES ->
+                    impression.excludedCreativeIds =
+                            values.readList(MAX_LIST_SIZE, reader -> reader.readStringField(Field.BUYER_CREATIVE_ID));
+                default -> json.skipValue();
             }
         }
     }

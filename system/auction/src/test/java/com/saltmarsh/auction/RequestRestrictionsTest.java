@@ -167,6 +167,8 @@ class RequestRestrictionsTest {
             qty: {multiplier: 1.0000000001} |                                               | qty
             qty: {multiplier: 1.0}          |                                               | 2500
             ext: {billing_id: ['12', '34']} |                                               | billing_id
+            ext: {excluded_creatives: [{buyer_creative_id: 'a'}, {buyer_creative_id: 'c1'}]} | | excluded_creatives
+            ext: {excluded_creatives: [{buyer_creative_id: 'C1'}, {buyer_creative_ix: 'c1'}]} | | 2500
             ext: {billing_id: [12]}         |                                               | 2500
             ext: {billing_id: '12'}         |                                               | 2500
             ext: [{billing_id: [12, 34]}]   |                                               | 2500

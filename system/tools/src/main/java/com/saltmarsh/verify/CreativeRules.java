@@ -24,7 +24,10 @@ final class CreativeRules {
             case BANNER -> fitsBanner(placement, creative);
             case VIDEO -> fitsVideo(placement, creative);
         };
+        boolean isExcluded = restrictions.extension() == Restrictions.Extension.EXCLUDED_CREATIVES
+                && Restrictions.EXCLUDED_CREATIVE_IDS.contains(creative.id());
         return fits
+                && !isExcluded
                 && !containsDomain(placement.blockedAdvertiserDomains(), creative.advertiserDomain())
                 && (deal.allowedAdvertiserDomains().isEmpty()
                         || containsDomain(deal.allowedAdvertiserDomains(), creative.advertiserDomain()))

@@ -66,7 +66,7 @@ final class Eligibility {
 
     private static boolean forbidsEveryBid(Restrictions.Extension extension) {
         return switch (extension) {
-            case NONE, DSA_OPTIONAL, ONE_BILLING_ID -> false;
+            case NONE, DSA_OPTIONAL, ONE_BILLING_ID, EXCLUDED_CREATIVES -> false;
             case DSA_REQUIRED, TWO_BILLING_IDS, DIRECTED_AT_MINORS, PRODUCT_FEED -> true;
         };
     }

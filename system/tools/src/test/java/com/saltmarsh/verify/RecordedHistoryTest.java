@@ -70,6 +70,7 @@ class RecordedHistoryTest {
                 "s22580",
                 "prodfeed",
                 "billing_id",
+                "excluded_creatives",
                 "protocols",
                 "linearity",
                 "minbitrate",

@@ -52,7 +52,7 @@ final class AmbiguousCells {
         Form form = findForm(cell);
         return form == null
                 ? null
-                : "looks like %s; %s or, if that is the intended text, write it with quotation marks: %s"
+                : "looks like %s; %s or, if that is the intended text, write a JSON string, with the quotation marks inside the cell: %s"
                         .formatted(form.description(), form.remedy(), quoteText(cell));
     }
 

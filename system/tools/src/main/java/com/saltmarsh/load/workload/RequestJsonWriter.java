@@ -115,6 +115,11 @@ final class RequestJsonWriter {
             case TWO_BILLING_IDS -> putList(request.withObject("/imp/0/ext"), "billing_id", List.of("101", "102"));
             case DIRECTED_AT_MINORS -> request.withObject("/regs/ext").put("s22580", 1);
             case PRODUCT_FEED -> request.putObject("prodfeed").put("domain", "store.example");
+            case EXCLUDED_CREATIVES -> {
+                ArrayNode creatives = request.withArray("/imp/0/ext/excluded_creatives");
+                Restrictions.EXCLUDED_CREATIVE_IDS.forEach(
+                        id -> creatives.addObject().put("buyer_creative_id", id));
+            }
         }
     }
 

@@ -30,6 +30,8 @@ public record Restrictions(
         int minBitrateKbps,
         int maxBitrateKbps) {
 
+    public static final List<String> EXCLUDED_CREATIVE_IDS = List.of("b300x250", "b728x90", "b320x50", "v30");
+
     /** Only {@code imp.secure}. */
     public static final Restrictions DEFAULT = new Restrictions(
             Privacy.NONE,
@@ -68,7 +70,7 @@ public record Restrictions(
         TRACKING_DENIED
     }
 
-    /** An extension that can forbid every bid. */
+    /** An extension that can forbid bids. */
     public enum Extension {
         NONE,
         /** {@code regs.ext.dsa.dsarequired} is 1. */
@@ -80,6 +82,8 @@ public record Restrictions(
         /** {@code regs.ext.s22580} is 1. */
         DIRECTED_AT_MINORS,
         /** {@code prodfeed}. */
-        PRODUCT_FEED
+        PRODUCT_FEED,
+        /** {@code imp.ext.excluded_creatives} lists {@link Restrictions#EXCLUDED_CREATIVE_IDS}. */
+        EXCLUDED_CREATIVES
     }
 }
