@@ -258,7 +258,7 @@ final class SyntheticCell extends SyntheticNode {
             throw new IllegalStateException("leaseId=%d has state=%s".formatted(leaseId, reply.state()));
         }
         statistics.reportNanos.recordValue(System.nanoTime() - reportNanos);
-        leaderMillis = reply.leaderMillis();
+        leaderMillis = reply.committedMillis();
         cellCount = reply.cellCount();
         reply.refills().forEach((campaignIndex, micros) -> heldMicros[campaignIndex] += micros);
         for (long streamId : reply.openStreamIds()) {

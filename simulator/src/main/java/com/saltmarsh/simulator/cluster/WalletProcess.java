@@ -2,6 +2,8 @@ package com.saltmarsh.simulator.cluster;
 
 import com.saltmarsh.protocol.ledger.LeaderCommand;
 import com.saltmarsh.protocol.ledger.LedgerSnapshot;
+import com.saltmarsh.protocol.model.NodeInfo.Role;
+import com.saltmarsh.protocol.wallet.ClockReading;
 import com.saltmarsh.protocol.wallet.ReplicatedLog;
 import com.saltmarsh.protocol.wallet.WalletReplica;
 import java.util.Arrays;
@@ -22,6 +24,7 @@ public final class WalletProcess extends SimulatedProcess {
         super(cluster, node);
         consensus = cluster.getConsensus();
         replica = new WalletReplica(cluster.getConfig().timeouts(), clock, new ConsensusLog(), this::publishEvent);
+        replica.getTimekeeper().setMemberCount(cluster.getConfig().walletCount());
         byte[] snapshot = node.getDisk().ledgerSnapshot;
         if (snapshot != null) {
             replica.restoreSnapshot(LedgerSnapshot.CODEC.decode(snapshot));
@@ -55,6 +58,37 @@ public final class WalletProcess extends SimulatedProcess {
     @Override
     void start() {
         submitInput(() -> {});
+        scheduler.scheduleAfter(0, this::probeClocks);
+    }
+
+    /** Reads the clocks of the other replicas. Each direction has the delay of the network, and a pause delays the answer. */
+    private void probeClocks() {
+        if (!isAlive()) {
+            return;
+        }
+        for (SimulatedNode peer : cluster.listNodes(Role.WALLET)) {
+            if (!peer.equals(node)
+                    && node.isResponsive()
+                    && cluster.getNetwork().canCall(node, peer)) {
+                long requestNanos = clock.getNanos();
+                var peerProcess = (WalletProcess) peer.getProcess();
+                scheduler.scheduleAfter(
+                        sampleDelayNanos(),
+                        () -> peerProcess.submitInput(() -> {
+                            ClockReading reading =
+                                    peerProcess.replica.getTimekeeper().readClock();
+                            scheduler.scheduleAfter(
+                                    sampleDelayNanos(),
+                                    () -> submitInput(() ->
+                                            replica.getTimekeeper().onReading(peer.getName(), reading, requestNanos)));
+                        }));
+            }
+        }
+        scheduler.scheduleAfter(ClockReading.INTERVAL.toNanos(), this::probeClocks);
+    }
+
+    private long sampleDelayNanos() {
+        return cluster.getConfig().latencies().network().sampleNanos(scheduler.getRandom());
     }
 
     @Override

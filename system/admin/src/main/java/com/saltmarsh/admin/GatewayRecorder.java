@@ -79,7 +79,7 @@ final class GatewayRecorder implements RestoreRecorder {
                 ledger -> List.of(
                         ledger.getClusterHistory(),
                         ledger.getRecoveredReceipts().size(),
-                        DailyRow.toEpochDay(ledger.getMaxAsOfMillis()),
+                        DailyRow.toEpochDay(ledger.getTimeMillis()),
                         ledger.getPrunedReceipts().pruneCount()),
                 this::copySettlementsAndDays);
     }

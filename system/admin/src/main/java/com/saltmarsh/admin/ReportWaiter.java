@@ -18,7 +18,7 @@ import java.util.stream.Collectors;
 /**
  * Waits for the reports that one export needs, and relies on no single wall clock. A cell takes each timestamp after the
  * commit of the previous one, so the second new timestamp of a lease covers every bid that preceded the export.
- * The third also covers the offers that were in flight: see {@link CellProgress#gatewayMillis}.
+ * The third also covers the offers that were in flight: see {@link CellProgress#receiptsUntilMillis}.
  */
 final class ReportWaiter {
     private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(3);
@@ -70,7 +70,7 @@ final class ReportWaiter {
         });
         boolean isPastPeriod = toMillis <= startMillis;
         // Silent leases do not show how far this replica's clock is behind.
-        boolean isRequired = toMillis <= startMillis + Ledger.MAX_LEADER_SKEW_MILLIS && !allowIncomplete;
+        boolean isRequired = toMillis <= startMillis + SpendReport.MAX_AGE_MILLIS && !allowIncomplete;
         long deadlineNanos = clock.getNanos() + REPORT_TIMEOUT.toNanos();
         while (true) {
             Sample sample = ledgerClient.readLedger(ledger ->
@@ -129,7 +129,7 @@ final class ReportWaiter {
 
     private boolean isLagging(CellLease lease, boolean isPastPeriod) {
         Observation observation = Objects.requireNonNull(observations.get(lease.getId()));
-        long reportedMillis = Math.max(lease.getProgress().getEarliestAsOfMillis(), observation.provenMillis());
+        long reportedMillis = Math.max(lease.getProgress().getReceiptsUntilMillis(), observation.provenMillis());
         return reportedMillis < Math.min(toMillis, startMillis)
                 || (!isPastPeriod && observation.changeCount() < DECIDED_CHANGE_COUNT);
     }
@@ -137,7 +137,8 @@ final class ReportWaiter {
     private void observeLease(CellLease lease, boolean canRaiseStart) {
         CellProgress progress = lease.getProgress();
         Observation previous = observations.getOrDefault(lease.getId(), new Observation(progress, 0, 0, 0));
-        boolean hasIncreased = progress.gatewayMillis() > previous.progress().gatewayMillis();
+        boolean hasIncreased =
+                progress.receiptsUntilMillis() > previous.progress().receiptsUntilMillis();
         int changeCount = previous.changeCount() + (hasIncreased ? 1 : 0);
         // After an increase, no offer with a receipt before the previous increase is in flight.
         long provenMillis = hasIncreased && changeCount >= REQUIRED_CHANGE_COUNT
@@ -150,14 +151,16 @@ final class ReportWaiter {
             // gateway that is ahead.
             startMillis = Math.max(
                     startMillis,
-                    Math.min(progress.gatewayMillis(), progress.asOfMillis() + CellProgress.MAX_BARRIER_DELAY_MILLIS));
+                    Math.min(
+                            progress.receiptsUntilMillis(),
+                            progress.asOfMillis() + CellProgress.MAX_BARRIER_DELAY_MILLIS));
         }
     }
 
     /** This replica's clock can be behind, but a cell stops bidding one lease TTL after its last report. */
     private long computeEndMillis(CellLease lease) {
         long reportMillis =
-                Math.max(lease.getMinReceiptMillis(), lease.getProgress().gatewayMillis());
+                Math.max(lease.getMinReceiptMillis(), lease.getProgress().receiptsUntilMillis());
         return Math.max(startMillis, reportMillis + SpendReport.MAX_AGE_MILLIS + leaseTtl.toMillis());
     }
 }

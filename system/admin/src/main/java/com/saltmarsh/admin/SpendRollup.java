@@ -80,7 +80,7 @@ final class SpendRollup {
             }
             int reportedDay = findReportedDay(ledger);
             int firstRecentDay =
-                    Math.max(reportedDay, DailyRow.toEpochDay(ledger.getMaxAsOfMillis() - SEGMENT_DELAY.toMillis()));
+                    Math.max(reportedDay, DailyRow.toEpochDay(ledger.getTimeMillis() - SEGMENT_DELAY.toMillis()));
             AdminCommand.CommitRollup command =
                     storeSegments(uncovered, firstRecentDay, plannedLoss == null ? List.of() : plannedLoss.extents());
             if (isEmpty(command, ledger.getDailySpend()) || tryCommit(command)) {
@@ -96,7 +96,7 @@ final class SpendRollup {
     static int findReportedDay(Ledger ledger) {
         long reportedMillis = ledger.getLeaseTable().getLeases().stream()
                 .mapToLong(lease -> lease.getProgress().asOfMillis())
-                .reduce(ledger.getMaxAsOfMillis(), Math::min);
+                .reduce(ledger.getTimeMillis(), Math::min);
         ClosedDays closedDays = ledger.getDailySpend().closedDays();
         return Math.max(
                 DailyRow.toEpochDay(reportedMillis),

@@ -5,5 +5,6 @@ public interface Clock {
     /** Returns monotonic time from an arbitrary origin. */
     long getNanos();
 
+    /** Returns ledger time on a {@link LedgerClock}, and otherwise the wall clock, which only a replica's timekeeper may trust. */
     long getEpochMillis();
 }

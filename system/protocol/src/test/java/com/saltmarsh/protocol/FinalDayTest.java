@@ -3,6 +3,7 @@ package com.saltmarsh.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.saltmarsh.protocol.ledger.CellLease;
+import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.CommandResult.Opened;
 import com.saltmarsh.protocol.ledger.LeaderCommand;
 import com.saltmarsh.protocol.ledger.Ledger;
@@ -70,8 +71,15 @@ class FinalDayTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"3, 0, 1", "3, 500, 500", "3, 200000000, 1", "2, 200000000, 200000000"})
-    void ignoresBiddersClockInPresumedReceipt(int formatVersion, long bidderMillis, long expectedMillis) {
+    @CsvSource({
+        "4, 0, 1",
+        "4, 200000000, 200000000",
+        "3, 0, 1",
+        "3, 500, 500",
+        "3, 200000000, 1",
+        "2, 200000000, 200000000"
+    })
+    void datesPresumedReceiptAsItsFormatVersionDid(int formatVersion, long bidderMillis, long expectedMillis) {
         var wallet = new WalletFixture(100 * WalletFixture.PRICE);
         WalletFixture.Gateway gateway = wallet.openLease("gateway", LeaseTerms.GrantMode.MEMORY);
         LedgerStream stream = gateway.openStream("bidder");
@@ -91,31 +99,35 @@ class FinalDayTest {
     /** The earlier leader had reached midnight. Without holdings, the presumed receipt gets an adjustment too. */
     @ParameterizedTest
     @CsvSource({"true, 20000, 0", "false, 20000, 0", "true, 3600000, 3600000", "false, 3600000, 3600000"})
-    void datesPresumedSpendAfterDayThatEarlierLeaderEnded(
-            boolean isNewLease, long offsetMillis, long expectedAgeMillis) {
-        var wallet = new WalletFixture(100 * WalletFixture.PRICE);
+    void replaysPresumedTimesOfFormatVersion3(boolean isNewLease, long offsetMillis, long expectedAgeMillis) {
+        var ledger = new Ledger(
+                new WalletFixture(100 * WalletFixture.PRICE).replica.getLedger().captureSnapshot());
         LeaseTerms terms = cluster.createLeaseTerms();
         long nowMillis = MIDNIGHT_MILLIS - offsetMillis;
-        long leaseId = ((Opened) wallet.applyCommand(new LeaderCommand.OpenLease(terms, MIDNIGHT_MILLIS))).id();
+        long leaseId = ((Opened) applyVersion3(ledger, new LeaderCommand.OpenLease(terms, MIDNIGHT_MILLIS))).id();
         if (isNewLease) {
-            leaseId = ((Opened) wallet.applyCommand(new LeaderCommand.OpenLease(terms, nowMillis))).id();
+            leaseId = ((Opened) applyVersion3(ledger, new LeaderCommand.OpenLease(terms, nowMillis))).id();
         } else {
-            wallet.applyCommand(new LeaderCommand.LowerAsOf(leaseId, nowMillis));
+            applyVersion3(ledger, new LeaderCommand.LowerAsOf(leaseId, nowMillis));
         }
         var bidder = new NodeInfo(NodeInfo.Role.BIDDER, "bidder", 1, "host", "", "", "");
-        long streamId = ((Opened) wallet.applyCommand(new LeaderCommand.OpenStream(leaseId, bidder))).id();
-        wallet.applyCommand(new LeaderCommand.FenceLease(leaseId));
+        long streamId = ((Opened) applyVersion3(ledger, new LeaderCommand.OpenStream(leaseId, bidder))).id();
+        applyVersion3(ledger, new LeaderCommand.FenceLease(leaseId));
         var presumed = new RecoveredReceipt(
                 RecoveredReceipt.Kind.PRESUMED, new Receipt(streamId, 0, 0, WalletFixture.PRICE, nowMillis, "r", "1"));
 
-        var ledger = new Ledger(wallet.replica.getLedger().captureSnapshot());
-        ledger.applyCommand(
-                ledger.getAppliedIndex() + 1,
-                1,
+        var restarted = new Ledger(ledger.captureSnapshot());
+        applyVersion3(
+                restarted,
                 new LeaderCommand.RecoverStream(new BidderMessage.RecoveryReport(streamId, 1, 0, List.of(presumed))));
-        assertThat(ledger.getRecoveredReceipts())
+
+        assertThat(restarted.getRecoveredReceipts())
                 .extracting(recovered -> MIDNIGHT_MILLIS - recovered.receipt().timeMillis())
                 .containsExactly(expectedAgeMillis, expectedAgeMillis);
+    }
+
+    private static CommandResult applyVersion3(Ledger ledger, LeaderCommand command) {
+        return ledger.applyCommand(ledger.getAppliedIndex() + 1, 1, 3, command);
     }
 
     @Test
@@ -133,26 +145,26 @@ class FinalDayTest {
                 .iterator()
                 .next();
         assertThat(getAsOfMillis()).isGreaterThan(receiptMillis);
-        assertThat(lease.getProgress().getEarliestAsOfMillis()).isEqualTo(receiptMillis);
+        assertThat(lease.getReceiptsUntilMillis()).isEqualTo(receiptMillis);
 
         cluster.runMillis(700);
-        assertThat(lease.getProgress().getEarliestAsOfMillis()).isGreaterThan(receiptMillis + 2000);
+        assertThat(lease.getReceiptsUntilMillis()).isGreaterThan(receiptMillis + 2000);
     }
 
     @Test
-    void keepsGatewayTimeAtReceiptOfOfferInFlightIfLeaderClockIsBehind() {
+    void keepsExportTimeAtReceiptOfOfferInFlightIfGatewayClockIsAhead() {
         cluster.deadline = Duration.ofSeconds(2);
         cluster.gatewayClockOffsetMillis = 5000;
         runClusterUntil(MIDNIGHT_MILLIS / 2);
         cluster.isDiskStalled = true;
         cluster.startRequest("sale");
         cluster.runMillis(1700);
-        assertThat(getGatewayMillis())
+        assertThat(getReceiptsUntilMillis())
                 .isEqualTo(cluster.loggedReceipts.getFirst().timeMillis());
     }
 
     @Test
-    void advancesGatewayTimeWhileSlowOffersOverlap() {
+    void advancesExportTimeWhileSlowOffersOverlap() {
         cluster.deadline = Duration.ofSeconds(2);
         runClusterUntil(MIDNIGHT_MILLIS / 2);
         cluster.isDiskStalled = true;
@@ -163,11 +175,11 @@ class FinalDayTest {
             cluster.runMillis(500);
         }
         assertThat(cluster.loggedReceipts).hasSize(16);
-        assertThat(cluster.clock.getEpochMillis() - getGatewayMillis()).isBetween(1500L, 5000L);
+        assertThat(cluster.clock.getEpochMillis() - getReceiptsUntilMillis()).isBetween(1500L, 5000L);
     }
 
-    private long getGatewayMillis() {
-        return getLease().getProgress().gatewayMillis();
+    private long getReceiptsUntilMillis() {
+        return getLease().getReceiptsUntilMillis();
     }
 
     private CellLease getLease() {

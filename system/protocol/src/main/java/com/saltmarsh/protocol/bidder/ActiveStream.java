@@ -74,11 +74,11 @@ final class ActiveStream {
         catalog.requestChanges(connection);
     }
 
-    void onMessage(Message message, Clock clock) {
+    void onMessage(Message message) {
         hasNewContact = true;
         answered = true;
         switch (message) {
-            case AuctionBatch batch -> runAuctions(batch, clock.getEpochMillis());
+            case AuctionBatch batch -> runAuctions(batch);
             case CatalogDelta delta -> catalog.onDelta(connection, delta);
             case StreamReady _ -> ready = true;
             case ActiveWitnesses active -> publisher.setActiveWitnesses(active);
@@ -90,7 +90,7 @@ final class ActiveStream {
         }
     }
 
-    private void runAuctions(AuctionBatch batch, long epochMillis) {
+    private void runAuctions(AuctionBatch batch) {
         deadline.startBatch(batch.intervalNanos());
         wallet.applyUpdate(batch.update());
         grants.startBatch(batch.grantTimeoutNanos());
@@ -99,7 +99,7 @@ final class ActiveStream {
             replies.add(
                     fenced
                             ? new NoOffer(NoBidReason.UNAVAILABLE)
-                            : wallet.runAuction(request, deadline, batch.candidateLimit(), epochMillis));
+                            : wallet.runAuction(request, deadline, batch.candidateLimit(), batch.timeMillis()));
         }
         deadline.finishBatch();
         grants.sendBatch();

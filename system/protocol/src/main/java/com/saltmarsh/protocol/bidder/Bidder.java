@@ -18,6 +18,7 @@ import com.saltmarsh.protocol.message.BidderMessage.StreamAssignment;
 import com.saltmarsh.protocol.message.BidderMessage.StreamRelease;
 import com.saltmarsh.protocol.message.Message;
 import com.saltmarsh.protocol.message.Message.LeaderAnnouncement;
+import com.saltmarsh.protocol.message.StreamMessage.AuctionBatch;
 import com.saltmarsh.protocol.message.StreamMessage.StreamReady;
 import com.saltmarsh.protocol.message.StreamMessage.StreamSwitch;
 import com.saltmarsh.protocol.message.WitnessMessage.CopyAck;
@@ -73,6 +74,9 @@ public final class Bidder implements ProtocolNode {
     /** The highest stream that was assigned or reported. Ids only increase, so this also fences delayed assignments. */
     private long highestStreamId;
 
+    /** The ledger time of the gateway's latest batch. A witness gets a batch at least once per heartbeat. */
+    private long batchMillis;
+
     private long lastStatusNanos;
     private long lastConnectedNanos;
     private long drainStartNanos;
@@ -117,7 +121,7 @@ public final class Bidder implements ProtocolNode {
         if (stream != null && connection.equals(stream.connection)) {
             onGatewayMessage(stream, message);
         } else if (message instanceof OfferCopy copy) {
-            witness.onOfferCopy(connection, copy, clock.getEpochMillis());
+            witness.onOfferCopy(connection, copy, batchMillis);
         } else if (message instanceof WitnessProbe probe) {
             if (!witness.tryEchoProbe(connection, probe) && stream != null) {
                 stream.publisher.onProbeEcho(connection);
@@ -157,7 +161,11 @@ public final class Bidder implements ProtocolNode {
             case WitnessProbe probe -> active.connection.send(active.publisher.probeWitnesses(probe, clock.getNanos()));
             case StreamSwitch(long streamId)
             when streamId <= highestStreamId -> endStream(active, "its successor may be reported already");
-            default -> active.onMessage(message, clock);
+            case AuctionBatch batch -> {
+                batchMillis = batch.timeMillis();
+                active.onMessage(batch);
+            }
+            default -> active.onMessage(message);
         }
         if (message instanceof StreamReady || message instanceof StreamSwitch) {
             highestStreamId = Math.max(highestStreamId, getActiveStreamId());

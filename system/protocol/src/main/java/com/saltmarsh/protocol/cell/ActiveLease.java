@@ -2,6 +2,7 @@ package com.saltmarsh.protocol.cell;
 
 import com.saltmarsh.protocol.Clock;
 import com.saltmarsh.protocol.EventListener;
+import com.saltmarsh.protocol.LedgerClock;
 import com.saltmarsh.protocol.Ticker;
 import com.saltmarsh.protocol.WalletLink;
 import com.saltmarsh.protocol.message.CellMessage.BudgetNotice;
@@ -49,7 +50,7 @@ final class ActiveLease {
         List<BidderStream> streams = new ArrayList<>();
         ticker = new Ticker(clock);
         wallet = new CellWallet(ticker, config.canAwaitRecall());
-        log = new LeaseLog(id, receiptLog, ticker);
+        log = new LeaseLog(id, receiptLog, ticker, new LedgerClock(clock));
         var limiter = new GrantLimiter(clock, deadlineNanos);
         var unusedGrants = new UnusedGrants(wallet);
         witnessTable = new WitnessTable(streams, config.terms(), deadlineNanos, log, clock, ticker, this::onWitnessed);
@@ -97,6 +98,10 @@ final class ActiveLease {
     void applyReply(ReportReply reply) {
         recorder.onReportAnswered(reporter.getReportAgeNanos());
         requiredCatalogVersion = Math.min(requiredCatalogVersion, reply.catalogVersion());
+        if (reporter.isTimeCorrected()) {
+            // The next lease starts on the corrected time, so no log has receipts of both times.
+            startDrain();
+        }
         if (isServing()) {
             streamTable.updateStreams(reply);
         }
@@ -109,7 +114,7 @@ final class ActiveLease {
     void putCampaign(CatalogEntry entry) {
         CellAccount account = wallet.findAccount(entry.campaignIndex());
         if (account != null) {
-            supersededEntries.supersedeEntry(account, entry, clock.getEpochMillis());
+            supersededEntries.supersedeEntry(account, entry);
         }
         wallet.putCampaign(entry);
     }
@@ -121,6 +126,7 @@ final class ActiveLease {
     long poll(boolean warmingUp) {
         long nowNanos = clock.getNanos();
         boolean ticked = ticker.tryTick();
+        supersededEntries.setTime(log.getTimeMillis());
         long delayNanos = pipeline.runTimers(nowNanos);
         delayNanos = Math.min(
                 delayNanos, witnessTable.selectActiveWitnesses(ticked, pipeline.getSwitchCostNanos(), nowNanos));

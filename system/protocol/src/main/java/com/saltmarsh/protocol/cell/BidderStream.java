@@ -159,7 +159,12 @@ final class BidderStream {
             List<AuctionRequest> auctions = new ArrayList<>(batchRequests.size());
             batchRequests.forEach(request -> auctions.add(request.createAuctionRequest(nowNanos)));
             connection.send(new AuctionBatch(
-                    takeUpdate(nowNanos), batchCandidateLimit, grantTimeoutNanos, intervalNanos, auctions));
+                    takeUpdate(nowNanos),
+                    batchCandidateLimit,
+                    grantTimeoutNanos,
+                    intervalNanos,
+                    log.getTimeMillis(),
+                    auctions));
             connection.flush();
         }
         batchRequests = new ArrayList<>(batchRequests.size());

@@ -36,6 +36,10 @@ final class CandidateSelector {
         return entry == null ? 0 : entry.definition().maxPriceMicros();
     }
 
+    boolean isStopped(PendingOffer.Funding funding) {
+        return supersededEntries.isStopped(funding.account(), funding.campaign().revision());
+    }
+
     /** Returns the entry that {@code candidate} matched. {@code account} must come from {@link #findCurrentAccount}. */
     CatalogEntry getEntry(CellAccount account, Candidate candidate) {
         return Objects.requireNonNull(supersededEntries.findEntry(account, candidate.revision()));

@@ -20,7 +20,7 @@ final class CellAccount {
     long maxPriceMicros;
     boolean paused;
 
-    /** The latest revision that paused or ended the campaign. */
+    /** The latest revision that paused the campaign. */
     long minFundableRevision;
 
     /** The cell's unspent money, its bidders' slices included. */

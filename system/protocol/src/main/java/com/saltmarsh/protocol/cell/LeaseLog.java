@@ -1,7 +1,7 @@
 package com.saltmarsh.protocol.cell;
 
+import com.saltmarsh.protocol.LedgerClock;
 import com.saltmarsh.protocol.Ticker;
-import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.model.Receipt;
 import java.time.Duration;
 
@@ -11,6 +11,7 @@ final class LeaseLog {
 
     private final ReceiptLog log;
     private final Ticker ticker;
+    private final LedgerClock ledgerClock;
     private long appendedPosition = 1;
     private long receiptPosition = 1;
     private long requestedPosition;
@@ -18,30 +19,26 @@ final class LeaseLog {
     private long syncedPosition;
     private long backedUpPosition;
     private long lastProgressNanos;
-    private long minReceiptMillis;
+    private long lastReceiptMillis;
 
-    LeaseLog(long leaseId, ReceiptLog log, Ticker ticker) {
+    LeaseLog(long leaseId, ReceiptLog log, Ticker ticker, LedgerClock ledgerClock) {
+        this.ledgerClock = ledgerClock;
         this.log = log;
         this.ticker = ticker;
         log.openLog(leaseId);
     }
 
-    /** {@code maxAsOfMillis} covers the leaders that this lease has not heard from. */
-    void onLeaderTime(long leaderMillis, long maxAsOfMillis) {
-        if (leaderMillis > minReceiptMillis || leaderMillis < minReceiptMillis - Ledger.MAX_LEADER_SKEW_MILLIS) {
-            minReceiptMillis = leaderMillis;
-        }
-        if (maxAsOfMillis <= leaderMillis + Ledger.MAX_LEADER_SKEW_MILLIS) {
-            minReceiptMillis = Math.max(minReceiptMillis, maxAsOfMillis);
-        }
+    /** Returns ledger time, but no less than the time of the previous receipt, so that the log is ordered by time. */
+    long getTimeMillis() {
+        return Math.max(ledgerClock.getEpochMillis(), lastReceiptMillis);
     }
 
-    /** Returns the leader's last time. No new receipt may be earlier, because invoices and exports up to it can be final. */
-    long getMinReceiptMillis() {
-        return minReceiptMillis;
+    LedgerClock getLedgerClock() {
+        return ledgerClock;
     }
 
     long appendReceipt(Receipt receipt) {
+        lastReceiptMillis = receipt.timeMillis();
         appendedPosition = log.appendReceipt(receipt);
         receiptPosition = appendedPosition;
         return appendedPosition;

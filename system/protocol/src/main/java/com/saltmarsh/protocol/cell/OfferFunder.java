@@ -100,7 +100,7 @@ final class OfferFunder {
     /** The cell may have confirmed a pause or a past end time while the offer's receipt was being stored. */
     void voidIfStopped(PendingOffer pending) {
         PendingOffer.Funding funding = pending.funding;
-        if (funding != null && funding.campaign().revision() < funding.account().minFundableRevision) {
+        if (funding != null && selector.isStopped(funding)) {
             voidOffer(pending);
         }
     }

@@ -4,6 +4,7 @@ import com.saltmarsh.protocol.Clock;
 import com.saltmarsh.protocol.SlicePolicy;
 import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.WalletLink;
+import com.saltmarsh.protocol.ledger.LedgerTime;
 import com.saltmarsh.protocol.message.CellMessage.CellPhase;
 import com.saltmarsh.protocol.message.CellMessage.CellProgress;
 import com.saltmarsh.protocol.message.CellMessage.CellReport;
@@ -33,6 +34,9 @@ final class SpendReporter {
     /** A report cancels unused grants, which offers in flight spend sooner than the wallet could grant them again. */
     private static final long MAX_UNUSED_GRANT_DELAY_NANOS = 10_000_000;
 
+    /** The fields are those of {@link CellProgress}. */
+    private record Barrier(long asOfMillis, long receiptsUntilMillis, long correctionCount, long sequence) {}
+
     private final long leaseId;
     private final CellConfig config;
     private final Clock clock;
@@ -51,12 +55,11 @@ final class SpendReporter {
     private long renewalNanos;
     private boolean renewed;
     private long grantTerm;
-    /** A leader timestamp that can be echoed once every stream's barrier is reported; 0 if there is none. */
-    private long barrierMillis;
-    /** The {@link CellProgress#gatewayMillis} of that barrier. */
-    private long barrierGatewayMillis;
-    /** {@link #barrierGatewayMillis} does not increase again until every offer with a receipt before this time is decided. */
-    private long checkpointMillis;
+    /** What a report can state once it has every bid that was sent before the barrier was set. */
+    private @Nullable Barrier barrier;
+
+    private Barrier passedBarrier = new Barrier(0, 0, 0, 0);
+    private boolean isTimeCorrected;
 
     SpendReporter(
             long leaseId,
@@ -79,8 +82,7 @@ final class SpendReporter {
         this.log = log;
         this.streams = streams;
         this.witnessTable = witnessTable;
-        this.progress = new CellProgress(0, 0, 0, 0, 0, 0, clock.getEpochMillis());
-        this.barrierGatewayMillis = progress.gatewayMillis();
+        this.progress = new CellProgress(0, 0, 0, 0, 0, 0, 0);
         this.renewalNanos = clock.getNanos();
         this.sendNanos = renewalNanos - Timeouts.HEARTBEAT_NANOS;
     }
@@ -154,40 +156,40 @@ final class SpendReporter {
         witnessTable.startSuccessors(reply.successorIds());
         witnessTable.removeClosedStreams();
         forEachStream(UnreportedOffers::onReportCommitted);
-        if (barrierMillis == 0) {
-            log.onLeaderTime(reply.leaderMillis(), reply.maxAsOfMillis());
-            updateBarrierTimes(reply.leaderMillis());
+        LedgerTime time = log.getLedgerClock().getTime();
+        isTimeCorrected = time.isKnown() && reply.leaderTime().correctionCount() != time.correctionCount();
+        if (!isTimeCorrected) {
+            log.getLedgerClock().synchronize(reply.leaderTime(), clock.getNanos() - sendNanos);
+        }
+        if (barrier == null) {
+            barrier = createBarrier(isTimeCorrected ? progress.asOfMillis() : reply.committedMillis());
             forEachStream(UnreportedOffers::setBarrier);
         }
         return true;
     }
 
-    /** A report's time does not pass the receipt of an offer in flight, for a limited delay, and never passes its day. Exports have no such limit. */
-    private void updateBarrierTimes(long leaderMillis) {
+    /** Returns whether an operator has lowered ledger time since this lease learned it. */
+    boolean isTimeCorrected() {
+        return isTimeCorrected;
+    }
+
+    /**
+     * The barrier's {@code asOfMillis} is at most {@code committedMillis}. It waits for the receipt of an offer in flight, up to {@link CellProgress#MAX_BARRIER_DELAY_MILLIS}, and never passes the day of that receipt.
+     */
+    private Barrier createBarrier(long committedMillis) {
         long undecidedMillis = Long.MAX_VALUE;
         for (BidderStream bidder : streams) {
             for (OfferStream stream : bidder.chain.openStreams) {
                 undecidedMillis = Math.min(undecidedMillis, stream.unreported.findOldestUndecidedMillis());
             }
         }
-        long oldestMillis = Math.min(leaderMillis, undecidedMillis);
+        long oldestMillis = Math.min(committedMillis, undecidedMillis);
         long dayEndMillis = (DailyRow.toEpochDay(oldestMillis) + 1L) * DailyRow.DAY_MILLIS - 1;
-        barrierMillis = Math.clamp(leaderMillis - CellProgress.MAX_BARRIER_DELAY_MILLIS, oldestMillis, dayEndMillis);
-        updateGatewayTime(undecidedMillis);
-    }
-
-    private void updateGatewayTime(long undecidedMillis) {
-        long nowMillis = clock.getEpochMillis();
-        long nextReceiptMillis = Math.max(nowMillis, log.getMinReceiptMillis());
-        long limitMillis = Math.min(nowMillis, undecidedMillis);
-        // A clock can step back.
-        checkpointMillis = Math.min(checkpointMillis, nextReceiptMillis);
-        if (undecidedMillis >= checkpointMillis) {
-            barrierGatewayMillis = limitMillis;
-            checkpointMillis = nextReceiptMillis;
-        } else {
-            barrierGatewayMillis = Math.min(barrierGatewayMillis, limitMillis);
-        }
+        return new Barrier(
+                Math.clamp(committedMillis - CellProgress.MAX_BARRIER_DELAY_MILLIS, oldestMillis, dayEndMillis),
+                oldestMillis,
+                log.getLedgerClock().getTime().correctionCount(),
+                progress.reportSequence());
     }
 
     private void forEachStream(Consumer<UnreportedOffers> action) {
@@ -258,17 +260,20 @@ final class SpendReporter {
                 barrierReported &= stream.unreported.isBarrierReported();
             }
         }
+        if (barrierReported && barrier != null) {
+            passedBarrier = barrier;
+            barrier = null;
+        }
         progress = new CellProgress(
                 progress.reportSequence() + 1,
-                barrierReported ? barrierMillis : progress.asOfMillis(),
+                passedBarrier.asOfMillis(),
                 catalogVersion,
                 log.getSyncedPosition(),
                 replayPosition,
                 log.getBackedUpPosition(),
-                barrierReported ? barrierGatewayMillis : progress.gatewayMillis());
-        if (barrierReported) {
-            barrierMillis = 0;
-        }
+                passedBarrier.receiptsUntilMillis(),
+                passedBarrier.correctionCount(),
+                passedBarrier.sequence());
         grantTerm = getCurrentGrantTerm();
         CellPhase reportedPhase = phase == CellPhase.DRAINING && streams.isEmpty() ? CellPhase.FINISHED : phase;
         var balances = new Amounts();

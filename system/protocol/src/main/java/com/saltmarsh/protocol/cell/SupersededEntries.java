@@ -11,27 +11,35 @@ final class SupersededEntries {
     /** Above the time over which a {@link com.saltmarsh.protocol.CatalogFeed} spreads an import. */
     private static final Duration TTL = Duration.ofSeconds(4);
 
-    /** An end time this close may be past on the clock of the replica that acknowledges it. */
-    private static final long MAX_CLOCK_SKEW_MILLIS = 60_000;
-
     private record Superseded(CatalogEntry entry, long replacementNanos) {}
 
     private final Ticker ticker;
     private final LinkedHashMap<Long, Superseded> byRevision = new LinkedHashMap<>();
+    private long nowMillis;
 
     SupersededEntries(Ticker ticker) {
         this.ticker = ticker;
     }
 
-    /** A pause or a past end time binds as soon as the gateway has it, so it ends the funding of every earlier revision. */
-    void supersedeEntry(CellAccount account, CatalogEntry successor, long epochMillis) {
-        long activeUntilMillis = successor.definition().activeUntilMillis();
-        if (activeUntilMillis
-                < Math.min(account.entry.definition().activeUntilMillis(), epochMillis + MAX_CLOCK_SKEW_MILLIS)) {
+    /** Sets the ledger time. It changes only between events, so that the lookups for one offer agree. */
+    void setTime(long nowMillis) {
+        this.nowMillis = nowMillis;
+    }
+
+    /** A pause binds as soon as the gateway has it, so it ends the funding of every earlier revision. */
+    void supersedeEntry(CellAccount account, CatalogEntry successor) {
+        if (successor.definition().isPaused()) {
             account.minFundableRevision = successor.revision();
         } else {
             byRevision.put(account.revision, new Superseded(account.entry, ticker.getRunningNanos()));
         }
+    }
+
+    /** Returns whether a pause or the current end time forbids a bid for an earlier {@code revision}. */
+    boolean isStopped(CellAccount account, long revision) {
+        return revision != account.revision
+                && (revision < account.minFundableRevision
+                        || !account.entry.definition().isActiveAt(nowMillis));
     }
 
     @Nullable
@@ -40,7 +48,7 @@ final class SupersededEntries {
             return account.entry;
         }
         Superseded superseded = byRevision.get(revision);
-        return superseded == null || revision < account.minFundableRevision ? null : superseded.entry();
+        return superseded == null || isStopped(account, revision) ? null : superseded.entry();
     }
 
     void removeExpiredEntries() {

@@ -236,4 +236,7 @@ public sealed interface AdminCommand extends Command {
             @Since(3) List<DailySpend.FormerAdvertiser> formerAdvertisers,
             @Since(4) long maxAsOfMillis)
             implements AdminCommand {}
+
+    /** Lowers ledger time to {@code timeMillis}. It changes no account and no day. */
+    record CorrectTime(long expectedCorrectionCount, long timeMillis) implements AdminCommand {}
 }

@@ -66,7 +66,7 @@ final class AdvertiserRules {
                 .reduce(lastId + 1, Math::min);
         // The write's time is more recent than the committed one. The upper limit excludes a time from before a
         // correction.
-        long ledgerMillis = ledger.getMaxAsOfMillis();
+        long ledgerMillis = ledger.getTimeMillis();
         long changeMillis = Math.clamp(writeMillis, ledgerMillis, ledgerMillis + SpendReport.MAX_AGE_MILLIS);
         // Within a stream, no cutoff may precede an earlier one.
         long endMillis = formerAdvertisers.stream()

@@ -35,10 +35,8 @@ public final class CellLease {
     CellMessage.CellProgress progress;
     /** See {@link #getReportedAsOfMillis}. No snapshot has it, so no rule may read it. */
     long reportedAsOfMillis;
-    /** The cell fell silent with a timestamp that follows its gateway's own time, so either clock can be the wrong one. */
-    private boolean isAsOfUnproven;
-    /** The latest time that spend reports can have passed, or 0. See {@link #getMinReceiptMillis}. */
-    private long minReceiptMillis;
+    /** The committed time at the opening, or at a later correction. See {@link #getMinReceiptMillis}. */
+    long minReceiptMillis;
     /** The result of the latest report, which a retry gets again. */
     Amounts lastRefills;
     /** The term whose leader may have answered grants that are not in the ledger; 0 if there is none. */
@@ -66,7 +64,7 @@ public final class CellLease {
         overdrafts = snapshot.overdrafts().copy();
         state = snapshot.state();
         progress = snapshot.progress();
-        isAsOfUnproven = snapshot.isAsOfUnproven();
+
         minReceiptMillis = snapshot.minReceiptMillis();
         lastRefills = snapshot.lastRefills();
         grantTerm = snapshot.grantTerm();
@@ -84,7 +82,7 @@ public final class CellLease {
     }
 
     /**
-     * Returns the timestamp in the cell's latest report, which no {@link LeaderCommand.LowerAsOf} changes, or 0 if no report
+     * Returns the timestamp in the cell's latest report, which no correction of ledger time changes, or 0 if no report
      * has been applied since the snapshot.
      */
     public long getReportedAsOfMillis() {
@@ -107,18 +105,14 @@ public final class CellLease {
         return progress;
     }
 
-    public boolean isAsOfUnproven() {
-        return isAsOfUnproven;
+    /** Returns a time such that every sent bid with an earlier receipt is charged. No later receipt of the lease precedes it. */
+    public long getReceiptsUntilMillis() {
+        return progress.getReceiptsUntilMillis();
     }
 
     /** Returns the earliest time for a presumed receipt or an adjustment, because the days before it can be final. */
     public long getMinReceiptMillis() {
         return Math.max(minReceiptMillis, progress.asOfMillis());
-    }
-
-    /** Keeps {@code previousMillis}, a time that reports have passed, unless the lease's time shows that it was far ahead. */
-    void updateMinReceiptMillis(long previousMillis) {
-        minReceiptMillis = previousMillis - progress.asOfMillis() > Ledger.MAX_LEADER_SKEW_MILLIS ? 0 : previousMillis;
     }
 
     public long getGrantTerm() {
@@ -195,7 +189,7 @@ public final class CellLease {
 
     /** Adopts {@code latest}, but keeps the highest log position that any node has reported. */
     void updateProgress(CellMessage.CellProgress latest, long logPosition) {
-        isAsOfUnproven &= latest.gatewayMillis() == progress.gatewayMillis();
+
         progress = new CellMessage.CellProgress(
                 latest.reportSequence(),
                 latest.asOfMillis() == 0 ? progress.asOfMillis() : latest.asOfMillis(),
@@ -203,24 +197,9 @@ public final class CellLease {
                 Math.max(progress.logPosition(), logPosition),
                 latest.replayPosition(),
                 latest.backupPosition(),
-                latest.gatewayMillis());
-    }
-
-    CommandResult lowerAsOf(long asOfMillis) {
-        progress = new CellMessage.CellProgress(
-                progress.reportSequence(),
-                Math.min(progress.asOfMillis(), asOfMillis),
-                progress.catalogVersion(),
-                progress.logPosition(),
-                progress.replayPosition(),
-                progress.backupPosition(),
-                progress.gatewayMillis());
-        return new CommandResult.Applied();
-    }
-
-    CommandResult markAsOfUnproven() {
-        isAsOfUnproven = true;
-        return new CommandResult.Applied();
+                latest.receiptsUntilMillis(),
+                latest.correctionCount(),
+                latest.barrierSequence());
     }
 
     /** No query reads the holdings of an open lease with grants from memory, because it could hold any campaign's money. */
@@ -241,13 +220,7 @@ public final class CellLease {
                 expired,
                 lostGrantLimits != null,
                 lostGrantLimits == null ? new LongColumn() : lostGrantLimits.copy(),
-                isAsOfUnproven,
+                /* retiredFlag= */ false,
                 minReceiptMillis);
-    }
-
-    /** A timestamp from a leader whose clock was ahead proves nothing about {@code nowMillis}, and counts as 0. */
-    long getReportedUntilMillis(long nowMillis) {
-        long asOfMillis = isAsOfUnproven ? progress.getEarliestAsOfMillis() : progress.asOfMillis();
-        return asOfMillis - nowMillis > SpendReport.MAX_AGE_MILLIS ? 0 : asOfMillis;
     }
 }

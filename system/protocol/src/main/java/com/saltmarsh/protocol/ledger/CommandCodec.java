@@ -57,7 +57,9 @@ public final class CommandCodec {
             LeaderCommand.RegisterBidder.class,
             LeaderCommand.DeregisterBidder.class,
             LeaderCommand.DeregisterGateway.class,
-            AdminCommand.ForgetLocation.class));
+            AdminCommand.ForgetLocation.class,
+            LeaderCommand.AdvanceTime.class,
+            AdminCommand.CorrectTime.class));
 
     private CommandCodec() {}
 }

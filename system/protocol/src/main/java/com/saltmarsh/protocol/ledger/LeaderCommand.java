@@ -61,12 +61,15 @@ public sealed interface LeaderCommand extends Command {
     /** States that a fenced lease can no longer bid, which permits its write-off. */
     record MarkExpired(long leaseId) implements LeaderCommand {}
 
-    /** Lowers the time until which a lease has reported, because it came from a clock that was ahead. */
+    /** Retired in format version 4. See {@link LegacyTimeRules}. */
     record LowerAsOf(long leaseId, long asOfMillis) implements LeaderCommand {}
 
-    /** Makes spend reports use the gateway's time of a silent lease, if that is earlier, until the cell reports a new one. */
+    /** Retired in format version 4. It has no effect on the state that remains. */
     record MarkAsOfUnproven(long leaseId) implements LeaderCommand {}
 
     /** Changes nothing. A leader that applies it has applied every entry that was committed before its append. */
     record ReadBarrier() implements LeaderCommand {}
+
+    /** Raises the committed ledger time. */
+    record AdvanceTime(LedgerTime time) implements LeaderCommand {}
 }

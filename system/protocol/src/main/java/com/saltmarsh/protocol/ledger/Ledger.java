@@ -19,13 +19,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The wallet's deterministic state machine. Its state depends only on the commands applied to it. */
 public final class Ledger {
-    /** A new leader whose clock is behind by less does not lower the receipts' times. A larger step corrects a wrong clock. */
-    public static final long MAX_LEADER_SKEW_MILLIS = 60_000;
 
     private static final List<LeaseState> OPEN = List.of(LeaseState.OPEN);
     private static final List<LeaseState> RECOVERING = List.of(LeaseState.FENCED, LeaseState.IN_DOUBT);
@@ -47,9 +46,10 @@ public final class Ledger {
     private final LateReceiptRules lateReceiptRules;
     private final DailySpendRules dailySpendRules;
     private final RestoreRules restoreRules;
+    private final TimeRules timeRules;
+    private final LegacyTimeRules legacyTimeRules;
     private ArchiveIndex archiveIndex;
 
-    private long maxAsOfMillis;
     private long appliedIndex;
 
     /** Creates a ledger that reports to nobody. */
@@ -75,7 +75,8 @@ public final class Ledger {
         lateReceiptRules = new LateReceiptRules(campaigns, leases, pruneRules, recoveredReceipts, adjustmentIds);
         dailySpendRules = new DailySpendRules(snapshot.dailySpend(), snapshot.leaderEpochDay());
         archiveIndex = snapshot.archiveIndex();
-        maxAsOfMillis = snapshot.maxAsOfMillis();
+        timeRules = new TimeRules(snapshot.time(), leases);
+        legacyTimeRules = new LegacyTimeRules(snapshot.maxAsOfMillis());
         topology = new Topology(snapshot.topology(), leases);
         nodes = new NodeTable(snapshot.nodes(), snapshot.clusterHistory());
         restoreRules = new RestoreRules(
@@ -126,8 +127,14 @@ public final class Ledger {
         }
         return switch (command) {
             case LeaderCommand.ApplyReport(var report, var refills) ->
-                updateLeaseTime(
-                        report.leaseId(), formatVersion, lease -> reportRules.applyReport(lease, report, refills));
+                applyToLease(report.leaseId(), ANY_STATE, lease -> {
+                    Supplier<CommandResult> rule = () -> reportRules.applyReport(lease, report, refills);
+                    return formatVersion >= 4
+                            ? timeRules.applyReport(lease, report.progress(), rule)
+                            : legacyTimeRules.updateLeaseTime(lease, formatVersion, rule);
+                });
+            case LeaderCommand.AdvanceTime(var stamp) -> timeRules.advanceTime(stamp);
+            case AdminCommand.CorrectTime correction -> timeRules.correctTime(correction);
             case LeaderCommand.RecordGrants grants ->
                 applyToLease(grants.leaseId(), OPEN, lease -> reportRules.recordGrants(lease, grants));
             case LeaderCommand.RecordPending(long leaseId, var receipts) ->
@@ -138,9 +145,8 @@ public final class Ledger {
             case LeaderCommand.MarkExpired(long leaseId) ->
                 applyToLease(leaseId, RECOVERING, recoveryRules::markExpired);
             case LeaderCommand.LowerAsOf(long leaseId, long asOfMillis) ->
-                updateLeaseTime(leaseId, formatVersion, lease -> lease.lowerAsOf(asOfMillis));
-            case LeaderCommand.MarkAsOfUnproven(long leaseId) ->
-                applyToLease(leaseId, ANY_STATE, CellLease::markAsOfUnproven);
+                applyToLease(leaseId, ANY_STATE, lease -> legacyTimeRules.lowerAsOf(lease, asOfMillis));
+            case LeaderCommand.MarkAsOfUnproven _ -> new Applied();
             case LeaderCommand.OpenStream(long leaseId, var bidder) ->
                 applyToLease(leaseId, OPEN, lease -> new Opened(leases.openStream(lease, bidder)));
             case LeaderCommand.FenceLease(long leaseId) ->
@@ -178,7 +184,7 @@ public final class Ledger {
             case AdminCommand.PruneReceipts prune ->
                 formatVersion >= 2 ? pruneReceipts(prune, formatVersion) : pruneRules.pruneReceipts(prune, _ -> {});
             case AdminCommand.SetLeaderDay(long epochDay) -> {
-                maxAsOfMillis = Math.max(maxAsOfMillis, epochDay * DailyRow.DAY_MILLIS);
+                legacyTimeRules.raiseMaxAsOf(epochDay * DailyRow.DAY_MILLIS);
                 yield dailySpendRules.setLeaderEpochDay(epochDay);
             }
             case AdminCommand.CloseDay(int epochDay) -> dailySpendRules.closeDay(epochDay, getPrunedReceipts());
@@ -193,14 +199,14 @@ public final class Ledger {
                 lateReceiptRules.recordReceipts(receipts, formatVersion);
             case RetiredCommand.StartExport _, RetiredCommand.FinishExport _ -> new Applied();
             case RetiredCommand.RestoreExports restore -> {
-                maxAsOfMillis = Math.max(maxAsOfMillis, restore.maxAsOfMillis());
+                legacyTimeRules.raiseMaxAsOf(restore.maxAsOfMillis());
                 yield new Applied();
             }
             case AdminCommand.UpdateArchive update -> updateArchive(update, formatVersion);
             case AdminCommand.RestoreCampaigns restore -> restoreRules.applyRecordedCampaigns(restore, formatVersion);
             case AdminCommand.FinishRestore finish -> {
                 if (getPendingRestore().isPending()) {
-                    maxAsOfMillis = Math.max(maxAsOfMillis, finish.maxAsOfMillis());
+                    timeRules.advanceTime(new LedgerTime(getTime().correctionCount(), finish.maxAsOfMillis()));
                 }
                 yield restoreRules.finishRestore(finish, formatVersion);
             }
@@ -238,29 +244,6 @@ public final class Ledger {
                     "lease %d has state=%s, expected one of %s".formatted(leaseId, lease.state, expectedStates));
         }
         return action.apply(lease);
-    }
-
-    /** Applies an {@code action} that can change the {@code asOfMillis} of the lease. */
-    private CommandResult updateLeaseTime(long leaseId, int formatVersion, Function<CellLease, CommandResult> action) {
-        return applyToLease(leaseId, ANY_STATE, lease -> {
-            long previousMillis = lease.progress.asOfMillis();
-            long minReceiptMillis = lease.getMinReceiptMillis();
-            CommandResult result = action.apply(lease);
-            if (formatVersion >= 3) {
-                lease.updateMinReceiptMillis(minReceiptMillis);
-                recordAsOf(previousMillis, lease.progress.asOfMillis());
-            }
-            return result;
-        });
-    }
-
-    /** An {@code asOfMillis} below {@code previousMillis} shows that the leader's time has decreased. */
-    private void recordAsOf(long previousMillis, long asOfMillis) {
-        if (asOfMillis > previousMillis) {
-            maxAsOfMillis = Math.max(maxAsOfMillis, asOfMillis);
-        } else if (asOfMillis < previousMillis && asOfMillis < maxAsOfMillis - MAX_LEADER_SKEW_MILLIS) {
-            maxAsOfMillis = asOfMillis;
-        }
     }
 
     /** Keeps the receipts of the recovery reports that did not suffice to close a stream. */
@@ -321,10 +304,16 @@ public final class Ledger {
         if (getPendingRestore().isPending()) {
             return PendingRestore.REFUSAL;
         }
-        if (formatVersion >= 3) {
-            recordAsOf(maxAsOfMillis, command.timeMillis());
+        if (formatVersion >= 4) {
+            long timeMillis = timeRules.limitToCommittedTime(command.timeMillis());
+            return new Opened(
+                    leases.openLease(command.terms(), timeMillis, getTimeMillis(), /* usesAllowances= */ true));
         }
-        return new Opened(leases.openLease(command.terms(), command.timeMillis(), maxAsOfMillis, formatVersion >= 2));
+        if (formatVersion == 3) {
+            legacyTimeRules.onLeaseOpened(command.timeMillis());
+        }
+        return new Opened(leases.openLease(
+                command.terms(), command.timeMillis(), legacyTimeRules.getMaxAsOfMillis(), formatVersion >= 2));
     }
 
     /** Returns what a write-off of {@code lease} would charge now. */
@@ -423,9 +412,13 @@ public final class Ledger {
         return archiveIndex;
     }
 
-    /** Returns the highest {@code asOfMillis} of any lease, closed ones too, or the start of the leader's day, since the last decrease of over {@link #MAX_LEADER_SKEW_MILLIS}. */
-    public long getMaxAsOfMillis() {
-        return maxAsOfMillis;
+    /** Returns the committed ledger time. It is {@link LedgerTime#UNKNOWN} until a leader of format version 4 has stamped it. */
+    public LedgerTime getTime() {
+        return timeRules.getTime();
+    }
+
+    public long getTimeMillis() {
+        return getTime().millis();
     }
 
     /** Removes from {@code extents} the opening record of each lease that is not closed, which its recovery needs. */
@@ -461,14 +454,14 @@ public final class Ledger {
      */
     public SpendReport getSpendReport(int campaignIndex, long readStartMillis, Map<Long, Long> overdueLeases) {
         boolean isOverdue = getPendingRestore().isPending();
-        long asOfMillis = readStartMillis;
+        long asOfMillis = timeRules.limitToCommittedTime(readStartMillis);
         if (isOverdue) {
             // A backup's time that follows the read came from a clock that was ahead, and proves nothing.
             long backupMillis = getPendingRestore().asOfMillis();
             asOfMillis = backupMillis > readStartMillis ? 0 : backupMillis;
         }
         for (CellLease lease : leases.getLeases()) {
-            long leaseMillis = lease.getReportedUntilMillis(readStartMillis);
+            long leaseMillis = lease.progress.asOfMillis();
             Long overdueMillis = overdueLeases.isEmpty() ? null : overdueLeases.get(lease.getId());
             if (overdueMillis != null && lease.couldHoldMoney(campaignIndex, campaigns.getAccounts())) {
                 isOverdue = true;
@@ -509,7 +502,7 @@ public final class Ledger {
     /** Returns whether every cell that could bid has the latest definition. */
     public boolean isDefinitionBound(int campaignIndex) {
         long revision = campaigns.getCatalog().getEntry(campaignIndex).revision();
-        // The ledger has no clock, so only a pause makes it refuse the refills and grants that are already appended.
+        // Only a pause makes the ledger refuse the refills and grants that are already appended.
         boolean canLeaseMoney = !campaigns.getDefinition(campaignIndex).isPaused();
         for (CellLease lease : leases.getLeases()) {
             if (lease.progress.catalogVersion() < revision
@@ -550,8 +543,9 @@ public final class Ledger {
                 getClusterHistory(),
                 RetiredExports.EMPTY,
                 dailySpendRules.getLeaderEpochDay(),
-                maxAsOfMillis,
+                legacyTimeRules.getMaxAsOfMillis(),
                 adjustmentIds.getNextId(),
-                topology.listMembers());
+                topology.listMembers(),
+                getTime());
     }
 }

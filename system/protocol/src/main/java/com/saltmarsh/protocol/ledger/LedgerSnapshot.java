@@ -34,7 +34,8 @@ public record LedgerSnapshot(
         @Since(3) long leaderEpochDay,
         @Since(3) long maxAsOfMillis,
         @Since(4) long nextAdjustmentId,
-        @Since(4) List<Topology.Member> topology) {
+        @Since(4) List<Topology.Member> topology,
+        @Since(4) LedgerTime time) {
     /** The version of the stored forms of the ledger: its snapshots, commands and backups. */
     public static final int FORMAT_VERSION = 4;
 
@@ -90,7 +91,7 @@ public record LedgerSnapshot(
             @Since(2) boolean expired,
             @Since(3) boolean hasLostGrantLimits,
             @Since(3) LongColumn lostGrantLimits,
-            @Since(3) boolean isAsOfUnproven,
+            @Since(3) boolean retiredFlag,
             @Since(3) long minReceiptMillis) {}
 
     /** The state of a {@link LedgerStream}. */
@@ -136,6 +137,7 @@ public record LedgerSnapshot(
                 0,
                 0,
                 0,
-                List.of());
+                List.of(),
+                LedgerTime.UNKNOWN);
     }
 }

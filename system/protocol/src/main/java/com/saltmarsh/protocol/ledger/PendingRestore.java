@@ -87,7 +87,8 @@ public record PendingRestore(
                 backup.leaderEpochDay(),
                 backup.maxAsOfMillis(),
                 backup.nextAdjustmentId(),
-                /* topology= */ List.of());
+                /* topology= */ List.of(),
+                backup.time());
     }
 
     PendingRestore withEditedFieldMasks(LongColumn masks) {

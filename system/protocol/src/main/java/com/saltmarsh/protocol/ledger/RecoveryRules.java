@@ -18,7 +18,6 @@ import java.util.List;
 
 /** Fences a lease and settles it without its gateway's reports. Money returns only when every stream is closed. */
 final class RecoveryRules {
-    private static final long MAX_OFFER_DELAY_MILLIS = 60_000;
 
     private final LeaseTable leases;
     private final Escrow escrow;
@@ -136,32 +135,31 @@ final class RecoveryRules {
 
     /** Charges the unreported offers, and stores the receipts of the reported bids. */
     private void chargeStagedReceipts(LedgerStream stream, int formatVersion) {
-        // A presumed receipt can be on a bidder's clock, so the confirmed one before it bounds its time.
-        long gatewayMillis = 0;
+        // A presumed receipt can have the time of its auction, so the confirmed one before it bounds its time.
+        long confirmedMillis = 0;
         for (RecoveredReceipt recovered : stream.stagedReceipts.listReceipts()) {
             boolean isReported = recovered.receipt().sequence() < stream.reportedSequence;
             if (recovered.kind() == Kind.CONFIRMED) {
-                gatewayMillis = recovered.receipt().timeMillis();
+                confirmedMillis = recovered.receipt().timeMillis();
                 if (isReported) {
                     escrow.storeReceipt(recovered);
                 } else {
                     escrow.chargeRecovered(stream.lease, recovered);
                 }
             } else if (!isReported) {
-                chargePresumed(stream.lease, recovered.receipt(), gatewayMillis, formatVersion);
+                chargePresumed(stream.lease, recovered.receipt(), confirmedMillis, formatVersion);
             }
         }
     }
 
-    /**
-     * The days before the lease's last report are final, so they get no further row. A time that precedes what the gateway
-     * is known to have done, or follows it by over {@link #MAX_OFFER_DELAY_MILLIS}, is from a wrong clock and is replaced.
-     */
-    private void chargePresumed(CellLease lease, Receipt receipt, long gatewayMillis, int formatVersion) {
-        long earliestMillis = Math.max(gatewayMillis, lease.getMinReceiptMillis());
-        boolean isPlausible = receipt.timeMillis() >= earliestMillis
-                && receipt.timeMillis() - earliestMillis <= MAX_OFFER_DELAY_MILLIS;
-        long timeMillis = formatVersion < 3 || isPlausible ? receipt.timeMillis() : earliestMillis;
+    /** The period before the lease's last report can be final, so it gets no further row. */
+    private void chargePresumed(CellLease lease, Receipt receipt, long confirmedMillis, int formatVersion) {
+        long earliestMillis = Math.max(confirmedMillis, lease.getMinReceiptMillis());
+        long timeMillis = switch (formatVersion) {
+            case 1, 2 -> receipt.timeMillis();
+            case 3 -> LegacyTimeRules.computePresumedMillis(receipt.timeMillis(), earliestMillis);
+            default -> Math.max(receipt.timeMillis(), earliestMillis);
+        };
         escrow.chargeRecovered(lease, new RecoveredReceipt(Kind.PRESUMED, receipt.withTime(timeMillis)));
     }
 

@@ -1,5 +1,6 @@
 package com.saltmarsh.protocol.message;
 
+import com.saltmarsh.protocol.ledger.LedgerTime;
 import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.Grant;
 import com.saltmarsh.protocol.model.LeaseState;
@@ -71,12 +72,13 @@ public sealed interface CellMessage extends Message {
     /**
      * What the ledger remembers from a cell's latest report.
      *
-     * @param asOfMillis a leader timestamp; every bid that the cell sent before it is reported
+     * @param asOfMillis a committed ledger time; every bid that the cell sent before it is reported
      * @param logPosition the synced position of the receipt log
      * @param replayPosition every unreported receipt is after this log position
      * @param backupPosition the log is on every backup up to this position
-     * @param gatewayMillis the gateway's own time when it received {@code asOfMillis}, or the lease; 0 if it is unknown. It never passes
-     *     the receipt of an offer in flight, and increases only when the offers that were in flight at its previous increase are decided
+     * @param receiptsUntilMillis see {@link #getReceiptsUntilMillis}; 0 if it equals {@code asOfMillis}
+     * @param correctionCount the {@link LedgerTime#correctionCount} of both times
+     * @param barrierSequence every bid that the cell sent before the reply to this earlier report is reported
      */
     record CellProgress(
             long reportSequence,
@@ -85,13 +87,49 @@ public sealed interface CellMessage extends Message {
             long logPosition,
             long replayPosition,
             long backupPosition,
-            @Since(3) long gatewayMillis) {
+            @Since(3) long receiptsUntilMillis,
+            @Since(4) long correctionCount,
+            @Since(4) long barrierSequence) {
         /** How long {@code asOfMillis} waits for an offer in flight. A stalled disk under a long deadline must not make spend reports stale. */
         public static final long MAX_BARRIER_DELAY_MILLIS = 1000;
 
-        /** Returns a time before which every bid is reported, unless the leader's and the gateway's clock were both ahead. */
-        public long getEarliestAsOfMillis() {
-            return gatewayMillis == 0 ? asOfMillis : Math.min(asOfMillis, gatewayMillis);
+        /** Creates the progress of a lease that has passed no barrier and no correction. */
+        public CellProgress(
+                long reportSequence,
+                long asOfMillis,
+                long catalogVersion,
+                long logPosition,
+                long replayPosition,
+                long backupPosition,
+                long receiptsUntilMillis) {
+            this(
+                    reportSequence,
+                    asOfMillis,
+                    catalogVersion,
+                    logPosition,
+                    replayPosition,
+                    backupPosition,
+                    receiptsUntilMillis,
+                    0,
+                    0);
+        }
+
+        /** Returns {@code asOfMillis}, or the time of an earlier receipt whose offer was still in flight. */
+        public long getReceiptsUntilMillis() {
+            return receiptsUntilMillis == 0 ? asOfMillis : Math.min(asOfMillis, receiptsUntilMillis);
+        }
+
+        public CellProgress withTimes(long newAsOfMillis, long newReceiptsUntilMillis) {
+            return new CellProgress(
+                    reportSequence,
+                    newAsOfMillis,
+                    catalogVersion,
+                    logPosition,
+                    replayPosition,
+                    backupPosition,
+                    newReceiptsUntilMillis,
+                    correctionCount,
+                    barrierSequence);
         }
     }
 
@@ -180,14 +218,14 @@ public sealed interface CellMessage extends Message {
      * @param isolatedStreamIds open streams whose bidder has lost the wallet; in a large cell, only in some replies
      * @param successorIds while the lease is open, the stream that each {@link SuccessorRequest} has opened
      * @param cellCount the cells that report to the wallet
-     * @param maxAsOfMillis the latest time that spend reports have passed, which can follow {@code leaderMillis}
+     * @param committedMillis the committed ledger time, which is at most {@code leaderTime}
      */
     record ReportReply(
             long leaseId,
             long reportSequence,
             LeaseState state,
             long commitIndex,
-            long leaderMillis,
+            LedgerTime leaderTime,
             long catalogVersion,
             Amounts refills,
             Amounts limits,
@@ -195,7 +233,7 @@ public sealed interface CellMessage extends Message {
             List<Long> isolatedStreamIds,
             List<Long> successorIds,
             int cellCount,
-            long maxAsOfMillis)
+            long committedMillis)
             implements CellMessage {}
 
     /**

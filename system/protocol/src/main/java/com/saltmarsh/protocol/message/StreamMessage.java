@@ -20,12 +20,14 @@ public sealed interface StreamMessage extends Message {
      * @param candidateLimit the most candidates of a request's first unfunded offer; each later one may list one more
      * @param grantTimeoutNanos permits one grant batch with this timeout; 0 if the bidder must not ask the wallet
      * @param intervalNanos the time since the gateway sent the previous batch
+     * @param timeMillis the gateway's ledger time, which decides whether a campaign has started or ended
      */
     record AuctionBatch(
             StreamUpdate update,
             int candidateLimit,
             long grantTimeoutNanos,
             long intervalNanos,
+            long timeMillis,
             List<AuctionRequest> requests)
             implements StreamMessage, Writable {
         @Override
@@ -34,6 +36,7 @@ public sealed interface StreamMessage extends Message {
             output.writeInt(candidateLimit);
             output.writeLong(grantTimeoutNanos);
             output.writeLong(intervalNanos);
+            output.writeLong(timeMillis);
             output.writeList(requests, AuctionRequest::write);
         }
 
@@ -41,6 +44,7 @@ public sealed interface StreamMessage extends Message {
             return new AuctionBatch(
                     StreamUpdate.read(input),
                     input.readInt(),
+                    input.readLong(),
                     input.readLong(),
                     input.readLong(),
                     input.readList(AuctionRequest::read));

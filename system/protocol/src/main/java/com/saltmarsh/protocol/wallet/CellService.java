@@ -50,7 +50,7 @@ final class CellService {
     private final OnDemandGranter granter;
     private final BidderService bidders;
     private final Timeouts timeouts;
-    private final Clock clock;
+    private final TimeStamper stamper;
     private final EventListener listener;
     private final Set<Connection> openingConnections = new HashSet<>();
 
@@ -65,6 +65,7 @@ final class CellService {
             BudgetReviewer reviewer,
             BidderService bidders,
             Timeouts timeouts,
+            TimeStamper stamper,
             Clock clock,
             EventListener listener) {
         this.ledger = ledger;
@@ -76,7 +77,7 @@ final class CellService {
         this.granter = new OnDemandGranter(ledger, pipeline, sessions, allocator, reviewer, clock);
         this.bidders = bidders;
         this.timeouts = timeouts;
-        this.clock = clock;
+        this.stamper = stamper;
         this.listener = listener;
     }
 
@@ -151,19 +152,22 @@ final class CellService {
         }
         predecessors.forEach(predecessor -> predecessor.fenceAppended = true);
         openingConnections.add(connection);
-        pipeline.appendCommand(new LeaderCommand.OpenLease(hello.terms(), clock.getEpochMillis()), result -> {
-            if (result instanceof CommandResult.Refused) {
-                if (openingConnections.remove(connection)) {
-                    refusedHellos.put(connection, hello);
-                }
-                return;
-            }
-            CellSession session = sessions.getOrCreateSession(((CommandResult.Opened) result).id(), hello.terms());
-            if (openingConnections.remove(connection)) {
-                connection.send(new LeaseOpened(session.leaseId));
-                attachConnection(session, connection, hello);
-            }
-        });
+        stamper.stampBeforeCommand();
+        pipeline.appendCommand(
+                new LeaderCommand.OpenLease(hello.terms(), stamper.getTime().millis()), result -> {
+                    if (result instanceof CommandResult.Refused) {
+                        if (openingConnections.remove(connection)) {
+                            refusedHellos.put(connection, hello);
+                        }
+                        return;
+                    }
+                    CellSession session =
+                            sessions.getOrCreateSession(((CommandResult.Opened) result).id(), hello.terms());
+                    if (openingConnections.remove(connection)) {
+                        connection.send(new LeaseOpened(session.leaseId));
+                        attachConnection(session, connection, hello);
+                    }
+                });
     }
 
     void retryDeferredGrants(boolean isTick) {
@@ -203,6 +207,7 @@ final class CellService {
         Amounts refills = lease == null ? new Amounts() : reviewer.reserveRefills(session, lease, report, limits);
         session.phase = report.phase();
         session.uncommittedReportCount++;
+        stamper.stampBeforeCommand();
         allocator.appendReport(report, refills, result -> {
             session.uncommittedReportCount--;
             if (!tryAccept(session, result)) {
@@ -309,7 +314,7 @@ final class CellService {
                 report.progress().reportSequence(),
                 lease == null ? LeaseState.CLOSED : lease.getState(),
                 ledger.getAppliedIndex(),
-                clock.getEpochMillis(),
+                stamper.getTime(),
                 ledger.getCampaigns().getCatalog().getVersion(),
                 refills,
                 limits,
@@ -324,6 +329,6 @@ final class CellService {
                                 .map(request -> lease.findSuccessorId(request.predecessorId()))
                                 .toList(),
                 ledger.getLeaseTable().getLeases().size(),
-                ledger.getMaxAsOfMillis());
+                ledger.getTimeMillis());
     }
 }

@@ -49,6 +49,11 @@ final class CommandPipeline {
         }
     }
 
+    /** Like {@link #appendCommand}, but the command waits for the next other command. */
+    void deferCommand(LeaderCommand command, Consumer<CommandResult> continuation) {
+        deferred.add(new DeferredCommand(command, continuation));
+    }
+
     int countDeferredGrants(long leaseId) {
         return deferredGrantCounts.get(leaseId);
     }

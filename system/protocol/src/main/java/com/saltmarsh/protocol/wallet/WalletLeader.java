@@ -1,8 +1,8 @@
 package com.saltmarsh.protocol.wallet;
 
-import com.saltmarsh.protocol.Clock;
 import com.saltmarsh.protocol.Connection;
 import com.saltmarsh.protocol.EventListener;
+import com.saltmarsh.protocol.LedgerClock;
 import com.saltmarsh.protocol.ProtocolNode;
 import com.saltmarsh.protocol.Ticker;
 import com.saltmarsh.protocol.Timeouts;
@@ -34,15 +34,17 @@ final class WalletLeader implements ProtocolNode {
     private final BackupAssigner backupAssigner;
     private final BidderService bidderService;
     private final FailureDetector failureDetector;
-    private final AsOfCorrector asOfCorrector;
+    private final TimeStamper stamper;
     private final OutageDetector outageDetector;
 
     private final Set<Connection> connections = new LinkedHashSet<>();
 
-    WalletLeader(Ledger ledger, CommandPipeline pipeline, Timeouts timeouts, Clock clock, EventListener listener) {
+    WalletLeader(
+            Ledger ledger, CommandPipeline pipeline, Timeouts timeouts, LedgerClock clock, EventListener listener) {
         this.ledger = ledger;
         this.pipeline = pipeline;
         ticker = new Ticker(clock);
+        stamper = new TimeStamper(pipeline, clock);
         sessions = new CellSessions(ledger.getLeaseTable(), ticker);
         var allocator = new Allocator(ledger, pipeline, clock);
         reviewer = new BudgetReviewer(ledger, allocator, sessions);
@@ -50,10 +52,10 @@ final class WalletLeader implements ProtocolNode {
         bidderService = new BidderService(ledger.getLeaseTable(), pipeline, gate, sessions, ticker, timeouts);
         backupAssigner = new BackupAssigner(ledger, sessions);
         cellService = new CellService(
-                ledger, pipeline, sessions, allocator, reviewer, bidderService, timeouts, clock, listener);
+                ledger, pipeline, sessions, allocator, reviewer, bidderService, timeouts, stamper, clock, listener);
         drainConfirmer = new DrainConfirmer(ledger.getLeaseTable(), pipeline, sessions);
         failureDetector = new FailureDetector(ledger, pipeline, sessions, bidderService, ticker, timeouts);
-        asOfCorrector = new AsOfCorrector(ledger.getLeaseTable(), pipeline, sessions, ticker, clock, timeouts);
+
         outageDetector = new OutageDetector(ledger, sessions, ticker);
     }
 
@@ -106,9 +108,10 @@ final class WalletLeader implements ProtocolNode {
     @Override
     public long poll() {
         if (ticker.tryTick()) {
+            stamper.stampIfIdle();
             sessions.removeClosedSessions();
             failureDetector.checkLeases();
-            asOfCorrector.correctLeases();
+
             if (outageDetector.detectOutageStart()) {
                 connections.forEach(connection -> connection.send(new Message.OutageNotice()));
             }

@@ -3,6 +3,7 @@ package com.saltmarsh.protocol.wallet;
 import com.saltmarsh.protocol.Clock;
 import com.saltmarsh.protocol.Connection;
 import com.saltmarsh.protocol.EventListener;
+import com.saltmarsh.protocol.LedgerClock;
 import com.saltmarsh.protocol.ProtocolNode;
 import com.saltmarsh.protocol.Ticker;
 import com.saltmarsh.protocol.Timeouts;
@@ -11,6 +12,7 @@ import com.saltmarsh.protocol.ledger.Command;
 import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.LedgerSnapshot;
+import com.saltmarsh.protocol.ledger.LedgerTime;
 import com.saltmarsh.protocol.message.CellMessage.SampleReply;
 import com.saltmarsh.protocol.message.CellMessage.SampleRequest;
 import com.saltmarsh.protocol.message.Message;
@@ -37,10 +39,11 @@ public final class WalletReplica implements ProtocolNode {
     private record Sample(long startNanos, List<byte[]> bodies, Consumer<List<byte[]>> callback) {}
 
     private final Timeouts timeouts;
-    private final Clock clock;
+
     private final ReplicatedLog log;
     private final EventListener listener;
     private final Ticker ticker;
+    private final Timekeeper timekeeper;
     private final LeadershipRequester leadershipRequester;
     private final CatalogService catalogService = new CatalogService();
     private final Set<Connection> connections = new LinkedHashSet<>();
@@ -48,12 +51,15 @@ public final class WalletReplica implements ProtocolNode {
     private Ledger ledger;
     private @Nullable WalletLeader leader;
     private List<String> memberAddresses = List.of();
+    /** The term that this replica has won, and serves once it knows ledger time; 0 on a follower. */
+    private long leaderTerm;
+
     private long lastSampleId;
     private long lastActivityNanos;
 
     public WalletReplica(Timeouts timeouts, Clock clock, ReplicatedLog log, EventListener listener) {
         this.timeouts = timeouts;
-        this.clock = clock;
+        this.timekeeper = new Timekeeper(clock);
         this.log = log;
         this.listener = listener;
         this.ticker = new Ticker(clock, Ticker.IDLE_INTERVAL_NANOS);
@@ -65,8 +71,13 @@ public final class WalletReplica implements ProtocolNode {
         return ledger;
     }
 
+    public Timekeeper getTimekeeper() {
+        return timekeeper;
+    }
+
     public void restoreSnapshot(LedgerSnapshot snapshot) {
-        leader = null;
+        onLeaderStop();
+        timekeeper.onCommittedTime(snapshot.time());
         ledger = new Ledger(snapshot, listener, this::onCampaignChanged);
         connections.forEach(this::sendReplicaList);
     }
@@ -77,7 +88,11 @@ public final class WalletReplica implements ProtocolNode {
 
     public CommandResult applyCommand(long index, long term, int formatVersion, Command entry) {
         TokenTable oldTokens = ledger.getTokens();
+        LedgerTime oldTime = ledger.getTime();
         CommandResult result = ledger.applyCommand(index, term, formatVersion, entry);
+        if (!ledger.getTime().equals(oldTime)) {
+            timekeeper.onCommittedTime(ledger.getTime());
+        }
         if (leader != null && !oldTokens.equals(ledger.getTokens())) {
             connections.forEach(this::sendTokens);
         }
@@ -93,12 +108,28 @@ public final class WalletReplica implements ProtocolNode {
 
     /** Starts leading. Every entry of earlier terms must have been applied. */
     public void onLeaderStart(long term) {
-        leader = new WalletLeader(ledger, new CommandPipeline(term, log, clock), timeouts, clock, listener);
+        leader = null;
+        leaderTerm = term;
+        timekeeper.onLeaderStart(term);
+        steerTime();
+    }
+
+    private void steerTime() {
+        if (leaderTerm != 0 && timekeeper.steerClock() && leader == null) {
+            startServing();
+        }
+    }
+
+    private void startServing() {
+        LedgerClock clock = timekeeper.getLedgerClock();
+        leader = new WalletLeader(ledger, new CommandPipeline(leaderTerm, log, clock), timeouts, clock, listener);
         connections.forEach(this::sendTokens);
         connections.forEach(leader::onConnected);
     }
 
     public void onLeaderStop() {
+        leaderTerm = 0;
+        timekeeper.onLeaderStop();
         leader = null;
     }
 
@@ -165,6 +196,7 @@ public final class WalletReplica implements ProtocolNode {
 
     private void runTickIfDue() {
         if (ticker.tryTick()) {
+            steerTime();
             leadershipRequester.requestLeadershipIfDue(ledger);
         }
     }
@@ -182,7 +214,9 @@ public final class WalletReplica implements ProtocolNode {
             return leader.poll();
         }
         return ticker.getNanosUntilTick(
-                ticker.hasElapsed(lastActivityNanos, ACTIVE_PERIOD) ? Ticker.IDLE_INTERVAL_NANOS : Timeouts.TICK_NANOS);
+                leaderTerm == 0 && ticker.hasElapsed(lastActivityNanos, ACTIVE_PERIOD)
+                        ? Ticker.IDLE_INTERVAL_NANOS
+                        : Timeouts.TICK_NANOS);
     }
 
     /** Tokens precede the leader's other messages, so a node never renews its lease with outdated ones. */

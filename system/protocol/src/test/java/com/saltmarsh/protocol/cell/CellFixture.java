@@ -1,5 +1,6 @@
 package com.saltmarsh.protocol.cell;
 
+import com.saltmarsh.protocol.LedgerClock;
 import com.saltmarsh.protocol.ManualClock;
 import com.saltmarsh.protocol.RecordingConnection;
 import com.saltmarsh.protocol.Ticker;
@@ -63,7 +64,7 @@ abstract class CellFixture {
                 getClass().getClassLoader(),
                 new Class<?>[] {ReceiptLog.class},
                 (_, method, arguments) -> recordLogCall(method.getName(), arguments));
-        log = new LeaseLog(1, recordingLog, ticker);
+        log = new LeaseLog(1, recordingLog, ticker, new LedgerClock(clock));
         var terms = new LeaseTerms(
                 new NodeInfo(NodeInfo.Role.GATEWAY, "gateway", 1, "host", "", "", ""),
                 LeaseTerms.Durability.LOCAL,

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.saltmarsh.protocol.Clock;
 import com.saltmarsh.protocol.Ticker;
 import com.saltmarsh.protocol.Timeouts;
+import com.saltmarsh.protocol.ledger.LedgerTime;
 import com.saltmarsh.protocol.message.CellMessage.BudgetNotice;
 import com.saltmarsh.protocol.message.CellMessage.ReportReply;
 import com.saltmarsh.protocol.model.Amounts;
@@ -166,7 +167,7 @@ class CellWalletTest {
                         1,
                         LeaseState.OPEN,
                         0,
-                        0,
+                        LedgerTime.UNKNOWN,
                         1,
                         createAmounts(micros),
                         createAmounts(0),

@@ -2,6 +2,7 @@ package com.saltmarsh.protocol.cell;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.saltmarsh.protocol.LedgerClock;
 import com.saltmarsh.protocol.ManualClock;
 import com.saltmarsh.protocol.Ticker;
 import com.saltmarsh.protocol.model.Receipt;
@@ -21,7 +22,7 @@ class LeaseLogTest {
                     syncCount += method.getName().equals("requestSync") ? 1 : 0;
                     return method.getName().startsWith("append") ? ++position : null;
                 });
-        var log = new LeaseLog(1, receiptLog, new Ticker(new ManualClock()));
+        var log = new LeaseLog(1, receiptLog, new Ticker(new ManualClock()), new LedgerClock(new ManualClock()));
         log.appendReceipt(RECEIPT);
         log.requestSync(/* ticked= */ false);
         log.appendOutcome(RECEIPT, /* sent= */ true);

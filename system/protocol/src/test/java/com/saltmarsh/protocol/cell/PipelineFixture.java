@@ -1,5 +1,6 @@
 package com.saltmarsh.protocol.cell;
 
+import com.saltmarsh.protocol.ledger.LedgerTime;
 import com.saltmarsh.protocol.message.AuctionReply.Offers;
 import com.saltmarsh.protocol.message.CellMessage.CellPhase;
 import com.saltmarsh.protocol.message.CellMessage.ReportReply;
@@ -24,7 +25,19 @@ abstract class PipelineFixture extends CellFixture implements Caller {
         log.onSynced(logPosition);
         reporter.sendReportIfDue(CellPhase.SERVING, 0, clock.getNanos());
         reporter.tryAcceptReply(new ReportReply(
-                1, 1, LeaseState.OPEN, 0, 0, 0, new Amounts(), new Amounts(), List.of(), List.of(), List.of(), 1, 0));
+                1,
+                1,
+                LeaseState.OPEN,
+                0,
+                new LedgerTime(0, clock.getEpochMillis()),
+                0,
+                new Amounts(),
+                new Amounts(),
+                List.of(),
+                List.of(),
+                List.of(),
+                1,
+                0));
         stream.state = BidderStream.State.READY;
         streams.add(stream);
         pipeline = new RequestPipeline(

@@ -64,7 +64,8 @@ class PredictedReceiptTest extends PipelineFixture {
         receiveOffer();
         var ended =
                 new CatalogEntry(WINNER, 2, new CampaignDefinition("c0", PRICE, PRICE, 1, new byte[0], new byte[0]));
-        supersededEntries.supersedeEntry(wallet.getAccount(WINNER), ended, clock.getEpochMillis());
+        supersededEntries.setTime(clock.getEpochMillis());
+        supersededEntries.supersedeEntry(wallet.getAccount(WINNER), ended);
         wallet.putCampaign(ended);
 
         finishSync();

@@ -14,12 +14,23 @@ class SupersededEntriesTest extends CellFixture {
     private final Candidate candidate = new Candidate(WINNER, 1, 0, PRICE, "");
 
     @ParameterizedTest
-    @ValueSource(longs = {0, 999_999, 1_001_000})
-    void fundsNoEarlierRevisionAfterAPauseOrAnEndTimeThatMayBePast(long activeUntilMillis) {
+    @ValueSource(longs = {0, 999_999})
+    void fundsNoEarlierRevisionAfterAPauseOrAPastEndTime(long activeUntilMillis) {
         editCampaign(2, Long.MAX_VALUE);
         assertThat(selector.findCurrentAccount(candidate)).isNotNull();
 
         editCampaign(3, activeUntilMillis);
+        assertThat(selector.findCurrentAccount(candidate)).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1_001_000, 1_061_000, 90_000_000})
+    void fundsAnEarlierRevisionExactlyUntilAShortenedEndTime(long activeUntilMillis) {
+        editCampaign(2, activeUntilMillis);
+
+        supersededEntries.setTime(activeUntilMillis);
+        assertThat(selector.findCurrentAccount(candidate)).isNotNull();
+        supersededEntries.setTime(activeUntilMillis + 1);
         assertThat(selector.findCurrentAccount(candidate)).isNull();
     }
 
@@ -40,7 +51,8 @@ class SupersededEntriesTest extends CellFixture {
                 WINNER,
                 revision,
                 new CampaignDefinition("c0", PRICE, PRICE, activeUntilMillis, new byte[0], new byte[0]));
-        supersededEntries.supersedeEntry(wallet.getAccount(WINNER), entry, clock.getEpochMillis());
+        supersededEntries.supersedeEntry(wallet.getAccount(WINNER), entry);
+        supersededEntries.setTime(clock.getEpochMillis());
         wallet.putCampaign(entry);
     }
 }

@@ -166,8 +166,8 @@ public final class RecordedSettlements {
                 ledger.getRecoveredReceipts(),
                 logEnds,
                 RetiredExports.EMPTY,
-                ledger.getMaxAsOfMillis());
-        byte[] bytes = Stream.of(wholeState, State.createEmpty(ledger.getMaxAsOfMillis()))
+                ledger.getTimeMillis());
+        byte[] bytes = Stream.of(wholeState, State.createEmpty(ledger.getTimeMillis()))
                 .map(CODEC::encode)
                 .filter(encoded -> encoded.length <= MAX_PART_COUNT * ChangeFile.PAGE_BYTES)
                 .findFirst()

@@ -1,0 +1,142 @@
+package com.saltmarsh.protocol.wallet;
+
+import com.saltmarsh.protocol.Clock;
+import com.saltmarsh.protocol.LedgerClock;
+import com.saltmarsh.protocol.ledger.LedgerTime;
+import java.time.Duration;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Keeps a replica's {@link LedgerClock}, and is the only reader of wall clocks in the protocol. The leader steers its
+ * clock toward the median of the members' wall clocks. A follower tracks the leader's clock, so that it continues that
+ * time after an election. Confined to the replica's thread, except where stated.
+ */
+public final class Timekeeper {
+    /** How long the first leader after an outage waits for a majority that agrees, such as a replica that starts late. */
+    static final Duration AGREEMENT_TIMEOUT = Duration.ofSeconds(3);
+
+    private static final Duration SAMPLE_TTL = Duration.ofSeconds(2);
+
+    /** The clock steps forward to a majority that agrees, unless a slew gains the difference within a second. */
+    private static final long MIN_STEP_MILLIS = 100;
+
+    private record Sample(long wallMillis, long requestNanos, long replyNanos) {}
+
+    private final Clock localClock;
+    private final LedgerClock ledgerClock;
+    private final CompletableFuture<Void> synchronization = new CompletableFuture<>();
+    private final Map<String, Sample> samplesByAddress = new TreeMap<>();
+    private int memberCount = 1;
+    private long highestTerm;
+    private volatile long leaderTerm;
+    private long leaderStartNanos;
+    private long correctionCount;
+
+    /** A probe that was sent earlier can have read a clock that the operator has set since. */
+    private long minRequestNanos;
+
+    Timekeeper(Clock localClock) {
+        this.localClock = localClock;
+        ledgerClock = new LedgerClock(localClock);
+        minRequestNanos = localClock.getNanos();
+    }
+
+    /** Returns this replica's estimate. Until {@link #getSynchronization} completes, it is only a lower bound. Thread-safe. */
+    public LedgerClock getLedgerClock() {
+        return ledgerClock;
+    }
+
+    /** Returns a future that completes once this process knows the current ledger time. Thread-safe. */
+    public CompletableFuture<Void> getSynchronization() {
+        return synchronization;
+    }
+
+    /** Answers another replica's probe. Thread-safe. */
+    public ClockReading readClock() {
+        long term = leaderTerm;
+        return new ClockReading(
+                localClock.getEpochMillis(),
+                synchronization.isDone() ? ledgerClock.getTime() : LedgerTime.UNKNOWN,
+                term);
+    }
+
+    /** Sets the size of the Raft group, or 0 while that is unknown. The default is 1. */
+    public void setMemberCount(int memberCount) {
+        this.memberCount = memberCount;
+    }
+
+    /** Records the answer to a probe that was sent to another member at {@code requestNanos}. */
+    public void onReading(String address, ClockReading reading, long requestNanos) {
+        long nowNanos = localClock.getNanos();
+        if (requestNanos - minRequestNanos < 0 || nowNanos - requestNanos > SAMPLE_TTL.toNanos()) {
+            return;
+        }
+        samplesByAddress.put(address, new Sample(reading.wallMillis(), requestNanos, nowNanos));
+        boolean isFromLeader = leaderTerm == 0 && reading.leaderTerm() != 0 && reading.leaderTerm() >= highestTerm;
+        highestTerm = Math.max(highestTerm, reading.leaderTerm());
+        if (reading.ledgerTime().isKnown()
+                && reading.ledgerTime().correctionCount() >= correctionCount
+                && (isFromLeader || !synchronization.isDone())) {
+            ledgerClock.synchronize(reading.ledgerTime(), nowNanos - requestNanos);
+            synchronization.complete(null);
+        }
+    }
+
+    /** Keeps the estimate at or after the {@code committed} time of this replica's ledger. */
+    void onCommittedTime(LedgerTime committed) {
+        ledgerClock.advanceTo(committed);
+        if (committed.correctionCount() > correctionCount) {
+            correctionCount = committed.correctionCount();
+            samplesByAddress.clear();
+            minRequestNanos = localClock.getNanos();
+        }
+    }
+
+    void onLeaderStart(long term) {
+        leaderTerm = term;
+        highestTerm = Math.max(highestTerm, term);
+        leaderStartNanos = localClock.getNanos();
+    }
+
+    void onLeaderStop() {
+        leaderTerm = 0;
+        ledgerClock.startSlew(0);
+    }
+
+    /** Steers the clock of a leader. Returns false while it does not know the time, and must not serve. */
+    boolean steerClock() {
+        LedgerTime time = ledgerClock.getTime();
+        ClockOffsets offsets = measureOffsets(time.millis());
+        OptionalLong step = offsets.findAgreedOffset();
+        if (!synchronization.isDone()) {
+            if (step.isEmpty() && localClock.getNanos() - leaderStartNanos >= AGREEMENT_TIMEOUT.toNanos()) {
+                step = offsets.findReachedOffset();
+            }
+            if (step.isEmpty()) {
+                return false;
+            }
+        } else if (step.orElse(0) < MIN_STEP_MILLIS) {
+            ledgerClock.startSlew(offsets.computeSlewMillis());
+            return true;
+        }
+        ledgerClock.advanceTo(new LedgerTime(time.correctionCount(), time.millis() + step.getAsLong()));
+        synchronization.complete(null);
+        return true;
+    }
+
+    /** Returns the offsets of the members' wall clocks from the ledger time {@code nowMillis}, which was just read. */
+    public ClockOffsets measureOffsets(long nowMillis) {
+        long nowNanos = localClock.getNanos();
+        samplesByAddress.values().removeIf(sample -> nowNanos - sample.requestNanos() > SAMPLE_TTL.toNanos());
+        Map<String, ClockOffsets.Range> peers = new TreeMap<>();
+        samplesByAddress.forEach((address, sample) -> peers.put(
+                address,
+                new ClockOffsets.Range(
+                        sample.wallMillis() + (nowNanos - sample.replyNanos()) / 1_000_000 - nowMillis,
+                        sample.wallMillis() + (nowNanos - sample.requestNanos()) / 1_000_000 + 1 - nowMillis)));
+        return new ClockOffsets(localClock.getEpochMillis() - nowMillis, peers, memberCount);
+    }
+}
