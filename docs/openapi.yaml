@@ -503,10 +503,19 @@ paths:
     post:
       operationId: pruneReceipts
       tags: [receipts]
-      summary: Delete old receipts, and keep their totals in the ledger
+      summary: Delete old receipts that were exported, and keep their totals in the ledger
       security: [{adminToken: []}]
       parameters:
         - {name: before, in: query, required: true, schema: {type: string}, description: The first date or time to keep}
+        - name: export_count
+          in: query
+          description: The number of exported rows that the prune deletes. Required unless it deletes none, or is a dry run
+          schema: {type: integer, minimum: 0}
+        - name: export_digest
+          in: query
+          description: The digest of those rows, as receipts.md defines it. Another count or digest is refused with 409
+          schema: {type: string, pattern: "^[0-9a-fA-F]{32}$"}
+        - {name: include_scope, in: query, schema: {type: boolean}, description: Add `scope` to the result}
         - $ref: "#/components/parameters/DryRun"
         - $ref: "#/components/parameters/AllowIncomplete"
         - $ref: "#/components/parameters/Progress"
@@ -946,6 +955,7 @@ components:
         status: {enum: [confirmed, presumed, adjustment], description: An adjustment changes presumed spend and is no bid}
         advertiser_id: {type: string, description: The campaign's advertiser at the receipt's time}
         invoice_date: {type: string, format: date, description: "The date of its daily row: that of time, or the first open day if it arrived after that was closed"}
+        adjustment_id: {type: string, description: Identifies an adjustment. Absent in other rows}
     DailyRow:
       type: object
       required: [date, advertiser_id, campaign_id, bid_count, confirmed_micros, presumed_micros, final]
@@ -999,6 +1009,24 @@ components:
         pruned_count: {type: integer}
         uninvoiced_micros: {type: integer, description: The confirmed spend that daily rows omit until its receipts return}
         skipped_lease_ids: {type: array, items: {type: integer}, description: The incomplete logs that are kept in whole or in part}
+        scope:
+          type: object
+          description: Selects the rows that the prune deletes from exports that also have others
+          properties:
+            before_millis: {type: integer}
+            previous_before_millis: {type: integer, description: "The latest cutoff of an earlier prune, or 0"}
+            streams:
+              type: array
+              description: The confirmed bids before the cutoff, whose ids are bid-STREAM-SEQUENCE
+              items:
+                type: object
+                properties:
+                  stream_id: {type: integer}
+                  from_sequence: {type: integer}
+                  to_sequence: {type: integer, description: Excluded}
+                  expired_sequence: {type: integer, description: The bids below it that precede previous_before_millis are excluded}
+            unconfirmed_hashes: {type: array, items: {type: string}, description: The hash of each presumed row and adjustment}
+            counts_by_date: {type: object, additionalProperties: {type: integer}, description: The rows by the UTC date of their time}
     RestoreResult:
       type: object
       required: [confirmed_micros, presumed_micros, restored_campaign_count, lost_campaign_ids, dry_run, problems]

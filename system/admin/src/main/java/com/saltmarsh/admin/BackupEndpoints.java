@@ -121,7 +121,7 @@ final class BackupEndpoints {
                         .storeSegments((epochDay, rows) -> SpendRollup.storeSegment(ledgerClient, epochDay, rows))
                         .ifPresent(recorded -> LedgerClient.awaitProposal(
                                 ledgerClient.startProposal(new AdminCommand.RestoreDays(recorded))));
-                CompleteLedgerReader.commitReceipts(ledgerClient, planner.listLateReceipts());
+                LateReceiptRecorder.commitReceipts(ledgerClient, planner.listLateReceipts());
                 // An object that the listing lacks stays in the index, because the archive may be only unavailable.
                 LedgerClient.awaitProposal(ledgerClient.startProposal(
                         new AdminCommand.UpdateArchive(restoredLedger, planner.listArchivedExtents(), List.of())));

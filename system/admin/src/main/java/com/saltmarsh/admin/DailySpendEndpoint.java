@@ -62,7 +62,7 @@ final class DailySpendEndpoint {
         int toDay = toEpochDay(toDate);
         tryCloseDays(toDay);
 
-        Ledger ledger = scans.runScan(_ -> {}, ledgerReader::copyLedger);
+        Ledger ledger = ledgerReader.copyLedger();
         DailySpend spend = ledger.getDailySpend();
         if (!allowIncomplete && spend.completeFromMillis() > Math.max(0, fromDay * DailyRow.DAY_MILLIS)) {
             throw new HttpProblem(

@@ -17,6 +17,8 @@ import java.util.function.Supplier;
 /** The HTTP API of receipts and ledger backups, which every wallet replica serves. */
 public final class ReceiptApi {
     private final ReceiptEndpoints receipts;
+    private final PruneEndpoint prune;
+    private final LateReceiptRecorder lateReceipts;
     private final DailySpendEndpoint dailySpend;
     private final BackupEndpoints backups;
     private final GatewayRecorder recorder;
@@ -32,7 +34,9 @@ public final class ReceiptApi {
         this.clientFactory = clientFactory;
         recorder = new GatewayRecorder(ledgerClient, clientFactory, clock);
         rollup = new SpendRollup(ledgerClient, ledgerReader, recorder, clock);
-        receipts = new ReceiptEndpoints(ledgerClient, ledgerReader, rollup, scans, clock, timeouts.leaseTtl());
+        receipts = new ReceiptEndpoints(ledgerClient, ledgerReader, scans, clock, timeouts.leaseTtl());
+        lateReceipts = new LateReceiptRecorder(ledgerClient);
+        prune = new PruneEndpoint(ledgerClient, lateReceipts, rollup, scans, clock);
         dailySpend = new DailySpendEndpoint(ledgerClient, ledgerReader, rollup, scans);
         archive = new ArchiveEndpoint(ledgerClient, scans);
         backups = new BackupEndpoints(ledgerClient, scans, clock);
@@ -42,7 +46,7 @@ public final class ReceiptApi {
         return recorder;
     }
 
-    /** Keeps the daily spend and the copies for a restore current and archives receipts, while {@code isLeader} holds. */
+    /** Keeps the daily spend and the copies for a restore current, confirms presumed bids and archives receipts, while {@code isLeader} holds. */
     public void startLeaderTasks(BooleanSupplier isLeader, PrometheusRegistry registry) {
         GaugeWithCallback.builder()
                 .name("saltmarsh_wallet_rollup_failure_seconds")
@@ -50,6 +54,10 @@ public final class ReceiptApi {
                 .callback(callback -> callback.call((double) rollup.getFailureSeconds()))
                 .register(registry);
         recorder.startLeaderTasks(isLeader);
+        Thread.ofPlatform()
+                .daemon()
+                .name("late-receipts")
+                .start(() -> lateReceipts.runPeriodically(isLeader, clientFactory.get()));
 
         Thread.ofPlatform().daemon().name("spend-rollup").start(() -> rollup.runPeriodically(isLeader, clientFactory));
         Thread.ofPlatform()
@@ -67,6 +75,12 @@ public final class ReceiptApi {
     void runRollupRound() throws IOException {
         try (StoreClients clients = clientFactory.get()) {
             rollup.closeDays(new ScanContext(clients, _ -> {}), 0);
+        }
+    }
+
+    void runLateReceiptRound() throws IOException {
+        try (StoreClients clients = clientFactory.get()) {
+            lateReceipts.recordReceipts(new ScanContext(clients, _ -> {}));
         }
     }
 
@@ -91,9 +105,9 @@ public final class ReceiptApi {
                 .addRoute("GET", "/v1/receipts:reconcile{?progress}", READ_ONLY, receipts::reconcileReceipts)
                 .addRoute(
                         "POST",
-                        "/v1/receipts:prune{?before,dry_run,allow_incomplete,progress}",
+                        "/v1/receipts:prune{?before,export_count,export_digest,dry_run,include_scope,allow_incomplete,progress}",
                         ADMIN,
-                        receipts::pruneReceipts)
+                        prune::pruneReceipts)
                 .addRoute(
                         "POST", "/v1/receipts:rescan-archive{?allow_incomplete,progress}", ADMIN, archive::handleRescan)
                 .addRoute("GET", "/v1/wallet:backup", ADMIN, backups::getBackup)

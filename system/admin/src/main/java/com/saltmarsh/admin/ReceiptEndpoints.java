@@ -1,6 +1,5 @@
 package com.saltmarsh.admin;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.saltmarsh.admin.format.ExportFormat;
 import com.saltmarsh.admin.format.ReceiptWriter;
 import com.saltmarsh.admin.format.TimeParser;
@@ -15,7 +14,6 @@ import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.receipt.finance.ChargedReceipts;
 import com.saltmarsh.receipt.finance.MissingReceipts;
-import com.saltmarsh.receipt.finance.PrunePlanner;
 import com.saltmarsh.receipt.finance.Reconciliation;
 import com.saltmarsh.receipt.finance.StoreUnavailableException;
 import com.saltmarsh.receipt.replication.ReplicationStatus;
@@ -31,13 +29,12 @@ import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Exports, reconciles and prunes receipts. */
+/** Exports and reconciles receipts. None of its calls writes to the ledger. */
 final class ReceiptEndpoints {
     private static final Logger LOG = LoggerFactory.getLogger(ReceiptEndpoints.class);
 
     private final LedgerClient ledgerClient;
     private final CompleteLedgerReader ledgerReader;
-    private final SpendRollup rollup;
     private final ReceiptScans scans;
     private final Clock clock;
     private final Duration leaseTtl;
@@ -45,13 +42,11 @@ final class ReceiptEndpoints {
     ReceiptEndpoints(
             LedgerClient ledgerClient,
             CompleteLedgerReader ledgerReader,
-            SpendRollup rollup,
             ReceiptScans scans,
             Clock clock,
             Duration leaseTtl) {
         this.ledgerClient = ledgerClient;
         this.ledgerReader = ledgerReader;
-        this.rollup = rollup;
         this.scans = scans;
         this.clock = clock;
         this.leaseTtl = leaseTtl;
@@ -73,7 +68,7 @@ final class ReceiptEndpoints {
         int campaignIndex =
                 campaignId == null ? ReceiptFilter.ANY_CAMPAIGN : ledgerClient.requireCampaignIndex(campaignId);
         new ReportWaiter(ledgerClient, clock, leaseTtl, timeRange.toMillis()).awaitReports(allowIncomplete);
-        Ledger ledger = scans.runScan(_ -> {}, ledgerReader::copyLedger);
+        Ledger ledger = ledgerReader.copyLedger();
         if (!allowIncomplete) {
             requireUnpruned(timeRange, ledger.getPrunedReceipts());
         }
@@ -144,52 +139,12 @@ final class ReceiptEndpoints {
     }
 
     void reconcileReceipts(HttpExchange exchange) throws IOException {
-        Ledger ledger = scans.runScan(_ -> {}, ledgerReader::copyLedger);
+        Ledger ledger = ledgerReader.copyLedger();
         scans.sendResult(
                 exchange, context -> ApiJson.MAPPER.valueToTree(Reconciliation.reconcileReceipts(ledger, context)));
     }
 
-    void pruneReceipts(HttpExchange exchange) throws IOException {
-        long beforeMillis = getTimeMillis(exchange, "before", Long.MAX_VALUE);
-        if (beforeMillis > clock.getEpochMillis()) {
-            throw new HttpProblem(
-                    400,
-                    "before is required, and must not be later than now="
-                            + Instant.ofEpochMilli(clock.getEpochMillis()));
-        }
-        boolean isDryRun = Exchanges.getBoolean(exchange, "dry_run");
-        boolean allowIncomplete = Exchanges.getBoolean(exchange, "allow_incomplete");
-        Ledger ledger = scans.runScan(_ -> {}, ledgerReader::copyLedger);
-        scans.sendResult(exchange, context -> {
-            var receipts = new ChargedReceipts(ledger, context);
-
-            PrunePlanner.Plan plan = PrunePlanner.createPlan(ledger, context, receipts, beforeMillis, allowIncomplete);
-            Reconciliation reconciliation = plan.reconciliation();
-            if (!allowIncomplete && !reconciliation.isReconciled()) {
-                throw new HttpProblem(
-                        409,
-                        "nothing was pruned, because %d campaigns do not reconcile and %d parts of logs are unreachable; start the stopped nodes, or set allow_incomplete to accept that loss"
-                                .formatted(
-                                        reconciliation.mismatches().size(),
-                                        reconciliation.missingExtents().size()));
-            }
-            ObjectNode result = ApiJson.MAPPER
-                    .createObjectNode()
-                    .put("before", Instant.ofEpochMilli(beforeMillis).toString())
-                    .put("dry_run", isDryRun)
-                    .put("pruned_count", plan.receiptCount())
-                    .put("uninvoiced_micros", plan.loss().micros());
-            plan.skippedLeaseIds().forEach(result.putArray("skipped_lease_ids")::add);
-            if (!isDryRun) {
-                rollup.runRollup(context, plan.loss());
-                ledgerClient.commitCommand(plan.command());
-                LOG.warn("Pruned receipts: result={} token_name={}", result, exchange.getTokenName());
-            }
-            return result;
-        });
-    }
-
-    private static long getTimeMillis(HttpExchange exchange, String name, long defaultMillis) {
+    static long getTimeMillis(HttpExchange exchange, String name, long defaultMillis) {
         String text = exchange.getQueryParameter(name);
         try {
             return text == null

@@ -70,7 +70,7 @@ final class SpendRollup {
      */
     synchronized int runRollup(ScanContext context, @Nullable ReceiptLoss plannedLoss) throws IOException {
         while (true) {
-            Ledger ledger = ledgerReader.copyLedger(context);
+            Ledger ledger = ledgerReader.copyLedger();
             var uncovered = new UncoveredSpend(ledger, context);
             if (plannedLoss == null) {
                 requireComplete(uncovered, "accept the loss with `saltmarsh receipts prune --allow-incomplete`");

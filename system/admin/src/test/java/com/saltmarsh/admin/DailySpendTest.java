@@ -141,7 +141,7 @@ class DailySpendTest extends ReceiptApiFixture {
     @Test
     void keepsStoredDaysThroughBackupAndRestore() throws Exception {
         wallet.advanceClock(2 * DailyRow.DAY_MILLIS);
-        sendPost("/v1/receipts:prune?before=" + getBidTime(5), 200);
+        sendPrune("before=" + getBidTime(5), 200);
         assertThat(getRollup().segments()).hasSize(1);
         var backupBytes = createBackup();
         gateway.appendBids(STREAM_ID, 10, 12);
@@ -172,7 +172,7 @@ class DailySpendTest extends ReceiptApiFixture {
     void leavesLogOfLeaseThatIsNewerThanTheScannedLedger() throws Exception {
         long newLeaseId = 3;
         try (var _ = startLogOfUnknownLease(newLeaseId)) {
-            sendPost("/v1/receipts:prune?before=" + getBidTime(5), 200);
+            sendPrune("before=" + getBidTime(5), 200);
         }
         assertThat(wallet.readLedger(Ledger::getPrunedReceipts).join().mapPositionsByLease())
                 .doesNotContainKey(newLeaseId);

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.saltmarsh.admin.format.ReceiptReader;
+import com.saltmarsh.http.ApiJson;
 import com.saltmarsh.http.HttpBinding;
 import com.saltmarsh.http.HttpServer;
 import com.saltmarsh.http.Router;
@@ -25,19 +27,24 @@ import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
 import com.saltmarsh.receipt.TestNode;
 import com.saltmarsh.receipt.archive.ArchiveConfig;
+import com.saltmarsh.receipt.finance.ExportSelector;
+import com.saltmarsh.receipt.finance.PruneScope;
 import com.saltmarsh.security.Scope;
 import com.saltmarsh.security.TokenFile;
 import com.saltmarsh.security.TokenStore;
 import com.saltmarsh.transport.Address;
 import com.saltmarsh.transport.EventLoops;
 import io.netty.channel.EventLoopGroup;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.apache.commons.io.function.Uncheck;
 import org.assertj.core.api.Assertions;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -48,6 +55,7 @@ import org.junit.jupiter.api.io.TempDir;
 abstract class ReceiptApiFixture {
     static final long LEASE_ID = 1;
     static final long STREAM_ID = 2;
+    static final String PRUNE = "/v1/receipts:prune";
     static final String RECONCILE = "/v1/receipts:reconcile";
     static final String FINISH_RESTORE = "/v1/wallet:finish-restore";
 
@@ -183,6 +191,39 @@ abstract class ReceiptApiFixture {
         return admin.sendRequest("POST", target, "", headers).expectStatus(expectedStatus);
     }
 
+    /** Prunes as the command line does, with a new export of every receipt. */
+    JsonNode sendPrune(String query, int expectedStatus) {
+        return sendPrune(query, expectedStatus, fetchExport("allow_incomplete=true"));
+    }
+
+    JsonNode sendPrune(String query, int expectedStatus, String... exports) {
+        return sendPost(PRUNE + "?" + query + formatDigest(query, exports), expectedStatus);
+    }
+
+    String fetchExport(String query) {
+        ApiCaller.Reply reply = admin.sendGet("/v1/receipts?" + query);
+        reply.expectStatus(200);
+        return reply.getBody();
+    }
+
+    /** Returns the parameters that present {@code exports} to the prune of {@code query}. */
+    String formatDigest(String query, String... exports) {
+        JsonNode scope = sendPost(PRUNE + "?dry_run=true&include_scope=true&" + query, 200)
+                .path("scope");
+        var selector = new ExportSelector(ApiJson.MAPPER.convertValue(scope, PruneScope.class));
+        for (String export : exports) {
+            Uncheck.run(() -> ReceiptReader.readRows(
+                    new ByteArrayInputStream(export.getBytes(StandardCharsets.UTF_8)), selector::offerRow));
+        }
+        return "&export_count=%d&export_digest=%s"
+                .formatted(
+                        selector.getDigest().getRowCount(), selector.getDigest().formatDigest());
+    }
+
+    void runLateReceiptRound() {
+        Uncheck.run(receiptApi::runLateReceiptRound);
+    }
+
     /** Pruning before the first receipt runs a rollup, and deletes nothing. */
     void runRollup() {
         sendPost("/v1/receipts:prune?before=1970-01-01", 200);
@@ -231,6 +272,7 @@ abstract class ReceiptApiFixture {
         wallet.applyCommand(new LeaderCommand.MarkInDoubt(LEASE_ID));
         wallet.applyCommand(new LeaderCommand.MarkExpired(LEASE_ID));
         sendPost("/v1/leases/" + LEASE_ID + ":write-off", 200);
+        runLateReceiptRound();
     }
 
     TestNode startNode(String name) throws Exception {

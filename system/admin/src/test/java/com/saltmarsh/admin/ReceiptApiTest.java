@@ -71,7 +71,7 @@ class ReceiptApiTest extends ReceiptApiFixture {
                 List.of(new RecoveredReceipt(Kind.PRESUMED, new Receipt(STREAM_ID, 10, 0, 1000, 0, "=1+1", "@x"))));
         assertThat(admin.sendGet("/v1/receipts?format=csv").getBody())
                 .contains(
-                        "\"bid-2-10\",\"sale\",\"'=1+1\",\"'@x\",\"0.001\",\"2027-01-15T08:00:00.500Z\",\"presumed\"\r\n");
+                        "\"bid-2-10\",\"sale\",\"'=1+1\",\"'@x\",\"0.001\",\"2027-01-15T08:00:00.500Z\",\"presumed\",\"\"\r\n");
     }
 
     @Test
@@ -115,7 +115,7 @@ class ReceiptApiTest extends ReceiptApiFixture {
         sendPost("/v1/receipts:prune?before=2099-01-01", 400);
         sendPost("/v1/receipts:prune?dry_run=true&before=" + getBidTime(4), 200);
         assertReconciled(10_000, 0);
-        assertThat(sendPost("/v1/receipts:prune?before=" + getBidTime(4), 200)
+        assertThat(sendPrune("before=" + getBidTime(4), 200)
                         .path("pruned_count")
                         .asLong())
                 .isEqualTo(4);
@@ -130,7 +130,7 @@ class ReceiptApiTest extends ReceiptApiFixture {
                 .toList());
         assertThat(exportBids("")).contains(" adjustment").doesNotContain("bid-2-3 confirmed");
         assertReconciled(26_000, 4000);
-        sendPost("/v1/receipts:prune?before=" + getBidTime(1000), 200);
+        sendPrune("before=" + getBidTime(1000), 200);
         assertThat(exportBids("")).isEmpty();
         assertReconciled(0, 30_000);
 
@@ -150,7 +150,7 @@ class ReceiptApiTest extends ReceiptApiFixture {
         gateway.appendBids(STREAM_ID, 11, 12);
         reportRange(12, 2000);
         List<String> bids = new ArrayList<>(exportBids("to=" + getBidTime(4)));
-        sendPost("/v1/receipts:prune?before=" + getBidTime(4), 200);
+        sendPrune("before=" + getBidTime(4), 200);
         assertThat(exportBids("allow_incomplete=true")).isEqualTo(listConfirmedBids(4, 12));
         // Bid 10 precedes the cutoff, so it is in the first of the two exports, and only there.
         bids.addAll(exportBids(""));
@@ -217,7 +217,7 @@ class ReceiptApiTest extends ReceiptApiFixture {
 
     @Test
     void refusesToExportRangeThatOverlapsPrunedTime() throws IOException {
-        sendPost("/v1/receipts:prune?before=" + getBidTime(4), 200);
+        sendPrune("before=" + getBidTime(4), 200);
         for (String query : List.of("to=" + getBidTime(4), "from=" + getBidTime(3))) {
             assertThat(admin.sendGet("/v1/receipts?" + query).expectStatus(410).toString())
                     .contains("before " + getBidTime(4) + " were pruned");
@@ -283,12 +283,13 @@ class ReceiptApiTest extends ReceiptApiFixture {
 
         gateway = new TestNode(root, "gateway", NodeInfo.Role.GATEWAY);
         openLease();
+        runLateReceiptRound();
         assertThat(exportBids(""))
                 .filteredOn(bid -> bid.startsWith("bid"))
                 .containsExactlyInAnyOrderElementsOf(listConfirmedBids(0, 14));
         assertWriteOff(16_000, 16_000);
 
-        sendPost("/v1/receipts:prune?before=" + getBidTime(1000), 200);
+        sendPrune("before=" + getBidTime(1000), 200);
         assertThat(exportBids("")).isEmpty();
         assertReconciled(0, 30_000);
     }
@@ -305,19 +306,6 @@ class ReceiptApiTest extends ReceiptApiFixture {
                 .filteredOn(bid -> bid.startsWith("bid"))
                 .containsExactlyInAnyOrderElementsOf(listConfirmedBids(0, 12));
         assertWriteOff(18_000, 18_000);
-    }
-
-    @Test
-    void refusesPruneWhoseScanMissedLateReceipt() {
-        gateway.appendBids(STREAM_ID, 11, 12);
-        writeOffLease();
-        assertWriteOff(19_000, 19_000);
-        // The prune's first command is its rollup, which follows its scan.
-        wallet.afterNextProposal =
-                () -> recoverStream(List.of(new RecoveredReceipt(Kind.CONFIRMED, createReceipt(STREAM_ID, 10))));
-        sendPost("/v1/receipts:prune?before=" + getBidTime(1000), 409);
-        sendPost("/v1/receipts:prune?before=" + getBidTime(1000), 200);
-        assertReconciled(0, 30_000);
     }
 
     @Test
@@ -369,7 +357,7 @@ class ReceiptApiTest extends ReceiptApiFixture {
         }
         reportRange(12, 2000);
         List<String> bids = new ArrayList<>(exportBids("to=" + getBidTime(4)));
-        sendPost("/v1/receipts:prune?before=" + getBidTime(4), 200);
+        sendPrune("before=" + getBidTime(4), 200);
         reportRange(14, 2000);
         bids.addAll(exportBids(""));
         assertThat(bids).containsExactlyInAnyOrderElementsOf(listConfirmedBids(0, 14));
@@ -380,7 +368,7 @@ class ReceiptApiTest extends ReceiptApiFixture {
         gateway.appendBids(STREAM_ID, 10, 11);
         writeOffLease();
         for (long cutoffSequence : List.of(11L, 1000L, 1000L)) {
-            sendPost("/v1/receipts:prune?before=" + getBidTime(cutoffSequence), 200);
+            sendPrune("before=" + getBidTime(cutoffSequence), 200);
             assertThat(admin.getJson(RECONCILE)
                             .at("/write_offs/0/unattributed_micros")
                             .asLong())

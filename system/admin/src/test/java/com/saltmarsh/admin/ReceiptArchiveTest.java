@@ -174,7 +174,7 @@ class ReceiptArchiveTest extends ReceiptApiFixture {
         long archivedCount = getStatus().path("archived_records").asLong();
         assertThat(getStatus().path("under_replicated_records").asLong()).isEqualTo(1 + 2 * BID_COUNT - archivedCount);
 
-        sendPost("/v1/receipts:prune?before=" + getBidTime(1000), 200);
+        sendPrune("before=" + getBidTime(1000), 200);
         runRoundsUntil(() -> listFiles("archive").isEmpty());
         assertThat(getStatus().path("archived_records").asLong()).isZero();
         assertReconciled(0, BID_COUNT * 1000);
@@ -377,7 +377,7 @@ class ReceiptArchiveTest extends ReceiptApiFixture {
         Files.createFile(directory.resolve(
                 "." + UUID.randomUUID() + listFiles("archive").getFirst().getName() + ".tmp"));
 
-        sendPost("/v1/receipts:prune?before=" + getBidTime(1000), 200);
+        sendPrune("before=" + getBidTime(1000), 200);
         wallet.applyCommand(new AdminCommand.UpdateArchive(
                 List.of(), wallet.readLedger(Ledger::getArchivedExtents).join(), 0));
         receiptApi.runArchiveRound();

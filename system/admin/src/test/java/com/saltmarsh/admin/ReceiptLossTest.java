@@ -33,7 +33,7 @@ class ReceiptLossTest extends ReceiptApiFixture {
     private static final String STATUS = "/v1/receipts:status";
 
     private JsonNode acceptLoss(Object cutoff) {
-        return sendPost("/v1/receipts:prune?allow_incomplete=true&before=" + cutoff, 200);
+        return sendPrune("allow_incomplete=true&before=" + cutoff, 200);
     }
 
     /** Charges bids 10 and 11, of which the backup has only the later one, and stops the gateway. */
@@ -72,7 +72,7 @@ class ReceiptLossTest extends ReceiptApiFixture {
 
         gateway = startNode("gateway");
         assertReconciled(12_000, 0);
-        sendPost("/v1/receipts:prune?before=" + getBidTime(1000), 200);
+        sendPrune("before=" + getBidTime(1000), 200);
         assertReconciled(0, 12_000);
     }
 
@@ -147,7 +147,7 @@ class ReceiptLossTest extends ReceiptApiFixture {
         gateway.assignBackups(List.of());
         gateway.appendBids(STREAM_ID, 10, 20);
         reportRange(20, 10_000);
-        sendPost("/v1/receipts:prune?before=" + getBidTime(1000), 200);
+        sendPrune("before=" + getBidTime(1000), 200);
         assertThat(wallet.readLedger(Ledger::getPrunedReceipts)
                         .join()
                         .mapPositionsByLease()
@@ -167,7 +167,7 @@ class ReceiptLossTest extends ReceiptApiFixture {
         gateway = startNode("gateway");
         assertThat(sendPost(prune, 409).toString()).contains("export that period again");
         sendPost(prune + "&dry_run=true", 409);
-        sendPost("/v1/receipts:prune?before=" + getBidTime(10), 200);
+        sendPrune("before=" + getBidTime(10), 200);
         assertThat(exportBids("from=" + getBidTime(11))).doesNotContain("bid-2-10 confirmed");
         wallet.restoreSnapshot(wallet.readLedger(Ledger::captureSnapshot).join());
         sendPost(prune + "&allow_incomplete=true", 409);
@@ -303,7 +303,7 @@ class ReceiptLossTest extends ReceiptApiFixture {
         wallet.beforeProposal = _ -> recoverStream(
                 List.of(new RecoveredReceipt(RecoveredReceipt.Kind.CONFIRMED, TestNode.createReceipt(STREAM_ID, 11))));
         assertThat(exportBids("")).contains("bid-2-10 confirmed").doesNotContain("bid-2-11 confirmed");
-        sendPost("/v1/receipts:prune?before=" + getBidTime(11), 200);
+        sendPrune("before=" + getBidTime(11), 200);
         sendPost("/v1/receipts:prune?before=" + getBidTime(12), 409);
     }
 

@@ -454,7 +454,7 @@ class RestoreEvidenceTest extends RestoreFixture {
         sendPost("/v1/receipts:prune?before=2000-01-01", 200);
         assertThat(copyLedger().getPrunedReceipts().listExtents()).isEmpty();
         wallet.advanceClock(1);
-        sendPost("/v1/receipts:prune?before=" + getBidTime(1001), 200);
+        sendPrune("before=" + getBidTime(1001), 200);
         assertThat(copyLedger().getPrunedReceipts().listExtents())
                 .extracting(Extent::leaseId)
                 .containsExactly(LEASE_ID);

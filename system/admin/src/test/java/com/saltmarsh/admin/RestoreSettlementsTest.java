@@ -113,7 +113,7 @@ class RestoreSettlementsTest extends ReceiptApiFixture {
     @Test
     void keepsPresumedSpendThatWasPrunedAfterBackup() throws Exception {
         recoverStream(List.of(recoverReceipt(Kind.PRESUMED, 16)));
-        sendPost("/v1/receipts:prune?before=" + getBidTime(1000), 200);
+        sendPrune("before=" + getBidTime(1000), 200);
         receiptApi.getRestoreRecorder().recordLeases();
         finishRestoreWithBothGateways();
         assertSpend(17_000, 1000);
@@ -122,7 +122,7 @@ class RestoreSettlementsTest extends ReceiptApiFixture {
         finishRestoreWithBothGateways();
         assertSpend(17_000, 1000);
         wallet.advanceClock(1);
-        sendPost("/v1/receipts:prune?before=" + getBidTime(60_001), 200);
+        sendPrune("before=" + getBidTime(60_001), 200);
         assertReconciled(0, 17_000);
     }
 
@@ -160,7 +160,7 @@ class RestoreSettlementsTest extends ReceiptApiFixture {
         gateway.close();
         writeOffLease();
         wallet.advanceClock(1000);
-        sendPost("/v1/receipts:prune?allow_incomplete=true&before=" + getBidTime(2000), 200);
+        sendPrune("allow_incomplete=true&before=" + getBidTime(2000), 200);
         receiptApi.getRestoreRecorder().recordLeases();
         finishRestoreWithBothGateways();
         assertSpend(30_000, 12_000);

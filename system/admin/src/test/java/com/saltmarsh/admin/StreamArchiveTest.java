@@ -44,7 +44,7 @@ class StreamArchiveTest extends ReceiptApiFixture {
     void exportsReconcilesAndPrunesReceiptsOfArchivedStream() throws Exception {
         assertThat(exportBids("")).isEqualTo(listConfirmedBids(0, 10));
         assertReconciled(10_000, 0);
-        sendPost("/v1/receipts:prune?before=" + getBidTime(10), 200);
+        sendPrune("before=" + getBidTime(10), 200);
         assertReconciled(0, 10_000);
     }
 

@@ -20,6 +20,17 @@ abstract class ReceiptScanCommand extends AdminApiCommand {
 
     /** Prints and returns the result. {@code parameters} is empty or starts with an ampersand. */
     JsonNode runScan(AdminClient client, String method, String path, String parameters) throws IOException {
+        JsonNode result = fetchResult(client, method, path, parameters);
+        if (isJson) {
+            output.println(result);
+        } else {
+            printText(result);
+        }
+        return result;
+    }
+
+    /** Like {@link #runScan}, but prints only a problem. */
+    JsonNode fetchResult(AdminClient client, String method, String path, String parameters) throws IOException {
         String target = path + "?progress=true" + parameters;
         try (InputStream body = client.sendRequest(method, target, fetchPreconditions(client), BodyPublishers.noBody())
                         .body();
@@ -33,12 +44,10 @@ abstract class ReceiptScanCommand extends AdminApiCommand {
                 }
             }
             JsonNode problem = line.path("problem");
-            if (isJson) {
-                output.println(problem.isMissingNode() ? line.path("result") : problem);
-            } else if (problem.isMissingNode()) {
-                printText(line.path("result"));
-            }
             if (!problem.isMissingNode()) {
+                if (isJson) {
+                    output.println(problem);
+                }
                 throw new IOException(problem.path("detail")
                         .asText()
                         .replace("allow_incomplete", "--allow-incomplete")

@@ -18,7 +18,7 @@ import picocli.CommandLine.Parameters;
             DailySpendCommand.class,
             ReceiptsCommand.Export.class,
             ReceiptsCommand.Reconcile.class,
-            ReceiptsCommand.Prune.class,
+            PruneCommand.class,
             ReceiptsCommand.Status.class,
             ReceiptsCommand.RescanArchive.class
         },
@@ -39,7 +39,7 @@ final class ReceiptsCommand {
                 "",
                 "Examples:",
                 "  saltmarsh receipts export january.csv --from 2027-01-01 --to 2027-02-01",
-                "  saltmarsh receipts export --campaign spring-sale --json | gzip > bids.gz"
+                "  saltmarsh receipts export --campaign spring-sale bids.ndjson.gz"
             })
     static final class Export extends CampaignFileCommands.FileCommand {
         @Parameters(paramLabel = "FILE", arity = "0..1", description = "The file to write. Default: standard output.")
@@ -122,64 +122,6 @@ final class ReceiptsCommand {
                         formatDollars(mismatch.path("receipt_presumed_micros")));
             }
             output.print(result.path("reconciled").asBoolean() ? "Every campaign reconciles.\n" : table);
-        }
-    }
-
-    @Command(
-            name = "prune",
-            description = "Delete old receipts, and keep their totals in the ledger.",
-            footer = {
-                "",
-                "Example:",
-                "  saltmarsh receipts export 2026.ndjson --to 2027-01-01",
-                "  saltmarsh receipts prune --before 2027-01-01",
-                "  saltmarsh wallet backup wallet.backup"
-            })
-    static final class Prune extends ReceiptScanCommand {
-        @Option(
-                names = "--before",
-                required = true,
-                paramLabel = "TIME",
-                description = "The first time to keep. UTC unless it has an offset.")
-        private String beforeTime;
-
-        @Option(names = "--dry-run", description = "Count the receipts, and delete nothing.")
-        private boolean isDryRun;
-
-        @Option(
-                names = "--allow-incomplete",
-                description =
-                        "Accept that receipts are missing: invoices omit them until they return. Logs that a stopped node may complete are not pruned.")
-        private boolean allowIncomplete;
-
-        @Override
-        void runCommand(AdminClient client) throws IOException {
-            runScan(
-                    client,
-                    "POST",
-                    "/v1/receipts:prune",
-                    formatParameter("before", beforeTime) + "&dry_run=" + isDryRun + "&allow_incomplete="
-                            + allowIncomplete);
-        }
-
-        @Override
-        void printText(JsonNode result) {
-            output.printf(
-                    isDryRun
-                            ? "Dry run: %,d receipts before %s would be pruned.%n"
-                            : "Pruned %,d receipts before %s. Take a new wallet backup now.%n",
-                    result.path("pruned_count").asLong(),
-                    result.path("before").asText());
-            if (result.path("uninvoiced_micros").asLong() != 0) {
-                output.printf(
-                        "Invoices omit %s of confirmed spend until its receipts return.%n",
-                        formatDollars(result.path("uninvoiced_micros")));
-            }
-            if (!result.path("skipped_lease_ids").isEmpty()) {
-                output.printf(
-                        "The logs of leases %s are incomplete, and are kept in whole or in part.%n",
-                        result.path("skipped_lease_ids"));
-            }
         }
     }
 

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.io.SerializedString;
 import com.saltmarsh.campaign.Dollars;
 import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;
+import com.saltmarsh.receipt.finance.ExportRow;
 import java.io.Flushable;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -19,7 +20,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.commons.csv.CSVPrinter;
 
-/** Writes exported receipts, one per line. An adjustment is not a bid, so its ids are empty. */
+/** Writes exported receipts, one per line. An adjustment is not a bid, so it has only an {@code adjustment_id}. */
 public abstract class ReceiptWriter implements Flushable {
     private static final List<String> STATUSES = Stream.of(Kind.values())
             .map(kind -> kind.name().toLowerCase(Locale.ROOT))
@@ -47,12 +48,19 @@ public abstract class ReceiptWriter implements Flushable {
                 kind == Kind.ADJUSTMENT ? "" : receipt.formatBidId(),
                 formattedTime,
                 STATUSES.get(kind.ordinal()),
+                kind == Kind.ADJUSTMENT ? ExportRow.formatAdjustmentId(receipt) : "",
                 advertiserId,
                 formattedDate);
     }
 
     abstract void writeRow(
-            Receipt receipt, String bidId, String time, String status, String advertiserId, String invoiceDate)
+            Receipt receipt,
+            String bidId,
+            String time,
+            String status,
+            String adjustmentId,
+            String advertiserId,
+            String invoiceDate)
             throws IOException;
 
     /** JSON objects, with prices in micros. */
@@ -64,6 +72,7 @@ public abstract class ReceiptWriter implements Flushable {
         private static final SerializedString PRICE_MICROS = new SerializedString("price_micros");
         private static final SerializedString TIME = new SerializedString("time");
         private static final SerializedString STATUS = new SerializedString("status");
+        private static final SerializedString ADJUSTMENT_ID = new SerializedString("adjustment_id");
         private static final SerializedString ADVERTISER_ID = new SerializedString("advertiser_id");
         private static final SerializedString INVOICE_DATE = new SerializedString("invoice_date");
 
@@ -77,7 +86,13 @@ public abstract class ReceiptWriter implements Flushable {
 
         @Override
         void writeRow(
-                Receipt receipt, String bidId, String time, String status, String advertiserId, String invoiceDate)
+                Receipt receipt,
+                String bidId,
+                String time,
+                String status,
+                String adjustmentId,
+                String advertiserId,
+                String invoiceDate)
                 throws IOException {
             json.writeStartObject();
             writeField(BID_ID, bidId);
@@ -88,6 +103,9 @@ public abstract class ReceiptWriter implements Flushable {
             json.writeNumber(receipt.priceMicros());
             writeField(TIME, time);
             writeField(STATUS, status);
+            if (!adjustmentId.isEmpty()) {
+                writeField(ADJUSTMENT_ID, adjustmentId);
+            }
             writeField(ADVERTISER_ID, advertiserId);
             writeField(INVOICE_DATE, invoiceDate);
             json.writeEndObject();
@@ -131,13 +149,20 @@ public abstract class ReceiptWriter implements Flushable {
                             "price_usd",
                             "time",
                             "status",
+                            "adjustment_id",
                             "advertiser_id",
                             "invoice_date"));
         }
 
         @Override
         void writeRow(
-                Receipt receipt, String bidId, String time, String status, String advertiserId, String invoiceDate)
+                Receipt receipt,
+                String bidId,
+                String time,
+                String status,
+                String adjustmentId,
+                String advertiserId,
+                String invoiceDate)
                 throws IOException {
             printer.print(bidId);
             printer.print(cellsById.computeIfAbsent(campaignIds.get(receipt.campaignIndex()), format::encodeCell));
@@ -146,6 +171,7 @@ public abstract class ReceiptWriter implements Flushable {
             printer.print(Dollars.TOTAL.formatMicros(receipt.priceMicros()));
             printer.print(time);
             printer.print(status);
+            printer.print(adjustmentId);
             printer.print(cellsById.computeIfAbsent(advertiserId, format::encodeCell));
             printer.print(invoiceDate);
             printer.println();

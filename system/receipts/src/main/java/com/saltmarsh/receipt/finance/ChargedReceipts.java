@@ -177,7 +177,7 @@ public final class ChargedReceipts {
     }
 
     /** Returns whether an unreadable record is known to be on no registered node and not in the archive. */
-    boolean isEveryStoreReachable() {
+    public boolean isEveryStoreReachable() {
         return isEveryStoreReachable;
     }
 

@@ -14,43 +14,34 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 
-/** Reads, from any reachable copy, the unreported end of the logs of written-off leases. */
+/** Reads, from any reachable copy, the unreported end of each log whose closed lease has presumed spend. Thread-safe. */
 public final class LateReceiptFinder {
-    /** The reachable records of each log at the last search that found nothing new in it. */
-    private final Map<Long, List<Extent>> exhaustedLogs = new ConcurrentHashMap<>();
+    /** What a search of one log depends on. The streams of a fenced lease can close at different times. */
+    private record Search(List<Extent> reachableExtents, List<ClosedStream> streams) {}
+
+    /** By lease id, the last search that found nothing new. */
+    private final Map<Long, Search> exhaustedSearches = new ConcurrentHashMap<>();
 
     /** Returns the receipts that {@code ledger}, a private copy, lacks. One without an outcome is presumed. */
     public List<RecoveredReceipt> findReceipts(Ledger ledger, ScanContext context) throws IOException {
-        Map<Long, Long> replayPositions = new HashMap<>();
-        Map<Long, List<SequenceRange>> reportedRanges = new HashMap<>();
-        for (ClosedStream stream : ledger.getLeaseTable().getClosedStreams()) {
-            if (stream.closer() == ClosedStream.Closer.OPERATOR) {
-                replayPositions.put(stream.leaseId(), stream.replayPosition());
-                if (stream.reportedSequence() > 0) {
-                    reportedRanges
-                            .computeIfAbsent(stream.leaseId(), _ -> new ArrayList<>())
-                            .add(new SequenceRange(stream.streamId(), 0, stream.reportedSequence()));
-                }
-            }
-        }
-        if (replayPositions.isEmpty()) {
+        Map<Long, List<ClosedStream>> streamsByLease = ledger.getLateReceiptRules().listUnconfirmedStreams().stream()
+                .collect(Collectors.groupingBy(ClosedStream::leaseId));
+        exhaustedSearches.keySet().retainAll(streamsByLease.keySet());
+        if (streamsByLease.isEmpty()) {
             return List.of();
         }
-        List<Part> parts = context.clients()
-                .fetchInventory(ledger, ChargedReceipts.INVENTORY_TIMEOUT)
-                .listParts(ledger);
-        Map<Long, List<Part>> logs = LogReader.groupByLease(parts);
-        logs.entrySet()
-                .removeIf(log -> !replayPositions.containsKey(log.getKey())
-                        || listReachableExtents(log.getValue()).equals(exhaustedLogs.get(log.getKey())));
-        List<LogCursor> cursors = logs.entrySet().stream()
-                .map(log -> new LogCursor(
-                        log.getValue(),
-                        replayPositions.getOrDefault(log.getKey(), 0L) + 1,
-                        ReceiptFilter.ALL,
-                        reportedRanges.getOrDefault(log.getKey(), List.of())))
-                .toList();
+        List<Part> parts = ChargedReceipts.fetchInventory(ledger, context).listParts(ledger);
+        Map<Long, Search> searches = new HashMap<>();
+        List<LogCursor> cursors = new ArrayList<>();
+        LogReader.groupByLease(parts).forEach((leaseId, logParts) -> {
+            var search = new Search(listReachableExtents(logParts), streamsByLease.getOrDefault(leaseId, List.of()));
+            if (!search.streams().isEmpty() && !search.equals(exhaustedSearches.get(leaseId))) {
+                searches.put(leaseId, search);
+                cursors.add(createCursor(logParts, search.streams()));
+            }
+        });
         List<RecoveredReceipt> receipts = new ArrayList<>();
         LogReader.readLogs(context, cursors, (_, logged) -> {
             switch (logged.delivery()) {
@@ -61,9 +52,19 @@ public final class LateReceiptFinder {
         });
         List<RecoveredReceipt> newReceipts = ledger.getLateReceiptRules().selectNewReceipts(receipts);
         if (newReceipts.isEmpty()) {
-            logs.forEach((leaseId, logParts) -> exhaustedLogs.put(leaseId, listReachableExtents(logParts)));
+            exhaustedSearches.putAll(searches);
         }
         return newReceipts;
+    }
+
+    private static LogCursor createCursor(List<Part> parts, List<ClosedStream> streams) {
+        long replayPosition =
+                streams.stream().mapToLong(ClosedStream::replayPosition).min().orElseThrow();
+        List<SequenceRange> reportedRanges = streams.stream()
+                .filter(stream -> stream.reportedSequence() > 0)
+                .map(stream -> new SequenceRange(stream.streamId(), 0, stream.reportedSequence()))
+                .toList();
+        return new LogCursor(parts, replayPosition + 1, ReceiptFilter.ALL, reportedRanges);
     }
 
     private static List<Extent> listReachableExtents(List<Part> parts) {

@@ -2,6 +2,7 @@ package com.saltmarsh.receipt.finance;
 
 import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.CellLease;
+import com.saltmarsh.protocol.ledger.ClosedStream;
 import com.saltmarsh.protocol.ledger.DailySpend;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.PruneRules;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -31,14 +33,14 @@ import java.util.stream.Stream;
  */
 public final class PrunePlanner {
     /**
-     * The command to commit, the number of bids that it prunes, and the reconciliation of all receipts before it.
+     * The command to commit, the rows that it deletes, and the reconciliation of all receipts before it.
      *
      * @param loss what the rollup before the command may leave uncovered
      * @param skippedLeaseIds the incomplete logs that are kept in whole or in part
      */
     public record Plan(
             AdminCommand.PruneReceipts command,
-            long receiptCount,
+            DeletedRows deletedRows,
             Reconciliation reconciliation,
             ReceiptLoss loss,
             List<Long> skippedLeaseIds) {}
@@ -48,16 +50,25 @@ public final class PrunePlanner {
     private final Map<Long, Long> firstKeptSequences = new HashMap<>();
     private final Map<Long, Long> firstKeptPositions = new HashMap<>();
 
-    /** By lease id, the position of a pruned receipt in the last page that had one. */
+    /** By lease id, the position of the last pruned receipt. */
     private final Map<Long, Long> lastPrunedPositions = new HashMap<>();
 
     private final Map<Long, Long> prunedSequences = new TreeMap<>();
     private final Map<Long, Long> expiredSequences = new HashMap<>();
     private final Set<Long> incompleteStreamIds = new HashSet<>();
+    private final Ledger ledger;
     private final long beforeMillis;
+    private final DeletedRows deletedRows;
+    private final Predicate<Receipt> wasExpired;
+    private final Map<Long, Long> previousExpiredSequences;
 
-    private PrunePlanner(long beforeMillis) {
+    private PrunePlanner(Ledger ledger, long beforeMillis) {
+        this.ledger = ledger;
         this.beforeMillis = beforeMillis;
+        deletedRows = new DeletedRows(ledger, beforeMillis);
+        wasExpired = ledger.getPrunedReceipts().createExpiryTest();
+        previousExpiredSequences =
+                StreamBound.mapSequences(ledger.getPrunedReceipts().expiredStreams());
     }
 
     /**
@@ -67,7 +78,7 @@ public final class PrunePlanner {
     public static Plan createPlan(
             Ledger ledger, ScanContext context, ChargedReceipts receipts, long beforeMillis, boolean allowIncomplete)
             throws IOException {
-        var planner = new PrunePlanner(beforeMillis);
+        var planner = new PrunePlanner(ledger, beforeMillis);
         ReceiptLoss loss = allowIncomplete ? measureLoss(ledger, context, receipts) : ReceiptLoss.NONE;
         List<Long> skippedLeaseIds = allowIncomplete ? listSkippedLeaseIds(receipts) : List.of();
         DailySpend rollup = ledger.getDailySpend();
@@ -79,11 +90,7 @@ public final class PrunePlanner {
                 _ -> Long.MAX_VALUE,
                 planner.new Classifier(),
                 planner::keepSummary);
-        receipts.sumReceipts(
-                ReceiptFilter.ofTimes(Long.MIN_VALUE, beforeMillis),
-                planner::getFirstKeptSequence,
-                planner.new Classifier(),
-                planner::pruneSummary);
+        receipts.visitReceipts(ReceiptFilter.ofTimes(Long.MIN_VALUE, beforeMillis), planner.new Classifier());
         receipts.listUnreadableExtents().forEach(planner::keepGapOfUnknownAge);
         List<StreamBound> streams = planner.prunedSequences.entrySet().stream()
                 .map(entry -> new StreamBound(entry.getKey(), entry.getValue()))
@@ -93,15 +100,14 @@ public final class PrunePlanner {
                 PruneRules.countCoveredReceipts(ledger, streams, beforeMillis),
                 beforeMillis,
                 streams,
-                planner.computeLogBounds(
-                        ledger, receipts.findLastPositions(), planner.findLastPrunedLeaseId(ledger, receipts)),
+                planner.computeLogBounds(receipts.findLastPositions(), planner.findLastPrunedLeaseId(receipts)),
                 ReceiptTotals.toAmounts(planner.prunedTotals.confirmedMicros),
                 ReceiptTotals.toAmounts(planner.prunedTotals.presumedMicros),
-                planner.listExpiredStreams(ledger.getPrunedReceipts()),
+                planner.listExpiredStreams(),
                 Reconciliation.sumWriteOffs(ledger, beforeMillis));
         return new Plan(
                 command,
-                planner.prunedTotals.receiptCount,
+                planner.deletedRows,
                 Reconciliation.compareTotals(ledger, planner.allTotals, receipts.listMissingExtents()),
                 loss,
                 Stream.concat(skippedLeaseIds.stream(), loss.leaseIds().stream())
@@ -151,7 +157,7 @@ public final class PrunePlanner {
     }
 
     /** Only a receipt has a time, so a later lease, even one without bids, may have been opened after the cutoff. */
-    private long findLastPrunedLeaseId(Ledger ledger, ChargedReceipts receipts) {
+    private long findLastPrunedLeaseId(ChargedReceipts receipts) {
         PrunedReceipts pruned = ledger.getPrunedReceipts();
         return Stream.concat(
                         receipts.findLastPositions().keySet().stream()
@@ -163,7 +169,7 @@ public final class PrunePlanner {
                 .reduce(0L, Math::max);
     }
 
-    private List<LogBound> computeLogBounds(Ledger ledger, Map<Long, Long> lastPositions, long lastLeaseId) {
+    private List<LogBound> computeLogBounds(Map<Long, Long> lastPositions, long lastLeaseId) {
         List<LogBound> bounds = new ArrayList<>();
         lastPositions.forEach((leaseId, lastPosition) -> {
             long position = firstKeptPositions.getOrDefault(leaseId, lastPosition + 1) - 1;
@@ -181,11 +187,9 @@ public final class PrunePlanner {
         return bounds;
     }
 
-    private List<StreamBound> listExpiredStreams(PrunedReceipts pruned) {
-        Map<Long, Long> sequences = StreamBound.mapSequences(pruned.expiredStreams());
-        if (beforeMillis >= pruned.beforeMillis()) {
-            expiredSequences.forEach((streamId, sequence) -> sequences.merge(streamId, sequence, Math::max));
-        }
+    private List<StreamBound> listExpiredStreams() {
+        Map<Long, Long> sequences = new TreeMap<>(previousExpiredSequences);
+        expiredSequences.forEach((streamId, sequence) -> sequences.merge(streamId, sequence, Math::max));
         return sequences.entrySet().stream()
                 .filter(entry -> entry.getValue() > prunedSequences.getOrDefault(entry.getKey(), 0L))
                 .map(entry -> new StreamBound(entry.getKey(), entry.getValue()))
@@ -202,31 +206,48 @@ public final class PrunePlanner {
         firstKeptPositions.merge(leaseId, summary.firstPosition(), Math::min);
     }
 
-    private void pruneSummary(ReceiptSummary summary, long leaseId) {
-        lastPrunedPositions.merge(leaseId, summary.firstPosition(), Math::max);
-        allTotals.addSummary(summary);
-        prunedTotals.addSummary(summary);
-        summary.bounds().forEach(range -> prunedSequences.merge(range.streamId(), range.toSequence(), Math::max));
-    }
-
-    /** Adds {@code receipt} to the totals, and returns whether it is kept. */
+    /** Adds {@code receipt} to the totals, and returns whether its record is kept. */
     private boolean classifyReceipt(Kind kind, Receipt receipt) {
         allTotals.addReceipt(kind, receipt);
+        boolean isOld = receipt.timeMillis() < beforeMillis;
         if (kind == Kind.ADJUSTMENT) {
+            if (isOld) {
+                deletedRows.addReceipt(kind, receipt);
+            }
             return true; // The ledger prunes adjustments itself.
         }
-        if (receipt.timeMillis() >= beforeMillis) {
+        if (!isOld) {
             firstKeptSequences.merge(receipt.streamId(), receipt.sequence(), Math::min);
         }
-        if (receipt.sequence() >= getFirstKeptSequence(receipt.streamId())) {
-            if (receipt.timeMillis() < beforeMillis && !incompleteStreamIds.contains(receipt.streamId())) {
-                expiredSequences.merge(receipt.streamId(), receipt.sequence() + 1, Math::max);
-            }
-            return true;
+        boolean isKept = receipt.sequence() >= getFirstKeptSequence(receipt.streamId());
+        boolean expires = isKept && isOld && canExpire(receipt);
+        if (!isKept) {
+            prunedTotals.addReceipt(kind, receipt);
+            prunedSequences.merge(receipt.streamId(), receipt.sequence() + 1, Math::max);
+        } else if (expires) {
+            expiredSequences.merge(receipt.streamId(), receipt.sequence() + 1, Math::max);
+        } else if (kind == Kind.PRESUMED) {
+            keepUnreportedRecords(receipt.streamId());
         }
-        prunedTotals.addReceipt(kind, receipt);
-        prunedSequences.merge(receipt.streamId(), receipt.sequence() + 1, Math::max);
-        return false;
+        if ((!isKept || expires) && !wasExpired.test(receipt)) {
+            deletedRows.addReceipt(kind, receipt);
+        }
+        return isKept;
+    }
+
+    /** Returns whether exports omit {@code receipt} after the prune, although it follows a kept one of its stream. */
+    private boolean canExpire(Receipt receipt) {
+        return beforeMillis >= ledger.getPrunedReceipts().beforeMillis()
+                && (!incompleteStreamIds.contains(receipt.streamId())
+                        || receipt.sequence() < previousExpiredSequences.getOrDefault(receipt.streamId(), 0L));
+    }
+
+    /** A longer copy of the log can still confirm a presumed bid, with an outcome that needs the record of its receipt. */
+    private void keepUnreportedRecords(long streamId) {
+        ClosedStream stream = ledger.getLeaseTable().findClosedStream(streamId);
+        if (stream != null) {
+            firstKeptPositions.merge(stream.leaseId(), stream.replayPosition() + 1, Math::min);
+        }
     }
 
     private final class Classifier implements ChargedReceipts.Visitor {
