@@ -123,7 +123,8 @@ class UpgradeIT {
         startCluster();
         assertDataIsComplete();
         // The fixture of 0.1.0 has two copies of this log.
-        String logPath = release.equals("0.1.0") ? "/receipts/lease-9" : "/receipts/lease-20";
+        String logPath = "/receipts/lease-"
+                + Map.of("0.1.0", 9, "0.2.0", 20, "0.3.0", 19).get(release);
         waitUntil(() -> Stream.of("gateway-0", "gateway-1", "wallet-0", "wallet-1", "wallet-2")
                         .filter(name -> Files.exists(directory.resolve(name + logPath)))
                         .count()
