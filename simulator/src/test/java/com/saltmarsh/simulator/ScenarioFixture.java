@@ -9,6 +9,7 @@ import com.saltmarsh.protocol.model.LeaseTerms.GrantMode;
 import com.saltmarsh.protocol.model.NodeInfo.Role;
 import com.saltmarsh.protocol.model.WitnessPolicy;
 import com.saltmarsh.simulator.check.DurabilityChecker;
+import com.saltmarsh.simulator.check.FloorChecker;
 import com.saltmarsh.simulator.check.MoneyChecker;
 import com.saltmarsh.simulator.cluster.ClusterConfig;
 import com.saltmarsh.simulator.cluster.Latencies;
@@ -41,6 +42,15 @@ final class ScenarioFixture {
     }
 
     ScenarioFixture(Durability durability, WitnessPolicy policy, Duration deadline) {
+        this(durability, policy, deadline, List.of(""));
+    }
+
+    /** Returns a wallet with one replica in each of the zones a, b and c. */
+    static ScenarioFixture createInThreeZones(WitnessPolicy policy) {
+        return new ScenarioFixture(Durability.LOCAL, policy, Duration.ofMillis(100), List.of("a", "b", "c"));
+    }
+
+    ScenarioFixture(Durability durability, WitnessPolicy policy, Duration deadline, List<String> walletZones) {
         var latencies = new Latencies(_ -> 200_000, _ -> 1_000_000, _ -> 1_000_000, _ -> 0);
         cluster = new SimulatedCluster(
                 scheduler,
@@ -53,10 +63,12 @@ final class ScenarioFixture {
                         latencies,
                         _ -> new SyntheticMatcher(),
                         true,
-                        policy));
+                        policy),
+                walletZones);
         receiptChecker = new DurabilityChecker(cluster);
         receiptChecker.forbidLoss();
-        List.of(new MoneyChecker(cluster), receiptChecker).forEach(cluster::addObserver);
+        List.of(new MoneyChecker(cluster), receiptChecker, new FloorChecker(cluster))
+                .forEach(cluster::addObserver);
         cluster.putCampaigns(List.of(SyntheticMatcher.createCampaign(0, 1_000_000 * PRICE, PRICE, PRICE)));
     }
 

@@ -22,10 +22,10 @@ class UnreachableGatewayTest {
             fixture.cluster.addNode(Role.GATEWAY, "host-" + index);
         }
         List<SimulatedNode> unreachableGateways = fixture.cluster.listNodes(Role.GATEWAY);
-        // A gateway on the bidder's host is the last choice.
-        SimulatedNode gateway = fixture.cluster.addNode(Role.GATEWAY, "shared-host");
+        // A gateway in the bidder's zone is the last choice.
+        SimulatedNode gateway = fixture.cluster.addNode(Role.GATEWAY, "gateway-host", "a");
         fixture.runForSeconds(2);
-        List<SimulatedNode> bidders = List.of(fixture.cluster.addNode(Role.BIDDER, "shared-host"));
+        List<SimulatedNode> bidders = List.of(fixture.cluster.addNode(Role.BIDDER, "bidder-host", "a"));
         fixture.cluster.getNetwork().separateNodes(bidders, unreachableGateways);
         Runnable heal = fixture.cluster.getNetwork().separateNodes(bidders, List.of(gateway));
         fixture.runForSeconds(outageSeconds);

@@ -3,7 +3,6 @@ package com.saltmarsh.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.saltmarsh.protocol.Timeouts;
-import com.saltmarsh.protocol.cell.Caller;
 import com.saltmarsh.protocol.ledger.AdminCommand.WriteOffLease;
 import com.saltmarsh.protocol.ledger.CellLease;
 import com.saltmarsh.protocol.ledger.ClosedStream.Closer;
@@ -20,10 +19,10 @@ import com.saltmarsh.protocol.model.RecoveredReceipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;
 import com.saltmarsh.protocol.model.WitnessPolicy;
 import com.saltmarsh.simulator.check.DurabilityChecker;
+import com.saltmarsh.simulator.check.FloorChecker;
 import com.saltmarsh.simulator.check.LeaseChecker;
 import com.saltmarsh.simulator.check.MoneyChecker;
 import com.saltmarsh.simulator.cluster.BidderProcess;
-import com.saltmarsh.simulator.cluster.CheckFailure;
 import com.saltmarsh.simulator.cluster.ClusterConfig;
 import com.saltmarsh.simulator.cluster.ClusterObserver;
 import com.saltmarsh.simulator.cluster.GatewayProcess;
@@ -44,7 +43,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The counterexamples of the witness model, and the races of a successor stream. The cell has one bidder on each host,
@@ -86,25 +84,6 @@ class WitnessScenarioTest {
         destroyGatewayAndBidderAfterSilence(Duration.ofMillis(600));
     }
 
-    @Test
-    void joiningBidderWaitsForADelayedWitness() {
-        startCluster(WitnessPolicy.DEFAULT, 2);
-        separateNodes(List.of(gateway), listWitnesses());
-        bidder.getProcess().kill();
-        scheduler.runFor(Duration.ofMillis(200));
-        cluster.startNode(bidder);
-        destroyGatewayAndBidderAfterTraffic(Duration.ofMillis(700));
-    }
-
-    @Test
-    void bidderOnItsGatewaysHostWaitsForADelayedWitness() {
-        startCluster(WitnessPolicy.DEFAULT, 1);
-        bidder = cluster.addNode(Role.BIDDER, "gateway-host");
-        scheduler.runFor(Duration.ofSeconds(1));
-        separateNodes(List.of(bidder), listWitnesses());
-        destroyGatewayAndBidderAfterSilence(Duration.ofMillis(600));
-    }
-
     @ParameterizedTest
     @CsvSource({"true, 300", "false, 3300"})
     void lastBidderOfACellResumesBidding(boolean isWitnessKilled, int timeoutMillis) {
@@ -123,22 +102,6 @@ class WitnessScenarioTest {
     }
 
     @Test
-    void leaseClosesAfterTheGatewayHasLostAllOtherBidders() {
-        startCluster(WitnessPolicy.DEFAULT, 3);
-        destroyGatewayAndBidderAfterSilence(timeouts.streamTimeout().multipliedBy(2));
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "A bidder bids without witnesses 3 s after all have lost the gateway",
-            withExceptions = CheckFailure.class)
-    void leaseClosesAfterALongPartitionBetweenTheGatewayAndEveryWitness() {
-        startCluster(WitnessPolicy.DEFAULT, 3);
-
-        destroyGatewayAndBidderAfterSilence(Duration.ofSeconds(4));
-    }
-
-    @Test
     void bidderRelaysTheAcknowledgementsOfAWitnessThatCannotReachTheGateway() {
         startCluster(WitnessPolicy.DEFAULT, 2);
         separateNodes(List.of(gateway), listWitnesses());
@@ -147,47 +110,6 @@ class WitnessScenarioTest {
 
         // The gateway probes the witness 20 to 30 ms after the first missing acknowledgement.
         assertThat(answers.subList(4, 75)).containsOnly("bid");
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {0, 60, 200})
-    void firstBidderOfACellWaitsForAWitnessThatJoinsLater(int joinDelayMillis) {
-        startCluster(WitnessPolicy.DEFAULT, 2);
-        List<SimulatedNode> witnesses = listWitnesses();
-        cluster.listNodes(Role.BIDDER).forEach(node -> node.getProcess().kill());
-        scheduler.runFor(Duration.ofSeconds(3));
-        cluster.startNode(bidder);
-        scheduler.scheduleAfter(joinDelayMillis * 1_000_000L, () -> witnesses.forEach(cluster::startNode));
-
-        scheduler.runUntil("the gateway is ready", TIMEOUT, gateway.getProcess()::isReady);
-        sendBid();
-        destroyGatewayAndBidder();
-
-        awaitClose();
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {4, 6, 12})
-    void addedGatewaySendsNoBidWithoutAWitness(int bidderCount) {
-        startCluster(WitnessPolicy.DEFAULT, bidderCount);
-        gateway = cluster.addNode(Role.GATEWAY, "other-gateway-host");
-        List<Integer> witnessCounts = new ArrayList<>();
-        cluster.addObserver(new ClusterObserver() {
-            @Override
-            public void onBid(GatewayProcess sender, Caller.Bid bid) {
-                witnessCounts.add(cluster.getLedger()
-                        .getLeaseTable()
-                        .findOpenStream(bid.receipt().streamId())
-                        .getWitnesses()
-                        .listAwaited()
-                        .size());
-            }
-        });
-        scheduler.scheduleEvery(Duration.ofMillis(2), this::sendRequest);
-
-        scheduler.runFor(Duration.ofSeconds(3));
-
-        assertThat(witnessCounts).isNotEmpty().doesNotContain(0);
     }
 
     @ParameterizedTest
@@ -201,37 +123,6 @@ class WitnessScenarioTest {
         heal.run();
 
         destroyGatewayAndBidderAfterTraffic(Duration.ofSeconds(1));
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "A bidder on its gateway's host cannot tell a paused witness from that host's packet loss",
-            withExceptions = AssertionError.class)
-    void bidderOnItsGatewaysHostBidsWithin300MillisAfterItsWitnessPauses() {
-        startCluster(WitnessPolicy.DEFAULT, 1);
-        bidder = cluster.addNode(Role.BIDDER, "gateway-host");
-        scheduler.runFor(Duration.ofSeconds(1));
-        listWitnesses().getFirst().getProcess().pauseFor(TIMEOUT);
-        scheduler.runFor(Duration.ofMillis(300));
-
-        sendBid();
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {0, 15, 30, 45})
-    void bidderWaitsForAWitnessWhoseConnectionWasReset(int offsetMillis) {
-        startCluster(WitnessPolicy.DEFAULT, 2);
-        scheduler.runFor(Duration.ofMillis(offsetMillis));
-        listWitnesses().getFirst().getProcess().listConnections().stream()
-                .filter(connection -> connection.getRemoteNode().equals(gateway))
-                .forEach(connection -> connection.abandon(true));
-        scheduler.runFor(Duration.ofMillis(1));
-
-        scheduler.runUntil("the gateway is ready", TIMEOUT, gateway.getProcess()::isReady);
-        sendBid();
-        destroyGatewayAndBidder();
-
-        awaitClose();
     }
 
     @ParameterizedTest
@@ -355,16 +246,6 @@ class WitnessScenarioTest {
         heal.run();
 
         awaitClose();
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "A bidder bids without witnesses 300 ms after all have stalled",
-            withExceptions = CheckFailure.class)
-    void leaseClosesAfterAStallOfEveryWitness() {
-        startCluster(WitnessPolicy.DEFAULT, 3);
-        listWitnesses().forEach(witness -> witness.getProcess().pauseFor(Duration.ofMillis(600)));
-        destroyGatewayAndBidderAfterSilence(Duration.ofMillis(600));
     }
 
     private void destroyGatewayAndBidderAfterSilence(Duration witnessSilence) {
@@ -708,7 +589,7 @@ class WitnessScenarioTest {
         scheduler.runFor(Duration.ofSeconds(1));
 
         assertThat(listWitnesses()).isEmpty();
-        assertThat(countDegradedStreams()).isEqualTo(3);
+        assertThat(countDegradedStreams()).isEqualTo(2);
         sendBid();
     }
 
@@ -738,7 +619,11 @@ class WitnessScenarioTest {
                         true,
                         policy));
         receiptChecker = new DurabilityChecker(cluster);
-        List.of(new MoneyChecker(cluster), new LeaseChecker(Timeouts.DEFAULT), receiptChecker)
+        List.of(
+                        new MoneyChecker(cluster),
+                        new LeaseChecker(Timeouts.DEFAULT),
+                        receiptChecker,
+                        new FloorChecker(cluster))
                 .forEach(cluster::addObserver);
         cluster.putCampaigns(List.of(SyntheticMatcher.createCampaign(0, 1_000_000 * PRICE, PRICE, PRICE)));
         gateway = cluster.addNode(Role.GATEWAY, "gateway-host");

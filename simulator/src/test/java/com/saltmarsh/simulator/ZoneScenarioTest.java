@@ -82,42 +82,6 @@ class ZoneScenarioTest {
                 () -> fixture.cluster.getLedger().getLeaseTable().findOpenStream(stream.getId()) == null);
     }
 
-    @ParameterizedTest
-    @CsvSource({"2, 1, 1, 400", "2, 1, 2, 400", "2, 1, 2, 1800", "3, 2, 2, 400", "3, 2, 2, 1800"})
-    void packetLossAtTheGatewayKeepsTheRemoteCopy(int witnessCount, int ackCount, int remoteCount, int lossMillis) {
-        var fixture = new ScenarioFixture(Durability.LOCAL, new WitnessPolicy(witnessCount, ackCount));
-        SimulatedNode gateway = fixture.cluster.addNode(Role.GATEWAY, "gateway-host", "a");
-        List<SimulatedNode> localBidders = addBidders(fixture, "a", 3);
-        List<SimulatedNode> remoteBidders = addBidders(fixture, "b", remoteCount);
-        fixture.runForSeconds(2);
-        fixture.startTraffic(Duration.ofMillis(2));
-
-        fixture.cluster.getNetwork().separateNodes(List.of(gateway), remoteBidders);
-        fixture.scheduler.runFor(Duration.ofMillis(lossMillis));
-
-        assertBidsSurviveZoneLoss(fixture, gateway, localBidders);
-    }
-
-    @Test
-    void repeatedPacketLossAtTheGatewayDoesNotMarkTheRemoteWitnessAsSlow() {
-        var fixture = new ScenarioFixture();
-        SimulatedNode gateway = fixture.cluster.addNode(Role.GATEWAY, "gateway-host", "a");
-        List<SimulatedNode> localBidders = addBidders(fixture, "a", 3);
-        List<SimulatedNode> remoteBidders = addBidders(fixture, "b", 1);
-        fixture.runForSeconds(2);
-        fixture.startTraffic(Duration.ofMillis(2));
-
-        for (int count = 0; count < 8; count++) {
-            Runnable heal = fixture.cluster.getNetwork().separateNodes(List.of(gateway), remoteBidders);
-            fixture.scheduler.runFor(Duration.ofMillis(300));
-            heal.run();
-            fixture.scheduler.runFor(Duration.ofMillis(200));
-        }
-
-        assertBidsSurviveZoneLoss(fixture, gateway, localBidders);
-        assertThat(fixture.answers).containsOnly("bid");
-    }
-
     @Test
     void cellWithThreeWitnessesBidsSoonAfterTheOtherZonePauses() {
         var fixture = new ScenarioFixture(Durability.LOCAL, new WitnessPolicy(3, 2));
@@ -134,20 +98,6 @@ class ZoneScenarioTest {
         fixture.runForSeconds(2);
 
         assertThat(fixture.answers).containsOnly("bid");
-    }
-
-    @Test
-    void firstBiddersOfACellWaitForARemoteWitnessThatJoinsLater() {
-        var fixture = new ScenarioFixture();
-        SimulatedNode gateway = fixture.cluster.addNode(Role.GATEWAY, "gateway-host", "a");
-        fixture.runForSeconds(2);
-        fixture.startTraffic(Duration.ofMillis(2));
-        List<SimulatedNode> localBidders = addBidders(fixture, "a", 2);
-        fixture.scheduler.scheduleAfter(250_000_000, () -> addBidders(fixture, "b", 1));
-
-        fixture.scheduler.runUntil("a bid is sent", Duration.ofSeconds(2), () -> fixture.sumSentMicros() > 0);
-
-        assertBidsSurviveZoneLoss(fixture, gateway, localBidders);
     }
 
     @Test

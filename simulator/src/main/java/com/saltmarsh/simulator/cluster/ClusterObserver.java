@@ -24,6 +24,8 @@ public interface ClusterObserver {
 
     default void onEvent(SimulatedProcess process, Event event, String detail) {}
 
+    default void onDrainStart(SimulatedProcess process) {}
+
     /** A process ended, either after a complete drain or by a crash. */
     default void onExit(SimulatedProcess process, boolean drained) {}
 }

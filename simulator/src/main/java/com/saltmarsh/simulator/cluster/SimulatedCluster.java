@@ -30,12 +30,17 @@ public final class SimulatedCluster {
 
     /** Starts the wallet replicas and elects a leader. */
     public SimulatedCluster(Scheduler scheduler, ClusterConfig config) {
+        this(scheduler, config, List.of(""));
+    }
+
+    /** Assigns {@code walletZones} to the replicas in turn. */
+    public SimulatedCluster(Scheduler scheduler, ClusterConfig config, List<String> walletZones) {
         this.scheduler = scheduler;
         this.config = config;
         network = new Network(scheduler, config.latencies().network());
         consensus = new Consensus(this, scheduler);
         for (int index = 0; index < config.walletCount(); index++) {
-            addNode(Role.WALLET, "wallet-host-" + index);
+            addNode(Role.WALLET, "wallet-host-" + index, walletZones.get(index % walletZones.size()));
         }
         consensus.electLeader();
         listNodes().forEach(node -> consensus.proposeCommand(new RegisterNode(node.getProcess().info)));

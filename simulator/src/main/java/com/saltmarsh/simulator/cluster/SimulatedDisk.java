@@ -40,6 +40,10 @@ public final class SimulatedDisk {
         return getLog(leaseId).position() < highestPositions.getOrDefault(leaseId, 0L);
     }
 
+    public long getHighestPosition(long leaseId) {
+        return highestPositions.getOrDefault(leaseId, 0L);
+    }
+
     public void setMaxExtraDelay(Duration delay) {
         maxExtraDelayNanos = delay.toNanos();
     }

@@ -93,6 +93,11 @@ public final class SimulatedNode {
         return process != null && !process.isPaused();
     }
 
+    /** Describes the node without an incarnation, whether or not it is up. */
+    public NodeInfo getLocation() {
+        return createInfo(0);
+    }
+
     NodeInfo createInfo(long incarnation) {
         return new NodeInfo(role, name, incarnation, hostId, zone, name, "");
     }

@@ -88,6 +88,7 @@ public abstract sealed class SimulatedProcess permits WalletProcess, GatewayProc
     /** Starts a graceful shutdown. The process exits by itself when it is drained. */
     public void startDrain() {
         draining = true;
+        cluster.observers.forEach(observer -> observer.onDrainStart(this));
     }
 
     public void pauseFor(Duration duration) {

@@ -5,6 +5,7 @@ import com.saltmarsh.protocol.cell.ReceiptLog;
 import com.saltmarsh.protocol.message.CellMessage.LogOrigin;
 import com.saltmarsh.protocol.message.CellMessage.LogReport;
 import com.saltmarsh.protocol.message.CellMessage.LogRequest;
+import com.saltmarsh.protocol.model.CopyFloor;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.OfferId;
 import com.saltmarsh.protocol.model.Receipt;
@@ -31,6 +32,13 @@ final class SimulatedReceiptLog implements ReceiptLog {
         long requestedPosition;
         long syncedPosition;
         long backedUpPosition;
+
+        /** How far the log is on backups that are below the floor. */
+        long pendingPosition;
+
+        /** The backups of the batch in flight meet the floor. */
+        boolean meetsFloor;
+
         boolean syncing;
         int awaitedBackupCount;
         boolean hasBackupFailed;
@@ -51,6 +59,7 @@ final class SimulatedReceiptLog implements ReceiptLog {
     private final SimulatedDisk disk;
     private final List<Writer> writers = new ArrayList<>();
     private BackupSelector selector = BackupSelector.UNASSIGNED;
+    private CopyFloor floor = CopyFloor.TWO_ZONES;
     private boolean failed;
 
     SimulatedReceiptLog(GatewayProcess gateway) {
@@ -98,6 +107,14 @@ final class SimulatedReceiptLog implements ReceiptLog {
     public void assignBackups(NodeInfo gatewayInfo, List<NodeInfo> assigned, int hostCount) {
         selector = selector.withStores(gatewayInfo, assigned, hostCount);
         writers.forEach(this::startBackup);
+    }
+
+    @Override
+    public void setBackupFloor(CopyFloor newFloor) {
+        if (floor != newFloor) {
+            floor = newFloor;
+            writers.forEach(this::startBackup);
+        }
     }
 
     @Override
@@ -178,6 +195,10 @@ final class SimulatedReceiptLog implements ReceiptLog {
         if (writer.awaitedBackupCount > 0 || position == writer.backedUpPosition) {
             return;
         }
+        writer.meetsFloor = selector.meetsFloor(floor);
+        if (!writer.meetsFloor && position == writer.pendingPosition) {
+            return;
+        }
         writer.awaitedBackupCount = selector.getBackups().size();
         writer.hasBackupFailed = false;
         for (NodeInfo backup : selector.getBackups()) {
@@ -208,10 +229,14 @@ final class SimulatedReceiptLog implements ReceiptLog {
         writer.hasBackupFailed |= !stored;
         writer.awaitedBackupCount--;
         if (writer.awaitedBackupCount == 0 && !writer.hasBackupFailed) {
-            writer.backedUpPosition = position;
-            gateway.getProtocol().onLogBackedUp(writer.leaseId, position);
+            if (writer.meetsFloor) {
+                writer.backedUpPosition = position;
+                gateway.getProtocol().onLogBackedUp(writer.leaseId, position);
+            } else {
+                writer.pendingPosition = position;
+            }
         }
-        startBackup(writer);
+        writers.forEach(this::startBackup);
     }
 
     private void scheduleProbe(NodeInfo backup) {
@@ -220,6 +245,7 @@ final class SimulatedReceiptLog implements ReceiptLog {
                 () -> gateway.submitInput(() -> {
                     if (cluster.getNetwork().canCall(gateway.node, cluster.getNode(backup.name()))) {
                         selector = selector.withWorkingStore(backup);
+                        writers.forEach(this::startBackup);
                     } else {
                         scheduleProbe(backup);
                     }

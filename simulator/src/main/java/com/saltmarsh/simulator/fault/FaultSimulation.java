@@ -14,6 +14,7 @@ import com.saltmarsh.protocol.model.LeaseTerms.GrantMode;
 import com.saltmarsh.protocol.model.NodeInfo.Role;
 import com.saltmarsh.protocol.model.WitnessPolicy;
 import com.saltmarsh.simulator.check.DurabilityChecker;
+import com.saltmarsh.simulator.check.FloorChecker;
 import com.saltmarsh.simulator.check.LeaseChecker;
 import com.saltmarsh.simulator.check.MoneyChecker;
 import com.saltmarsh.simulator.cluster.BidderProcess;
@@ -60,6 +61,7 @@ public final class FaultSimulation {
     private final SimulatedCluster cluster;
     private final MoneyChecker moneyChecker;
     private final DurabilityChecker receiptChecker;
+    private final FloorChecker floorChecker;
     private final RandomWorkload workload;
     private final FaultScheduler injector;
     /** 0 if the hosts have no zones. */
@@ -80,7 +82,7 @@ public final class FaultSimulation {
                 _ -> new SyntheticMatcher(),
                 random.nextInt(8) == 0,
                 scheduler.pickElement(WITNESS_POLICIES));
-        cluster = new SimulatedCluster(scheduler, config);
+        cluster = new SimulatedCluster(scheduler, config, List.of(formatZone(0), formatZone(1), formatZone(2)));
         Consumer<String> trace = _ -> {};
         if (traceOutput != null) {
             trace = line -> traceOutput.accept("%9d us %s".formatted(scheduler.getNanos() / 1000, line));
@@ -95,7 +97,8 @@ public final class FaultSimulation {
         }
         moneyChecker = new MoneyChecker(cluster);
         receiptChecker = new DurabilityChecker(cluster);
-        List.of(moneyChecker, receiptChecker, new LeaseChecker(config.timeouts()))
+        floorChecker = new FloorChecker(cluster);
+        List.of(moneyChecker, receiptChecker, floorChecker, new LeaseChecker(config.timeouts()))
                 .forEach(cluster::addObserver);
         workload = new RandomWorkload(cluster);
         injector = new FaultScheduler(cluster, trace);
@@ -147,7 +150,11 @@ public final class FaultSimulation {
     }
 
     private void addNode(Role role, int hostIndex) {
-        cluster.addNode(role, "host-" + hostIndex, zoneCount == 0 ? "" : "zone-" + hostIndex % zoneCount);
+        cluster.addNode(role, "host-" + hostIndex, formatZone(hostIndex));
+    }
+
+    private String formatZone(int hostIndex) {
+        return zoneCount == 0 ? "" : "zone-" + hostIndex % zoneCount;
     }
 
     private void runFaults() {
@@ -187,7 +194,7 @@ public final class FaultSimulation {
 
     private void runHealthyCluster() {
         scheduler.runFor(Duration.ofMillis(random.nextLong(1500, 2000)));
-        scheduler.runUntil("every node is ready", PROGRESS_TIMEOUT, this::areAllNodesReady);
+        scheduler.runUntil("every usable node is ready", PROGRESS_TIMEOUT, floorChecker::areUsableNodesReady);
         workload.sendBurst(Duration.ofMillis(5));
         scheduler.runFor(Duration.ofMillis(4));
     }
@@ -220,7 +227,7 @@ public final class FaultSimulation {
     private void requireProgress() {
         scheduler.scheduleEvery(Duration.ofSeconds(1), this::resolveDamagedLogs);
         scheduler.runUntil("no money is in doubt", PROGRESS_TIMEOUT, this::areAllLeasesOpen);
-        scheduler.runUntil("every node is ready", PROGRESS_TIMEOUT, this::areAllNodesReady);
+        scheduler.runUntil("every usable node is ready", PROGRESS_TIMEOUT, floorChecker::areUsableNodesReady);
         workload.limitBudgets();
         scheduler.scheduleEvery(Duration.ofSeconds(1), workload::limitBudgets);
         workload.setMeanInterval(Duration.ofMillis(5));
@@ -259,10 +266,6 @@ public final class FaultSimulation {
 
     private boolean areAllLeasesOpen() {
         return cluster.getLedger().getLeaseTable().getLeases().stream().allMatch(CellLease::isOpen);
-    }
-
-    private boolean areAllNodesReady() {
-        return streamProcesses(SimulatedProcess.class).allMatch(SimulatedProcess::isReady);
     }
 
     private <T> Stream<T> streamProcesses(Class<T> type) {

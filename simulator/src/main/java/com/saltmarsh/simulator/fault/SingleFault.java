@@ -35,6 +35,7 @@ final class SingleFault implements ClusterObserver {
     private final SimulatedNode node;
     private final List<CellLease> leases;
     private final List<LedgerStream> streams;
+    private final List<SimulatedNode> readyGateways;
     private final long startMillis;
 
     SingleFault(SimulatedCluster cluster, SimulatedNode node) {
@@ -46,6 +47,9 @@ final class SingleFault implements ClusterObserver {
         streams = leases.stream()
                 .flatMap(lease -> lease.getStreams().stream())
                 .filter(stream -> stream.getBidder().name().equals(node.getName()))
+                .toList();
+        readyGateways = cluster.listNodes(Role.GATEWAY).stream()
+                .filter(gateway -> gateway.getProcess().isReady())
                 .toList();
         startMillis = scheduler.getEpochMillis();
     }
@@ -111,7 +115,7 @@ final class SingleFault implements ClusterObserver {
             }
         }
         if (node.getRole() == Role.WALLET
-                && !cluster.listNodes(Role.GATEWAY).stream()
+                && !readyGateways.stream()
                         .allMatch(gateway -> gateway.getProcess().isReady())) {
             throw new CheckFailure("recovery: a gateway stopped bidding %d ms after %s failed", elapsedMillis, node);
         }

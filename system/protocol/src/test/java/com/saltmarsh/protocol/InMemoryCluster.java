@@ -22,6 +22,7 @@ import com.saltmarsh.protocol.message.CellMessage.LogReport;
 import com.saltmarsh.protocol.message.CellMessage.LogRequest;
 import com.saltmarsh.protocol.message.Message;
 import com.saltmarsh.protocol.message.MessageCodec;
+import com.saltmarsh.protocol.model.CopyFloor;
 import com.saltmarsh.protocol.model.LeaseTerms;
 import com.saltmarsh.protocol.model.NoBidReason;
 import com.saltmarsh.protocol.model.NodeInfo;
@@ -47,7 +48,6 @@ final class InMemoryCluster implements Caller, ReceiptLog {
     LogReport earlierLog;
 
     long gatewayClockOffsetMillis;
-    long committedReportCount;
     boolean isDiskStalled;
     Duration deadline = Duration.ofMillis(100);
     final List<Receipt> loggedReceipts = new ArrayList<>();
@@ -264,9 +264,7 @@ final class InMemoryCluster implements Caller, ReceiptLog {
     public void assignBackups(NodeInfo gateway, List<NodeInfo> stores, int hostCount) {}
 
     @Override
-    public void onReportCommitted(boolean isStreamClosing) {
-        committedReportCount++;
-    }
+    public void setBackupFloor(CopyFloor floor) {}
 
     @Override
     public void readLog(LogRequest request) {

@@ -119,7 +119,8 @@ class WriteOffReceiptsTest {
                 none,
                 0,
                 List.of(),
-                List.of(new SuccessorRequest(predecessorId, List.of(firstWitness.getId(), secondWitness.getId()))));
+                List.of(new SuccessorRequest(
+                        predecessorId, List.of(firstWitness.getId(), secondWitness.getId()), /* isIdle= */ false)));
         applyCommand(new LeaderCommand.ApplyReport(report, WalletFixture.createAmounts(SLICE_MICROS)));
         return ledger.getLeaseTable().findOpenStream(gateway.lease.findSuccessorId(predecessorId));
     }

@@ -3,6 +3,7 @@ package com.saltmarsh.receipt;
 import com.saltmarsh.protocol.cell.ReceiptLog;
 import com.saltmarsh.protocol.message.CellMessage.LogReport;
 import com.saltmarsh.protocol.message.CellMessage.LogRequest;
+import com.saltmarsh.protocol.model.CopyFloor;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.receipt.replication.BackupShipper;
@@ -74,6 +75,10 @@ final class DiskReceiptLog implements ReceiptLog, AutoCloseable {
                 "missing_backup_hosts",
                 "How many of the backups on other hosts new receipts lack",
                 shipper::countMissingHosts);
+        metrics.addGauge(
+                "backups_below_floor",
+                "1 while the working backups are below the floor, so that bidders retain every offer",
+                () -> shipper.isBelowFloor() ? 1 : 0);
         metrics.addGauge("log_failed", "1 if the receipt log has failed", () -> writer.hasFailed() ? 1 : 0);
     }
 
@@ -149,8 +154,8 @@ final class DiskReceiptLog implements ReceiptLog, AutoCloseable {
     }
 
     @Override
-    public void onReportCommitted(boolean isStreamClosing) {
-        shipper.onReportCommitted(isStreamClosing);
+    public void setBackupFloor(CopyFloor floor) {
+        shipper.setFloor(floor);
     }
 
     @Override

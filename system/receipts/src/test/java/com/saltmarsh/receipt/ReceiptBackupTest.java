@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.saltmarsh.protocol.message.CellMessage;
 import com.saltmarsh.protocol.message.CellMessage.LogOrigin;
 import com.saltmarsh.protocol.message.CellMessage.LogReport;
+import com.saltmarsh.protocol.model.CopyFloor;
+import com.saltmarsh.protocol.model.CopyPlacement;
 import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.Receipt;
@@ -88,6 +90,54 @@ class ReceiptBackupTest {
             assertThat(List.of(listExtents(second), listExtents(first)))
                     .containsOnly(List.of(new Extent(7, 1, position)));
         }
+    }
+
+    @Test
+    void acknowledgesNothingWhileOnlyStoresInItsZoneWork() throws Exception {
+        Path obstacle = Files.createFile(root.resolve("second/receipts/lease-7"));
+        assignBackupsInTwoZones();
+        gateway.log.openLog(7);
+        // Over 25,000 bids, with bidders that would soon stop at their limit.
+        long position = 0;
+        for (long sequence = 0; sequence < 30_000; sequence += 1000) {
+            position = gateway.appendBids(8, sequence, sequence + 1000);
+        }
+        List<Extent> expectedExtents = List.of(new Extent(7, 1, position));
+        waitUntil(() -> listExtents(first).equals(expectedExtents));
+        waitUntil(() -> gateway.readGauge("saltmarsh_receipt_backups_below_floor") == 1);
+        assertThat(gateway.backedUpPosition).isZero();
+
+        Files.delete(obstacle);
+
+        waitUntil(() -> gateway.backedUpPosition == expectedExtents.getFirst().lastPosition());
+        assertThat(listExtents(second)).isEqualTo(expectedExtents);
+        assertThat(gateway.readGauge("saltmarsh_receipt_backups_below_floor")).isZero();
+    }
+
+    @Test
+    void acknowledgesPendingRecordsOnceTheFloorIsLowered() throws Exception {
+        second.close();
+        assignBackupsInTwoZones();
+        gateway.log.openLog(7);
+        long position = gateway.appendBids(8, 0, 10);
+        waitUntil(() -> gateway.readGauge("saltmarsh_receipt_backups_below_floor") == 1);
+        assertThat(gateway.backedUpPosition).isZero();
+
+        gateway.log.setBackupFloor(CopyFloor.TWO_HOSTS);
+
+        waitUntil(() -> gateway.backedUpPosition == position);
+    }
+
+    private void assignBackupsInTwoZones() {
+        gateway.log.setBackupFloor(CopyFloor.TWO_ZONES);
+        gateway.log.assignBackups(
+                withZone(gateway, "a"), List.of(withZone(first, "a"), withZone(second, "b")), CopyPlacement.HOST_COUNT);
+    }
+
+    private static NodeInfo withZone(TestNode node, String zone) {
+        NodeInfo info = node.info;
+        return new NodeInfo(
+                info.role(), info.name(), info.incarnation(), info.hostId(), zone, info.peerAddress(), info.httpUrl());
     }
 
     @Test

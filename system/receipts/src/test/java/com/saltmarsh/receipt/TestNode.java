@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.saltmarsh.protocol.cell.ReceiptLog;
 import com.saltmarsh.protocol.message.CellMessage.LogReport;
+import com.saltmarsh.protocol.model.CopyFloor;
 import com.saltmarsh.protocol.model.CopyPlacement;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.Receipt;
@@ -59,6 +60,7 @@ public final class TestNode implements LogListener, AutoCloseable {
     }
 
     public void assignBackups(List<NodeInfo> stores) {
+        log.setBackupFloor(CopyFloor.TWO_HOSTS);
         log.assignBackups(info, stores, CopyPlacement.HOST_COUNT);
     }
 

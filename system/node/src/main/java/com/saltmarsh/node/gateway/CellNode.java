@@ -116,8 +116,13 @@ public final class CellNode implements AutoCloseable {
         driver.addGauge(
                 registry,
                 "saltmarsh_gateway_bidders_lacking_witnesses",
-                "Bidders with fewer witnesses than --witnesses, because the cell spans too few hosts, or whose witnesses in other zones are all slow",
+                "Bidders whose bids wait for fewer witnesses than --witness-acks, because too few hosts of the cell answer",
                 () -> cell.getStatus().degradedStreamCount());
+        driver.addGauge(
+                registry,
+                "saltmarsh_gateway_blocked_bidders",
+                "Bidders that get no requests, because a bid's copies would be below the floor, or too many offers await their backups or the wallet",
+                () -> cell.getStatus().blockedStreamCount());
         driver.addGauge(
                 registry,
                 "saltmarsh_gateway_in_flight_requests",

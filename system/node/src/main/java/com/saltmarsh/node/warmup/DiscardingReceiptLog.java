@@ -2,6 +2,7 @@ package com.saltmarsh.node.warmup;
 
 import com.saltmarsh.protocol.cell.ReceiptLog;
 import com.saltmarsh.protocol.message.CellMessage.LogRequest;
+import com.saltmarsh.protocol.model.CopyFloor;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.receipt.LogListener;
@@ -50,6 +51,9 @@ final class DiscardingReceiptLog implements ReceiptLog {
 
     @Override
     public void assignBackups(NodeInfo gateway, List<NodeInfo> stores, int hostCount) {}
+
+    @Override
+    public void setBackupFloor(CopyFloor floor) {}
 
     @Override
     public void readLog(LogRequest request) {}

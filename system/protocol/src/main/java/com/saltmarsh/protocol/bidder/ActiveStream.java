@@ -14,6 +14,7 @@ import com.saltmarsh.protocol.message.Message;
 import com.saltmarsh.protocol.message.Message.CatalogDelta;
 import com.saltmarsh.protocol.message.StreamMessage.AuctionBatch;
 import com.saltmarsh.protocol.message.StreamMessage.ReplyBatch;
+import com.saltmarsh.protocol.message.StreamMessage.StreamBlocked;
 import com.saltmarsh.protocol.message.StreamMessage.StreamHello;
 import com.saltmarsh.protocol.message.StreamMessage.StreamLeave;
 import com.saltmarsh.protocol.message.StreamMessage.StreamReady;
@@ -46,6 +47,7 @@ final class ActiveStream {
     private boolean hasNewContact;
     private boolean answered;
     private boolean ready;
+    private boolean blocked = true;
     private boolean leaving;
     private boolean fenced;
 
@@ -81,6 +83,7 @@ final class ActiveStream {
             case AuctionBatch batch -> runAuctions(batch);
             case CatalogDelta delta -> catalog.onDelta(connection, delta);
             case StreamReady _ -> ready = true;
+            case StreamBlocked(boolean isBlocked) -> blocked = isBlocked;
             case ActiveWitnesses active -> publisher.setActiveWitnesses(active);
             case StreamSwitch(long streamId) -> {
                 retainedOffers.startStream(streamId);
@@ -140,6 +143,10 @@ final class ActiveStream {
 
     boolean isReady() {
         return ready && !fenced;
+    }
+
+    boolean isBlocked() {
+        return blocked;
     }
 
     boolean isFenced() {

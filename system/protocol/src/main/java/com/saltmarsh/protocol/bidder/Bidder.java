@@ -322,7 +322,7 @@ public final class Bidder implements ProtocolNode {
     }
 
     public boolean isReady() {
-        return !draining && stream != null && stream.isReady();
+        return !draining && stream != null && stream.isReady() && !stream.isBlocked();
     }
 
     public long getCatalogVersion() {
@@ -389,7 +389,8 @@ public final class Bidder implements ProtocolNode {
         if (warmingUp) {
             return BidderPhase.WARMING_UP;
         }
-        return isReady() ? BidderPhase.READY : BidderPhase.STARTING;
+        // A blocked bidder counts as ready, so that the wallet can move it to a cell that can use it.
+        return stream != null && stream.isReady() ? BidderPhase.READY : BidderPhase.STARTING;
     }
 
     private void sendStatus() {

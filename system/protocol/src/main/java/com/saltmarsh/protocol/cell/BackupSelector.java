@@ -1,5 +1,6 @@
 package com.saltmarsh.protocol.cell;
 
+import com.saltmarsh.protocol.model.CopyFloor;
 import com.saltmarsh.protocol.model.CopyPlacement;
 import com.saltmarsh.protocol.model.NodeInfo;
 import java.util.ArrayList;
@@ -59,19 +60,19 @@ public final class BackupSelector {
         return new BackupSelector(gateway, hostCount, reordered, failed);
     }
 
-    public BackupSelector withoutRemoteStores() {
-        return withStores(
-                gateway, stores.stream().filter(store -> !isRemoteStore(store)).toList(), hostCount);
-    }
-
     public BackupSelector withWorkingStore(NodeInfo store) {
         Set<NodeInfo> failed = new HashSet<>(failedStores);
         return failed.remove(store) ? new BackupSelector(gateway, hostCount, stores, failed) : this;
     }
 
+    /** Returns whether a record that all {@link #getBackups} have meets {@code floor}, so that bidders may drop its offer. */
+    public boolean meetsFloor(CopyFloor floor) {
+        return backups.stream().anyMatch(backup -> floor.isMetBy(gateway, backup));
+    }
+
     /**
-     * Returns {@code hostCount - 1} stores, or fewer if the working stores are on too few hosts: waiting for more would stop bidding. If
-     * all stores have failed, they are returned in turn.
+     * Returns {@code hostCount - 1} stores, or fewer if the working stores are on too few hosts. If all stores have failed, they are
+     * returned in turn.
      */
     public List<NodeInfo> getBackups() {
         return backups;
@@ -102,19 +103,11 @@ public final class BackupSelector {
     }
 
     /** Returns whether {@code store} shares neither a host nor a zone with the gateway. */
-    public boolean isRemoteStore(NodeInfo store) {
+    private boolean isRemoteStore(NodeInfo store) {
         return store.rankSharedFailure(gateway) == 0;
     }
 
-    /** Returns whether the replicas outside the gateway's zone are a quorum. */
-    public boolean hasRemoteQuorum() {
-        List<NodeInfo> replicas = stores.stream()
-                .filter(store -> store.role() == NodeInfo.Role.WALLET)
-                .toList();
-        return 2 * replicas.stream().filter(this::isRemoteStore).count() > replicas.size();
-    }
-
-    public boolean hasRemoteStore(List<NodeInfo> candidates) {
+    private boolean hasRemoteStore(List<NodeInfo> candidates) {
         return candidates.stream().anyMatch(this::isRemoteStore);
     }
 }

@@ -6,6 +6,7 @@ import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.message.AuctionRequest;
 import com.saltmarsh.protocol.message.Message;
 import com.saltmarsh.protocol.message.StreamMessage.AuctionBatch;
+import com.saltmarsh.protocol.message.StreamMessage.StreamBlocked;
 import com.saltmarsh.protocol.message.StreamMessage.StreamUpdate;
 import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.NodeInfo;
@@ -58,6 +59,9 @@ final class BidderStream {
 
     /** The wallet has reported that the bidder lost it. No offer becomes a bid after that, even one in flight. */
     boolean isIsolated;
+
+    /** The value of the latest {@link StreamBlocked}. */
+    private boolean isBlocked = true;
 
     /** Null until the bidder has connected. */
     @Nullable
@@ -221,6 +225,13 @@ final class BidderStream {
     /** Returns whether the silence is longer than a heartbeat interval, which no constant latency causes. */
     boolean isReplyOverdue() {
         return getSilenceNanos() > Timeouts.HEARTBEAT_NANOS + Timeouts.TICK_NANOS;
+    }
+
+    void setBlocked(boolean newValue) {
+        if (connection != null && isBlocked != newValue) {
+            isBlocked = newValue;
+            connection.send(new StreamBlocked(newValue));
+        }
     }
 
     void onTick() {

@@ -192,7 +192,8 @@ public final class Cell implements ProtocolNode {
         if (!current.reporter.tryAcceptReply(reply)) {
             return;
         }
-        receiptLog.onReportCommitted(current.streamTable.hasClosingStream());
+        receiptLog.setBackupFloor(reply.storeFloor());
+        current.witnessTable.setFloor(reply.cellFloor());
         highestCommitIndex = Math.max(highestCommitIndex, reply.commitIndex());
         if (reply.state() == LeaseState.OPEN) {
             current.applyReply(reply);
@@ -292,12 +293,13 @@ public final class Cell implements ProtocolNode {
 
     public CellStatus getStatus() {
         if (lease == null) {
-            return new CellStatus(0, 0, 0, 0, catalog.getVersion(), 0, 0);
+            return new CellStatus(0, 0, 0, 0, 0, catalog.getVersion(), 0, 0);
         }
         return new CellStatus(
                 lease.id,
                 lease.router.countRoutableStreams(),
                 lease.witnessTable.countDegradedStreams(),
+                lease.router.countBlockedStreams(),
                 lease.pipeline.getInFlightCount(),
                 catalog.getVersion(),
                 lease.reporter.getReportAgeNanos(),

@@ -4,6 +4,7 @@ package com.saltmarsh.protocol.cell;
  * A gateway's state, for metrics.
  *
  * @param leaseId 0 if the gateway has no lease
+ * @param blockedStreamCount the bidders that get no requests, because their new or their retained offers lack copies
  * @param reportAgeNanos the time since the last answered report was first sent
  * @param backupLagRecords the synced log records that the backup does not have yet
  */
@@ -11,6 +12,7 @@ public record CellStatus(
         long leaseId,
         int readyBidderCount,
         int degradedStreamCount,
+        int blockedStreamCount,
         int inFlightRequestCount,
         long catalogVersion,
         long reportAgeNanos,

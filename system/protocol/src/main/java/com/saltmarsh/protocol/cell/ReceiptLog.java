@@ -1,6 +1,7 @@
 package com.saltmarsh.protocol.cell;
 
 import com.saltmarsh.protocol.message.CellMessage.LogRequest;
+import com.saltmarsh.protocol.model.CopyFloor;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.Receipt;
 import java.util.List;
@@ -34,12 +35,8 @@ public interface ReceiptLog {
     /** Sets the nodes that may hold the backups, from which a {@link BackupSelector} selects. */
     void assignBackups(NodeInfo gateway, List<NodeInfo> stores, int hostCount);
 
-    /**
-     * Signals that the wallet has a quorum, so that bidders drop the offers that are backed up.
-     *
-     * @param isStreamClosing a stream has ended, and closes only once its records are backed up
-     */
-    default void onReportCommitted(boolean isStreamClosing) {}
+    /** Sets what the backups must meet before {@link Cell#onLogBackedUp}. Until the first call, that is the strictest floor. */
+    void setBackupFloor(CopyFloor floor);
 
     /** Reads the end of an earlier lease's log, and compares its length with its copies. */
     void readLog(LogRequest request);

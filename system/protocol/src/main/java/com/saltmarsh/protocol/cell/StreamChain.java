@@ -31,9 +31,8 @@ final class StreamChain {
     @Nullable
     List<BidderStream> requestedWitnesses;
 
-    /** Since when {@link WitnessShortageTimer} has deferred a successor, in the gateway's running time. */
-    @Nullable
-    Long shortageStartNanos;
+    /** That report asks for an idle successor, because no witnesses meet the floor. */
+    boolean requestsIdleSuccessor;
 
     /** When each host was found unable to copy from this bidder, in the gateway's running time. */
     final Map<String, Long> unreachableHosts = new HashMap<>();

@@ -67,6 +67,7 @@ final class StreamTable {
             if (stream.firstStreamId == hello.streamId() && stream.state == BidderStream.State.ASSIGNED) {
                 stream.state = BidderStream.State.LOADING;
                 stream.bidder = hello.bidder();
+                witnessTable.applyFloor(stream);
                 stream.connection = connection;
                 stream.catalogFeed = new CatalogFeed(connection, deltaCache, nowNanos);
                 byConnection.put(connection, stream);
@@ -96,7 +97,6 @@ final class StreamTable {
             var stream = new BidderStream(streamId, log, witnessTable.getPolicy());
             stream.lastContactNanos = ticker.getRunningNanos();
             streams.add(stream);
-            witnessTable.onStreamAdded();
         }
     }
 
@@ -141,13 +141,6 @@ final class StreamTable {
         }
     }
 
-    /** Returns whether a stream has ended or been replaced, and its close is not yet committed. */
-    boolean hasClosingStream() {
-        return streams.stream()
-                .anyMatch(stream -> stream.state == BidderStream.State.ENDED
-                        || stream.chain.openStreams.stream().anyMatch(offerStream -> offerStream.replaced));
-    }
-
     void endAllStreams(String cause, long nowNanos) {
         streams.forEach(stream -> endStream(stream, cause, nowNanos));
     }
@@ -189,7 +182,7 @@ final class StreamTable {
         if (stream.state == BidderStream.State.ENDED) {
             return;
         }
-        witnessTable.onStreamEnded(stream);
+
         stream.state = BidderStream.State.ENDED;
         listener.onEvent(Event.STREAM_ENDED, "streamId=%d: %s".formatted(stream.chain.current.id, cause));
         Connection connection = stream.connection;

@@ -69,10 +69,17 @@ final class StreamWitnesses {
 
     private int activeMask;
 
+    /** The wallet has committed that the stream never bids. */
+    final boolean isIdle;
+
+    /** While set, no offer may be sent, whichever witnesses have it. */
+    boolean isBelowFloor;
+
     /** The witnesses that are silent toward the bidder too. */
     private int unreachableMask;
 
-    StreamWitnesses(List<BidderStream> members, int ackCount, long runningNanos) {
+    StreamWitnesses(List<BidderStream> members, int ackCount, boolean isIdle, long runningNanos) {
+        this.isIdle = isIdle;
         this.members = members;
         this.ackCount = ackCount;
         copies = new Copy[members.size()];
@@ -84,11 +91,15 @@ final class StreamWitnesses {
     }
 
     static StreamWitnesses createEmpty() {
-        return new StreamWitnesses(List.of(), 0, 0);
+        return new StreamWitnesses(List.of(), 0, /* isIdle= */ false, 0);
     }
 
     List<BidderStream> getMembers() {
         return members;
+    }
+
+    int getAckCount() {
+        return ackCount;
     }
 
     /** Returns whether enough witnesses can still acknowledge. */
@@ -106,7 +117,7 @@ final class StreamWitnesses {
     }
 
     boolean isWitnessed(long sequence) {
-        return sequence < witnessedSequence;
+        return sequence < witnessedSequence && !isBelowFloor;
     }
 
     /** Returns the sequence below which enough witnesses have every outcome. */

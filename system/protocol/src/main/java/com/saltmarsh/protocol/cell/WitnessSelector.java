@@ -2,6 +2,7 @@ package com.saltmarsh.protocol.cell;
 
 import com.saltmarsh.protocol.Ticker;
 import com.saltmarsh.protocol.Timeouts;
+import com.saltmarsh.protocol.model.CopyFloor;
 import com.saltmarsh.protocol.model.LeaseTerms;
 import com.saltmarsh.protocol.model.NodeInfo;
 import java.util.ArrayList;
@@ -26,6 +27,9 @@ final class WitnessSelector {
     private final Ticker ticker;
     private final Comparator<BidderStream> preference;
 
+    /** The strictest until the wallet has stated it. */
+    private CopyFloor floor = CopyFloor.TWO_ZONES;
+
     WitnessSelector(List<BidderStream> streams, LeaseTerms terms, Ticker ticker) {
         this.ticker = ticker;
         this.streams = streams;
@@ -37,6 +41,19 @@ final class WitnessSelector {
                 .thenComparing(candidate -> candidate.getSilenceNanos() > Timeouts.TICK_NANOS)
                 .thenComparing(candidate -> candidate.state != BidderStream.State.READY)
                 .thenComparingInt(candidate -> candidate.chain.witnessedStreamCount / STREAMS_PER_WITNESS);
+    }
+
+    void setFloor(CopyFloor floor) {
+        this.floor = floor;
+    }
+
+    /** Returns whether every bid of {@code stream} meets the floor, whichever of {@code witnesses} acknowledge it. */
+    boolean meetsFloor(BidderStream stream, List<BidderStream> witnesses) {
+        return floor.isMetBy(gateway, stream.getBidder())
+                || witnesses.stream()
+                                .filter(witness -> !floor.isMetBy(gateway, witness.getBidder()))
+                                .count()
+                        < Math.min(ackCount, witnesses.size());
     }
 
     /**
@@ -84,10 +101,12 @@ final class WitnessSelector {
 
     /**
      * A local bidder gets fewer than {@link #ackCount} local witnesses. Each bid then waits for a copy in another zone, and
-     * the witnesses outside the gateway's zone suffice to close the stream. There is no limit while all of those are ineligible or slow.
+     * the witnesses outside the gateway's zone suffice to close the stream. Unless the floor is two zones, there is no limit
+     * while all of those are ineligible or slow.
      */
     private int computeLocalWitnessLimit(BidderStream stream) {
-        return hasEligibleRemoteCandidate(stream) ? ackCount - 1 : witnessCount;
+        boolean needsRemoteCopy = floor == CopyFloor.TWO_ZONES && isLocal(stream);
+        return needsRemoteCopy || hasEligibleRemoteCandidate(stream) ? ackCount - 1 : witnessCount;
     }
 
     /** Makes all hosts eligible again once too few are left for the copies of a bid. */
@@ -125,14 +144,8 @@ final class WitnessSelector {
         return streams.stream().filter(candidate -> candidate.isActive() && isRemoteCandidate(candidate, stream));
     }
 
-    boolean isRemoteCandidate(BidderStream candidate, BidderStream stream) {
+    private boolean isRemoteCandidate(BidderStream candidate, BidderStream stream) {
         return providesRemoteCopy(candidate, stream) && !stream.chain.isSlowWitness(candidate);
-    }
-
-    /** Returns whether each bid of {@code stream} with {@code witnesses} has a copy outside the gateway's zone. */
-    boolean keepsRemoteCopy(BidderStream stream, List<BidderStream> witnesses) {
-        return !isLocal(stream)
-                || witnesses.stream().filter(this::isLocal).count() < Math.min(ackCount, witnesses.size());
     }
 
     boolean providesRemoteCopy(BidderStream witness, BidderStream stream) {
@@ -144,12 +157,24 @@ final class WitnessSelector {
         return gateway.rankSharedFailure(stream.getBidder()) > 0;
     }
 
-    /** Returns whether {@code stream} answers, and its bids get all their copies. */
-    boolean canBidWithWitnesses(BidderStream stream) {
+    /**
+     * Returns whether {@code stream} may keep witnesses that it cannot reach, and so send no bid, because another stream bids with
+     * its witnesses. A witness that leaves needs a successor, so that its drain ends.
+     */
+    boolean canStayIdle(BidderStream stream) {
+        return !stream.chain.unreachableHosts.isEmpty()
+                && stream.chain.current.witnesses.getMembers().stream().allMatch(BidderStream::isActive)
+                && streams.stream().anyMatch(other -> !other.equals(stream) && canBidWithWitnesses(other));
+    }
+
+    private boolean canBidWithWitnesses(BidderStream stream) {
+        StreamWitnesses witnesses = stream.chain.current.witnesses;
         return stream.state == BidderStream.State.READY
                 && stream.getSilenceNanos() < SILENCE_TIMEOUT_NANOS
                 && !isOnHost(stream, gateway)
-                && stream.chain.current.witnesses.getMembers().stream()
+                && witnesses.isConnected()
+                && !witnesses.isBelowFloor
+                && witnesses.getMembers().stream()
                                 .filter(witness -> isEligible(witness, stream))
                                 .count()
                         >= ackCount;
@@ -157,31 +182,6 @@ final class WitnessSelector {
 
     boolean isEligible(BidderStream candidate, BidderStream stream) {
         return !isSilent(candidate, stream) && canWitness(candidate, stream);
-    }
-
-    /**
-     * Returns whether {@code candidate} might join {@code selected} once it reaches the gateway. A bidder on the gateway's
-     * host shares its packet loss, so its probes rule out no host.
-     */
-    boolean isPotentialWitness(BidderStream candidate, BidderStream stream, List<BidderStream> selected) {
-        if (candidate.bidder == null) {
-            return true;
-        }
-        return isOnUsableHost(candidate, stream)
-                && selected.stream().noneMatch(witness -> isOnHost(candidate, witness.getBidder()))
-                && (isOnHost(stream, gateway) || !isRuledOutByProbes(candidate, stream.chain.current.witnesses));
-    }
-
-    /** Probes reach only the witnesses. If all of those have stalled, or all outside the gateway's zone for a {@code candidate} outside it, its silence counts as a stall too. */
-    private boolean isRuledOutByProbes(BidderStream candidate, StreamWitnesses witnesses) {
-        List<BidderStream> members = witnesses.getMembers().stream()
-                .filter(member -> isLocal(candidate) || !isLocal(member))
-                .toList();
-        boolean haveAllStalled =
-                members.stream().allMatch(member -> member.isActive() && !witnesses.isReachableFromBidder(member));
-        return members.stream()
-                .anyMatch(member -> haveAllStalled
-                        || (isOnHost(candidate, member.getBidder()) && !witnesses.isReachableFromBidder(member)));
     }
 
     private boolean canWitness(BidderStream candidate, BidderStream stream) {

@@ -10,12 +10,12 @@ import com.saltmarsh.protocol.message.WitnessMessage.RelayedAck;
 import com.saltmarsh.protocol.message.WitnessMessage.StartCopy;
 import com.saltmarsh.protocol.message.WitnessMessage.StopCopy;
 import com.saltmarsh.protocol.message.WitnessMessage.WitnessProbe;
+import com.saltmarsh.protocol.model.CopyFloor;
 import com.saltmarsh.protocol.model.LeaseTerms;
 import com.saltmarsh.protocol.model.WitnessPolicy;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.BiPredicate;
@@ -31,7 +31,7 @@ final class WitnessTable {
     private final List<BidderStream> streams;
     private final WitnessPolicy policy;
     private final WitnessSelector selector;
-    private final WitnessShortageTimer shortageTimer;
+
     private final long deadlineNanos;
     private final LeaseLog log;
     private final Clock clock;
@@ -53,7 +53,7 @@ final class WitnessTable {
         this.streams = streams;
         this.policy = terms.witnesses();
         this.selector = new WitnessSelector(streams, terms, ticker);
-        this.shortageTimer = new WitnessShortageTimer(streams, selector, policy.ackCount(), ticker);
+
         this.deadlineNanos = deadlineNanos;
         this.log = log;
         this.clock = clock;
@@ -88,22 +88,22 @@ final class WitnessTable {
         }
     }
 
-    void onStreamAdded() {
-        shortageTimer.onStreamAdded();
+    /** A higher floor also stops the offers that are waiting for their witnesses. */
+    void setFloor(CopyFloor floor) {
+        selector.setFloor(floor);
+        streams.stream().filter(stream -> stream.bidder != null).forEach(this::applyFloor);
     }
 
-    void onStreamEnded(BidderStream stream) {
-        shortageTimer.onStreamEnded(stream);
-    }
-
-    /**
-     * Returns whether an offer, present or future, depends on the acknowledgements of {@code witness}. One that rejoins is not needed,
-     * because its bidders keep it as a witness until it is back.
-     */
-    boolean isNeeded(BidderStream witness) {
-        if (shortageTimer.isRejoining(witness)) {
-            return false;
+    /** Must follow each new stream of a connected bidder, before its first offer. */
+    void applyFloor(BidderStream stream) {
+        for (OfferStream offerStream : stream.chain.openStreams) {
+            StreamWitnesses witnesses = offerStream.witnesses;
+            witnesses.isBelowFloor = witnesses.isIdle || !selector.meetsFloor(stream, witnesses.getMembers());
         }
+    }
+
+    /** Returns whether an offer, present or future, depends on the acknowledgements of {@code witness}. */
+    boolean isNeeded(BidderStream witness) {
         return streams.stream()
                 .anyMatch(stream -> stream.chain.openStreams.stream()
                         .anyMatch(offerStream ->
@@ -113,37 +113,30 @@ final class WitnessTable {
                                                         && (stream.isActive() || stream.getDispatchCount() > 0)))));
     }
 
-    /** Returns the number of ready bidders that have fewer witnesses than the policy asks for, or only local ones because the others are slow. */
+    /** Returns the number of ready bidders whose bids wait for fewer witnesses than the policy asks for. */
     int countDegradedStreams() {
         return (int) streams.stream()
                 .filter(stream -> stream.state == BidderStream.State.READY
-                        && (stream.chain.current.witnesses.getMembers().size() < policy.witnessCount()
-                                || hasOnlySlowRemoteWitnesses(stream)))
+                        && stream.chain.current.witnesses.getAckCount() < policy.ackCount())
                 .count();
     }
 
     /** Finds the witnesses that cannot reach their bidder, and abandons each successor that has lost a witness. */
     void checkWitnesses() {
-        shortageTimer.removeExpiredStreams();
+
         for (BidderStream stream : streams) {
             if (!stream.isActive()) {
                 continue;
             }
-            if (shortageTimer.mustRejoin(stream)) {
-                stream.state = BidderStream.State.LEAVING;
-                shortageTimer.onRejoinStarted(stream);
-                continue;
-            }
             StreamChain chain = stream.chain;
-            boolean canBid = chain.permitsBids()
+            boolean isSettled = chain.permitsBids()
                     && chain.current.witnesses.hasQuorum()
                     && hasEligibleWitnesses(stream, chain.current);
-            // A host is tried again only while this stream or another can bid, so that a search for reachable hosts
-            // ends.
-            if (canBid || shortageTimer.canStayIdle(stream)) {
+            // A host is tried again only while no successor is awaited, so that a search for reachable hosts ends.
+            if (isSettled || selector.canStayIdle(stream)) {
                 chain.unreachableHosts.values().removeIf(nanos -> ticker.hasElapsed(nanos, UNREACHABLE_TIMEOUT));
             }
-            if (canBid) {
+            if (isSettled) {
                 selector.retryRemoteHosts(stream);
                 selector.retryHostsIfTooFew(stream);
             } else {
@@ -157,7 +150,9 @@ final class WitnessTable {
             OfferStream successor = chain.successor;
             if (successor != null && !chain.switching) {
                 checkLag(stream, successor);
-                if (!hasEligibleWitnesses(stream, successor)
+                if (mustSwitchUnconnected(stream, successor)) {
+                    startSwitch(stream, successor);
+                } else if (!hasEligibleWitnesses(stream, successor)
                         && !selector.selectWitnesses(stream).containsAll(successor.witnesses.getMembers())) {
                     chain.abandonSuccessor();
                 }
@@ -199,26 +194,38 @@ final class WitnessTable {
         }
     }
 
-    /** Returns a request for each stream whose witnesses are lost, leaving, lagging or too few. */
+    /**
+     * Returns a request for each stream whose witnesses are lost, leaving, lagging or too few. A successor that would be below the
+     * floor is idle, so that the loss of its host or zone leaves no money in doubt.
+     */
     List<SuccessorRequest> requestSuccessors() {
         List<SuccessorRequest> requests = new ArrayList<>();
         for (BidderStream stream : streams) {
             StreamChain chain = stream.chain;
-            if (!stream.isActive() || chain.successor != null) {
+            if (!stream.isActive() || chain.successor != null || policy.witnessCount() == 0) {
                 continue;
             }
             List<BidderStream> witnesses = selector.selectWitnesses(stream);
-            if (shortageTimer.tryDeferSuccessor(stream, witnesses)) {
+            int presentAckCount = chain.permitsBids() ? chain.current.witnesses.getAckCount() : policy.ackCount();
+            if (witnesses.size() < presentAckCount && selector.canStayIdle(stream)) {
                 continue;
             }
-            if (!chain.permitsBids() || !witnesses.equals(chain.current.witnesses.getMembers())) {
+            boolean isIdle = !selector.meetsFloor(stream, witnesses);
+            if (isIdle) {
+                witnesses = List.of();
+            }
+            if (!chain.permitsBids()
+                    || !witnesses.equals(chain.current.witnesses.getMembers())
+                    || isIdle != chain.current.witnesses.isIdle) {
+                chain.requestsIdleSuccessor = isIdle;
                 chain.requestedWitnesses = witnesses;
                 witnesses.forEach(witness -> witness.chain.witnessedStreamCount++);
                 requests.add(new SuccessorRequest(
                         chain.current.id,
                         witnesses.stream()
                                 .map(witness -> witness.chain.current.id)
-                                .toList()));
+                                .toList(),
+                        isIdle));
             }
         }
         return requests;
@@ -233,8 +240,12 @@ final class WitnessTable {
             if (members != null && ids.hasNext()) {
                 long streamId = ids.next();
                 var witnesses = new StreamWitnesses(
-                        members, policy.shrinkTo(members.size()).ackCount(), ticker.getRunningNanos());
+                        members,
+                        policy.shrinkTo(members.size()).ackCount(),
+                        stream.chain.requestsIdleSuccessor,
+                        ticker.getRunningNanos());
                 stream.chain.addSuccessor(new OfferStream(streamId, log, witnesses));
+                applyFloor(stream);
                 bySuccessorId.put(streamId, stream);
                 for (int index = 0; index < members.size(); index++) {
                     members.get(index)
@@ -271,10 +282,25 @@ final class WitnessTable {
     private void switchIfConnected(BidderStream stream) {
         OfferStream successor = stream.chain.successor;
         if (successor != null && !stream.chain.switching && successor.witnesses.isConnected() && stream.isActive()) {
-            stream.chain.switching = true;
-            updateActiveWitnesses(stream, successor, 0, clock.getNanos());
-            stream.send(new StreamSwitch(successor.id));
+            startSwitch(stream, successor);
         }
+    }
+
+    /**
+     * Returns whether {@code stream} has no witnesses and cannot reach those of {@code successor}, while another stream can take
+     * the requests. After the switch it sends no bid, and those witnesses can close it if it is lost with its gateway.
+     */
+    private boolean mustSwitchUnconnected(BidderStream stream, OfferStream successor) {
+        return stream.chain.permitsBids()
+                && stream.chain.current.witnesses.getMembers().isEmpty()
+                && selector.canStayIdle(stream)
+                && successor.witnesses.getMembers().stream().allMatch(BidderStream::isActive);
+    }
+
+    private void startSwitch(BidderStream stream, OfferStream successor) {
+        stream.chain.switching = true;
+        updateActiveWitnesses(stream, successor, 0, clock.getNanos());
+        stream.send(new StreamSwitch(successor.id));
     }
 
     private void checkLag(BidderStream stream, OfferStream offerStream) {
@@ -307,11 +333,6 @@ final class WitnessTable {
                 witness.sendBatch(clock.getNanos());
             }
         });
-    }
-
-    private static boolean hasOnlySlowRemoteWitnesses(BidderStream stream) {
-        Collection<SlowWitnessDetector> detectors = stream.chain.slowWitnessDetectors.values();
-        return !detectors.isEmpty() && detectors.stream().allMatch(SlowWitnessDetector::isSlow);
     }
 
     private boolean hasEligibleWitnesses(BidderStream stream, OfferStream offerStream) {

@@ -126,7 +126,7 @@ public final class LeaseTable {
     }
 
     long openStream(CellLease lease, NodeInfo bidder) {
-        return openStream(lease, bidder, LedgerWitnesses.Snapshot.create(0, List.of()));
+        return openStream(lease, bidder, LedgerWitnesses.Snapshot.create(0, List.of(), /* isIdle= */ false));
     }
 
     long openStream(CellLease lease, NodeInfo bidder, LedgerWitnesses.Snapshot witnesses) {

@@ -5,6 +5,7 @@ import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;
 import com.saltmarsh.protocol.model.WitnessPolicy;
+import com.saltmarsh.wire.Since;
 import java.util.List;
 
 /** The witnesses of one open stream, which never change, and what they have reported after the fence. */
@@ -15,13 +16,15 @@ public final class LedgerWitnesses {
             List<NodeInfo> awaited,
             int reportedCount,
             long decidedSequence,
-            List<RecoveredReceipt> receipts) {
-        static Snapshot create(long predecessorId, List<NodeInfo> witnesses) {
-            return new Snapshot(predecessorId, witnesses, 0, 0, List.of());
+            List<RecoveredReceipt> receipts,
+            @Since(4) boolean isIdle) {
+        static Snapshot create(long predecessorId, List<NodeInfo> witnesses, boolean isIdle) {
+            return new Snapshot(predecessorId, witnesses, 0, 0, List.of(), isIdle);
         }
     }
 
     final long predecessorId;
+    private final boolean isIdle;
     private final WitnessPolicy leasePolicy;
     private final StagedReceipts receipts;
     private List<NodeInfo> awaited;
@@ -33,6 +36,7 @@ public final class LedgerWitnesses {
     LedgerWitnesses(WitnessPolicy leasePolicy, Snapshot snapshot) {
         this.leasePolicy = leasePolicy;
         predecessorId = snapshot.predecessorId();
+        isIdle = snapshot.isIdle();
         awaited = snapshot.awaited();
         reportedCount = snapshot.reportedCount();
         decidedSequence = snapshot.decidedSequence();
@@ -48,9 +52,9 @@ public final class LedgerWitnesses {
         return awaited.stream().anyMatch(witness -> witness.incarnation() == incarnation);
     }
 
-    /** Under a lease with witnesses, only a successor gets requests, even if it has too few hosts for any witness. */
+    /** Under a lease with witnesses, only a successor gets requests, unless its bids would be below the floor. */
     public boolean permitsBids() {
-        return predecessorId != 0 || leasePolicy.witnessCount() == 0;
+        return (predecessorId != 0 && !isIdle) || leasePolicy.witnessCount() == 0;
     }
 
     /** Returns whether the stream can be closed after {@code furtherReportCount} more witnesses have reported. */
@@ -79,6 +83,6 @@ public final class LedgerWitnesses {
     }
 
     Snapshot captureSnapshot() {
-        return new Snapshot(predecessorId, awaited, reportedCount, decidedSequence, receipts.listReceipts());
+        return new Snapshot(predecessorId, awaited, reportedCount, decidedSequence, receipts.listReceipts(), isIdle);
     }
 }

@@ -69,7 +69,8 @@ final class ReportRules {
                 getBidder.apply(request.predecessorId()),
                 LedgerWitnesses.Snapshot.create(
                         request.predecessorId(),
-                        request.witnessStreamIds().stream().map(getBidder).toList()));
+                        request.witnessStreamIds().stream().map(getBidder).toList(),
+                        request.isIdle()));
     }
 
     private void cancelGrant(CellLease lease, Grant cancellation) {

@@ -2,6 +2,7 @@ package com.saltmarsh.protocol.message;
 
 import com.saltmarsh.protocol.ledger.LedgerTime;
 import com.saltmarsh.protocol.model.Amounts;
+import com.saltmarsh.protocol.model.CopyFloor;
 import com.saltmarsh.protocol.model.Grant;
 import com.saltmarsh.protocol.model.LeaseState;
 import com.saltmarsh.protocol.model.LeaseTerms;
@@ -205,8 +206,15 @@ public sealed interface CellMessage extends Message {
         }
     }
 
-    /** Asks for a new stream of the same bidder. Its witnesses are named by their own streams, and never change. */
-    record SuccessorRequest(long predecessorId, List<Long> witnessStreamIds) {}
+    /**
+     * Asks for a new stream of the same bidder. Its witnesses are named by their own streams, and never change.
+     *
+     * @param isIdle the stream never bids, so a fence closes it without a report
+     */
+    record SuccessorRequest(
+            long predecessorId,
+            List<Long> witnessStreamIds,
+            @Since(4) boolean isIdle) {}
 
     /** Precedes a {@link CellReport} if the cell's share of late on-demand grants has changed; for sizing only. */
     record LateGrantShare(int percent) implements CellMessage {}
@@ -219,6 +227,8 @@ public sealed interface CellMessage extends Message {
      * @param successorIds while the lease is open, the stream that each {@link SuccessorRequest} has opened
      * @param cellCount the cells that report to the wallet
      * @param committedMillis the committed ledger time, which is at most {@code leaderTime}
+     * @param cellFloor what the copies on the gateway, a bidder and its witnesses must meet before a bid is sent
+     * @param storeFloor what the log and its backups must meet before a bidder drops an offer
      */
     record ReportReply(
             long leaseId,
@@ -233,7 +243,9 @@ public sealed interface CellMessage extends Message {
             List<Long> isolatedStreamIds,
             List<Long> successorIds,
             int cellCount,
-            long committedMillis)
+            long committedMillis,
+            CopyFloor cellFloor,
+            CopyFloor storeFloor)
             implements CellMessage {}
 
     /**

@@ -62,7 +62,8 @@ public final class MessageCodec {
             WitnessMessage.WitnessProbe.class,
             WitnessMessage.ReachableWitnesses.class,
             Message.OutageNotice.class,
-            WitnessMessage.RelayedAck.class));
+            WitnessMessage.RelayedAck.class,
+            StreamMessage.StreamBlocked.class));
 
     private MessageCodec() {}
 }

@@ -109,6 +109,9 @@ public sealed interface StreamMessage extends Message {
     /** Gateway to bidder: the bidder has the catalog and its slices, and now gets requests. */
     record StreamReady() implements StreamMessage {}
 
+    /** Gateway to bidder: whether it gets no requests for lack of copies. That holds for a new stream until this message. */
+    record StreamBlocked(boolean isBlocked) implements StreamMessage {}
+
     /** Gateway to bidder: later offers belong to the committed successor {@code streamId}, which has other witnesses. */
     record StreamSwitch(long streamId) implements StreamMessage {}
 

@@ -9,6 +9,7 @@ import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.LeaderCommand;
 import com.saltmarsh.protocol.ledger.LeaseTable;
 import com.saltmarsh.protocol.ledger.LedgerStream;
+import com.saltmarsh.protocol.ledger.Topology;
 import com.saltmarsh.protocol.message.BidderMessage.BidderPhase;
 import com.saltmarsh.protocol.message.BidderMessage.BidderStatus;
 import com.saltmarsh.protocol.message.BidderMessage.CrashedBidders;
@@ -40,6 +41,7 @@ final class BidderService {
     private record Layout(List<CellSession> servingCells, long lastId, int openStreamCount) {}
 
     private final LeaseTable leases;
+    private final Topology topology;
     private final CommandPipeline pipeline;
     private final ReportGate gate;
     private final CellSessions cells;
@@ -59,12 +61,14 @@ final class BidderService {
 
     BidderService(
             LeaseTable leases,
+            Topology topology,
             CommandPipeline pipeline,
             ReportGate gate,
             CellSessions cells,
             Ticker ticker,
             Timeouts timeouts) {
         this.leases = leases;
+        this.topology = topology;
         this.pipeline = pipeline;
         this.gate = gate;
         this.cells = cells;
@@ -102,6 +106,28 @@ final class BidderService {
             session.leaseId = activeStream.getLease().getId();
         } else if (status.activeStreamId() != 0) {
             settleIfClosed(session, status.activeStreamId());
+        }
+        updateRegistration(session);
+    }
+
+    /** An operator's removal must not lower the floor for bidders that are running. */
+    void onTopologyReduced() {
+        lastChangeNanos = ticker.getRunningNanos();
+        byIncarnation.values().stream()
+                .filter(session -> session.connection != null && !isSilent(session, timeouts.streamTimeout()))
+                .forEach(this::updateRegistration);
+    }
+
+    /** A drain lowers the floor at its start, while the bidder still serves and witnesses. */
+    private void updateRegistration(BidderSession session) {
+        if (session.status.phase() == BidderPhase.DRAINING) {
+            if (!session.isDeregistered) {
+                session.isDeregistered = true;
+                pipeline.appendCommand(new LeaderCommand.DeregisterBidder(session.getNode()), _ -> {});
+            }
+        } else if (session.status.activeStreamId() != 0
+                && !topology.hasBidder(session.getNode().name())) {
+            pipeline.appendCommand(new LeaderCommand.RegisterBidder(session.getNode()), _ -> {});
         }
     }
 
@@ -324,7 +350,7 @@ final class BidderService {
                         && session.status.phase() != BidderPhase.WARMING_UP
                         && !isSilent(session, timeouts.streamTimeout()))
                 .toList();
-        var placement = new Placement(servingCells, liveBidders);
+        var placement = new Placement(servingCells, liveBidders, topology);
         liveBidders.stream()
                 .filter(BidderSession::needsAssignment)
                 .limit(MAX_ASSIGNMENTS_PER_ROUND)

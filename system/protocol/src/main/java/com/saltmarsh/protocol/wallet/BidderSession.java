@@ -35,6 +35,9 @@ final class BidderSession {
     boolean assignmentUncommitted;
     boolean moving;
 
+    /** This leader has appended the removal of the draining bidder from the topology. */
+    boolean isDeregistered;
+
     BidderSession(BidderStatus status) {
         this.status = status;
     }

@@ -221,7 +221,10 @@ final class CellService {
             reviewer.reviewReturns(report);
             session.sendBudgetNotice();
             connection.send(createReply(
-                    report, result instanceof CommandResult.Refilled(var leased) ? leased : new Amounts(), limits));
+                    session,
+                    report,
+                    result instanceof CommandResult.Refilled(var leased) ? leased : new Amounts(),
+                    limits));
         });
         if (!report.balances().isEmpty()) {
             granter.scheduleRetry(); // The money that deferred requests wait for may be spent.
@@ -295,13 +298,13 @@ final class CellService {
         for (CellSession session : sessions.getAll()) {
             if (session.refusedReport != null
                     && ledger.getLeaseTable().findLease(session.refusedReport.leaseId()) == null) {
-                session.send(createReply(session.refusedReport, new Amounts(), new Amounts()));
+                session.send(createReply(session, session.refusedReport, new Amounts(), new Amounts()));
                 session.refusedReport = null;
             }
         }
     }
 
-    private ReportReply createReply(CellReport report, Amounts refills, Amounts limits) {
+    private ReportReply createReply(CellSession session, CellReport report, Amounts refills, Amounts limits) {
         CellLease lease = ledger.getLeaseTable().findLease(report.leaseId());
         Collection<LedgerStream> checkedStreams = lease == null
                         || report.progress().reportSequence()
@@ -329,6 +332,8 @@ final class CellService {
                                 .map(request -> lease.findSuccessorId(request.predecessorId()))
                                 .toList(),
                 ledger.getLeaseTable().getLeases().size(),
-                ledger.getTimeMillis());
+                ledger.getTimeMillis(),
+                ledger.getTopology().computeCellFloor(session.terms),
+                ledger.getTopology().getStoreFloor());
     }
 }

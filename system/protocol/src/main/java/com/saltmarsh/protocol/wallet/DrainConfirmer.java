@@ -34,14 +34,15 @@ final class DrainConfirmer {
                 .removeIf(entry -> tryConfirm(entry.getKey(), entry.getValue().gatewayName()));
     }
 
-    /** The barrier keeps a deposed leader, which may not know of a lease, from confirming. */
+    /** The commit keeps a deposed leader, which may not know of a lease, from confirming. */
     private boolean tryConfirm(Connection connection, String gatewayName) {
         if (leases.getLeases().stream()
                 .anyMatch(lease -> lease.getTerms().gateway().name().equals(gatewayName)
                         && !isServedElsewhere(lease.getId(), connection))) {
             return false;
         }
-        pipeline.appendCommand(new LeaderCommand.ReadBarrier(), _ -> connection.send(new DrainConfirmation()));
+        pipeline.appendCommand(
+                new LeaderCommand.DeregisterGateway(gatewayName), _ -> connection.send(new DrainConfirmation()));
         return true;
     }
 

@@ -1,6 +1,8 @@
 package com.saltmarsh.protocol.wallet;
 
+import com.saltmarsh.protocol.ledger.Topology;
 import com.saltmarsh.protocol.message.BidderMessage.LeaveRequest;
+import com.saltmarsh.protocol.model.CopyFloor;
 import com.saltmarsh.protocol.model.NodeInfo;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
@@ -11,13 +13,16 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One round of assigning bidders to cells. In order of priority: a bidder can reach its gateway, no cell is empty, a
- * cell has a bidder outside its gateway's zone, a bidder has a witness, it is not on its gateway's host, cells have equal sizes, a cell's
+ * One round of assigning bidders to cells. In order of priority: a bidder can reach its gateway, its bids can meet the
+ * {@link CopyFloor}, no cell is empty, a cell has a bidder outside its gateway's zone, a bidder has a witness, it is not on its
+ * gateway's host, cells have equal sizes, a cell meets a floor of two zones after the loss of any other zone, a cell's
  * bidders are on three hosts, or on one more than a stream has witnesses, and as many of those as a stream has witnesses
  * are outside the gateway's zone. With fewer hosts, a restart of one leaves the cell with no alternative to a slow one.
  * Each further host makes it more likely that a partition takes a gateway together with one of its bidders. See
@@ -37,11 +42,13 @@ final class Placement {
 
     // Each of these outweighs the ones below it, and the gain from a bidder's neighbors on its host.
     private static final long FIRST_REMOTE_HOST_SCORE = 1L << 48;
+    private static final long SECOND_REMOTE_ZONE_SCORE = 1L << 38;
     private static final long EXCESS_BIDDER_PENALTY = 1L << 28;
     private static final long FURTHER_REMOTE_HOST_SCORE = 1L << 20;
 
     private static final class Group {
         final CellSession cell;
+        private final CopyFloor floor;
         private final Function<BidderSession, NodeInfo> hostNodes;
         final List<BidderSession> members = new ArrayList<>();
         private final Object2IntOpenHashMap<String> hostCounts = new Object2IntOpenHashMap<>();
@@ -51,7 +58,14 @@ final class Placement {
         /** The number of hosts outside the gateway's zone that have a member. */
         private int remoteHostCount;
 
-        Group(CellSession cell, Function<BidderSession, NodeInfo> hostNodes) {
+        /** The number of members in each zone but the gateway's. */
+        private final Object2IntOpenHashMap<String> remoteZoneCounts = new Object2IntOpenHashMap<>();
+
+        /** The number of members that pass {@link #meetsFloor}. */
+        private int separateMemberCount;
+
+        Group(CellSession cell, CopyFloor floor, Function<BidderSession, NodeInfo> hostNodes) {
+            this.floor = floor;
             this.hostNodes = hostNodes;
             this.cell = cell;
         }
@@ -68,13 +82,69 @@ final class Placement {
             members.add(bidder);
             remoteHostCount += isRemote(bidder) && countOnHost(bidder) == 0 ? 1 : 0;
             hostCounts.addTo(bidder.getNode().hostId(), 1);
+            addFloorCounts(bidder, 1);
         }
 
         void removeMember(BidderSession bidder) {
             if (members.remove(bidder)) {
                 remoteHostCount = countRemoteHostsWithout(bidder);
                 hostCounts.addTo(bidder.getNode().hostId(), -1);
+                addFloorCounts(bidder, -1);
             }
+        }
+
+        private void addFloorCounts(BidderSession bidder, int count) {
+            separateMemberCount += meetsFloor(bidder) ? count : 0;
+            String zone = hostNodes.apply(bidder).zone();
+            if (isRemote(bidder) && remoteZoneCounts.addTo(zone, count) + count == 0) {
+                remoteZoneCounts.removeInt(zone);
+            }
+        }
+
+        /** Returns whether a copy on {@code bidder} meets the floor, as a stream's bidder or as its witness. */
+        boolean meetsFloor(BidderSession bidder) {
+            return floor.isMetBy(cell.terms.gateway(), bidder.getNode());
+        }
+
+        boolean isBelowFloor() {
+            return separateMemberCount == 0;
+        }
+
+        /** Returns whether the bids of {@code bidder} can meet the floor in this cell. */
+        boolean canUseBidder(BidderSession bidder) {
+            return meetsFloor(bidder)
+                    || (!isBelowFloor() && cell.terms.witnesses().witnessCount() > 0);
+        }
+
+        boolean isReachableFrom(BidderSession bidder) {
+            return rankRisk(bidder) < UNREACHABLE_RANK;
+        }
+
+        /** Returns whether {@code member} can leave now without stopping the bids of the cell. */
+        boolean canSpareMember(BidderSession member) {
+            return member.isSettled()
+                    && (!meetsFloor(member)
+                            || members.stream()
+                                    .anyMatch(
+                                            other -> !other.equals(member) && other.isSettled() && meetsFloor(other)));
+        }
+
+        /** Scores adding {@code bidder} to the members other than {@code removedMember}. */
+        private long scoreZone(BidderSession bidder, @Nullable BidderSession removedMember) {
+            if (floor != CopyFloor.TWO_ZONES || !isRemote(bidder)) {
+                return 0;
+            }
+            String emptiedZone = removedMember != null
+                            && isRemote(removedMember)
+                            && remoteZoneCounts.getInt(
+                                            hostNodes.apply(removedMember).zone())
+                                    == 1
+                    ? hostNodes.apply(removedMember).zone()
+                    : null;
+            String zone = hostNodes.apply(bidder).zone();
+            boolean isNewZone = zone.equals(emptiedZone) || !remoteZoneCounts.containsKey(zone);
+            int otherZoneCount = remoteZoneCounts.size() - (emptiedZone == null ? 0 : 1);
+            return isNewZone && otherZoneCount == 1 ? SECOND_REMOTE_ZONE_SCORE : 0;
         }
 
         /** Under the limit, {@code cellSize} bidders need as many hosts as their witnesses do. */
@@ -102,16 +172,19 @@ final class Placement {
         }
 
         long scoreAddition(BidderSession bidder) {
-            return scoreBidder(bidder, countOnHost(bidder), remoteHostCount);
+            return scoreBidder(bidder, countOnHost(bidder), remoteHostCount) + scoreZone(bidder, null);
         }
 
         long scoreRemoval(BidderSession member) {
-            return -scoreBidder(member, countOnHost(member) - 1, countRemoteHostsWithout(member));
+            return -scoreBidder(member, countOnHost(member) - 1, countRemoteHostsWithout(member))
+                    - scoreZone(member, member);
         }
 
         /** {@code member} and {@code bidder} must be on different hosts. */
         long scoreReplacement(BidderSession member, BidderSession bidder) {
-            return scoreRemoval(member) + scoreBidder(bidder, countOnHost(bidder), countRemoteHostsWithout(member));
+            return scoreRemoval(member)
+                    + scoreBidder(bidder, countOnHost(bidder), countRemoteHostsWithout(member))
+                    + scoreZone(bidder, member);
         }
 
         private int countRemoteHostsWithout(BidderSession member) {
@@ -152,7 +225,9 @@ final class Placement {
         }
 
         boolean lacksRemoteHosts() {
-            return hasZone() && scoreRemoteHostCount(remoteHostCount) > 0;
+            return hasZone()
+                    && (scoreRemoteHostCount(remoteHostCount) > 0
+                            || (floor == CopyFloor.TWO_ZONES && remoteZoneCounts.size() < 2));
         }
 
         long countSettled() {
@@ -178,10 +253,11 @@ final class Placement {
     private final List<BidderSession> bidders;
     private final Map<String, NodeInfo> nodesByHost = new HashMap<>();
 
-    Placement(List<CellSession> cells, List<BidderSession> bidders) {
+    Placement(List<CellSession> cells, List<BidderSession> bidders, Topology topology) {
         this.bidders = bidders;
         bidders.forEach(bidder -> nodesByHost.putIfAbsent(bidder.getNode().hostId(), bidder.getNode()));
-        cells.forEach(cell -> groups.put(cell.leaseId, new Group(cell, this::getHostNode)));
+        cells.forEach(cell ->
+                groups.put(cell.leaseId, new Group(cell, topology.computeCellFloor(cell.terms), this::getHostNode)));
         for (BidderSession bidder : bidders) {
             Group group = groups.get(bidder.leaseId);
             if (group != null && (bidder.moving || !bidder.needsAssignment())) {
@@ -200,16 +276,23 @@ final class Placement {
     CellSession placeBidder(BidderSession bidder) {
         Group group = bidder.moving ? groups.get(bidder.leaseId) : null;
         if (group == null) {
-            group = Collections.min(
-                    groups.values(),
-                    Comparator.<Group>comparingInt(candidate -> candidate.rankRisk(bidder))
-                            .thenComparingInt(Group::size)
-                            .thenComparingLong(candidate -> -candidate.scoreAddition(bidder)));
+            group = selectGroup(bidder);
             group.addMember(bidder);
         }
         bidder.leaseId = group.cell.leaseId;
         bidder.moving = false;
         return group.cell;
+    }
+
+    private Group selectGroup(BidderSession bidder) {
+        return Collections.min(
+                groups.values(),
+                Comparator.<Group>comparingInt(group -> group.isReachableFrom(bidder) ? 0 : group.rankRisk(bidder))
+                        .thenComparing(group -> !group.canUseBidder(bidder))
+                        .thenComparing(group -> !group.isBelowFloor() || group.size() == 0)
+                        .thenComparingInt(group -> group.rankRisk(bidder))
+                        .thenComparingInt(Group::size)
+                        .thenComparingLong(group -> -group.scoreAddition(bidder)));
     }
 
     /** Asks bidders to move. Successive values of {@code round} try a swap for each bidder in turn. */
@@ -224,6 +307,8 @@ final class Placement {
                 moveBestMember(source, target);
             }
         }
+        bySize.stream().filter(Group::isBelowFloor).toList().forEach(this::raiseToFloor);
+        bySize.forEach(this::moveUnusableMembers);
         Map<String, List<BidderSession>> byHost = bidders.stream()
                 .collect(Collectors.groupingBy(bidder -> bidder.getNode().hostId()));
         List<Group> cellsLackingRemoteHosts =
@@ -236,13 +321,61 @@ final class Placement {
         }
     }
 
+    /** Moves a bidder to {@code target} with which it meets the floor. If that bidder's cell needs it, a second bidder replaces it there. */
+    private void raiseToFloor(Group target) {
+        Optional<BidderSession> spareBidder = findSpareBidder(target);
+        if (spareBidder.isPresent()) {
+            moveMember(spareBidder.get(), getGroup(spareBidder.get()), target);
+            return;
+        }
+        for (Group source : groups.values()) {
+            Optional<BidderSession> member = source.members.stream()
+                    .filter(other -> other.isSettled() && target.meetsFloor(other) && target.isReachableFrom(other))
+                    .findFirst();
+            Optional<BidderSession> replacement = member.flatMap(_ -> findSpareBidder(source));
+            if (replacement.isPresent()) {
+                moveMember(replacement.get(), getGroup(replacement.get()), source);
+                moveMember(member.orElseThrow(), source, target);
+                return;
+            }
+        }
+    }
+
+    /** Returns a bidder that meets the floor of {@code target}, from the largest other cell that can spare one. */
+    private Optional<BidderSession> findSpareBidder(Group target) {
+        return groups.values().stream()
+                .filter(source -> !source.equals(target))
+                .sorted(Comparator.comparingInt(Group::size).reversed())
+                .flatMap(source -> source.members.stream()
+                        .filter(member -> target.meetsFloor(member)
+                                && target.isReachableFrom(member)
+                                && source.canSpareMember(member)))
+                .findFirst();
+    }
+
+    private Group getGroup(BidderSession member) {
+        return Objects.requireNonNull(groups.get(member.leaseId));
+    }
+
+    private void moveUnusableMembers(Group source) {
+        for (BidderSession member : List.copyOf(source.members)) {
+            if (member.isSettled() && !source.canUseBidder(member)) {
+                Group target = selectGroup(member);
+                if (target.canUseBidder(member) && target.isReachableFrom(member)) {
+                    moveMember(member, source, target);
+                }
+            }
+        }
+    }
+
     private void moveBestMember(Group source, Group target) {
         if (source.countSettled() < 2) {
             return;
         }
         source.members.stream()
-                .filter(member -> member.isSettled()
-                        && target.rankRisk(member) < UNREACHABLE_RANK
+                .filter(member -> source.canSpareMember(member)
+                        && target.canUseBidder(member)
+                        && target.isReachableFrom(member)
                         && (source.size() > target.size() + 1
                                 || addsFirstRemoteHost(computeHostGain(member, source, target)))
                         && (target.size() == 0
@@ -297,7 +430,11 @@ final class Placement {
             BidderSession bidder, Group source, BidderSession other, Group target, long gain) {
         boolean mayShareHost = addsFirstRemoteHost(gain)
                 || source.countNewlyWitnessed(bidder, other) + target.countNewlyWitnessed(other, bidder) > 0;
-        return isRiskAcceptable(bidder, source, target, mayShareHost)
+        return source.canSpareMember(bidder)
+                && target.canSpareMember(other)
+                && target.canUseBidder(bidder)
+                && source.canUseBidder(other)
+                && isRiskAcceptable(bidder, source, target, mayShareHost)
                 && isRiskAcceptable(other, target, source, mayShareHost);
     }
 

@@ -49,7 +49,8 @@ final class WalletLeader implements ProtocolNode {
         var allocator = new Allocator(ledger, pipeline, clock);
         reviewer = new BudgetReviewer(ledger, allocator, sessions);
         var gate = new ReportGate(ledger.getValidator(), pipeline, listener);
-        bidderService = new BidderService(ledger.getLeaseTable(), pipeline, gate, sessions, ticker, timeouts);
+        bidderService = new BidderService(
+                ledger.getLeaseTable(), ledger.getTopology(), pipeline, gate, sessions, ticker, timeouts);
         backupAssigner = new BackupAssigner(ledger, sessions);
         cellService = new CellService(
                 ledger, pipeline, sessions, allocator, reviewer, bidderService, timeouts, stamper, clock, listener);
@@ -75,6 +76,8 @@ final class WalletLeader implements ProtocolNode {
             pipeline.onApplied(result);
         } else if (command instanceof AdminCommand.RegisterNode || command instanceof AdminCommand.RemoveNode) {
             List.copyOf(connections).forEach(this::onConnected); // Publishes the new list of replicas.
+        } else if (command instanceof AdminCommand.ForgetLocation) {
+            bidderService.onTopologyReduced();
         }
     }
 

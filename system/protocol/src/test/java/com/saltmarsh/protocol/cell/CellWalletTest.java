@@ -11,6 +11,7 @@ import com.saltmarsh.protocol.message.CellMessage.ReportReply;
 import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.CampaignDefinition;
 import com.saltmarsh.protocol.model.CatalogEntry;
+import com.saltmarsh.protocol.model.CopyFloor;
 import com.saltmarsh.protocol.model.LeaseState;
 import java.util.BitSet;
 import java.util.List;
@@ -175,7 +176,9 @@ class CellWalletTest {
                         List.of(),
                         List.of(),
                         1,
-                        0));
+                        0,
+                        CopyFloor.ONE_HOST,
+                        CopyFloor.ONE_HOST));
     }
 
     private static Amounts createAmounts(long micros) {

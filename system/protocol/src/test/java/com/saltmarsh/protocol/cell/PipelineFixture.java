@@ -6,6 +6,7 @@ import com.saltmarsh.protocol.message.CellMessage.CellPhase;
 import com.saltmarsh.protocol.message.CellMessage.ReportReply;
 import com.saltmarsh.protocol.message.StreamMessage.ReplyBatch;
 import com.saltmarsh.protocol.model.Amounts;
+import com.saltmarsh.protocol.model.CopyFloor;
 import com.saltmarsh.protocol.model.LeaseState;
 import com.saltmarsh.protocol.model.NoBidReason;
 import java.time.Duration;
@@ -37,7 +38,9 @@ abstract class PipelineFixture extends CellFixture implements Caller {
                 List.of(),
                 List.of(),
                 1,
-                0));
+                0,
+                CopyFloor.ONE_HOST,
+                CopyFloor.ONE_HOST));
         stream.state = BidderStream.State.READY;
         streams.add(stream);
         pipeline = new RequestPipeline(

@@ -1,6 +1,7 @@
 package com.saltmarsh.receipt.replication;
 
 import com.saltmarsh.protocol.cell.BackupSelector;
+import com.saltmarsh.protocol.model.CopyFloor;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.receipt.storage.Block;
 import com.saltmarsh.receipt.storage.ReceiptStore;
@@ -22,7 +23,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Copies the newly synced records of a gateway's logs to its backups in parallel. A replacement store continues from the last
- * acknowledged position, so a failover does not wait for history; re-replication restores the older copies.
+ * acknowledged position, so a failover does not wait for history; re-replication restores the older copies. A record is
+ * acknowledged only when its copies meet the {@link CopyFloor}, because bidders then drop theirs.
  */
 public final class BackupShipper implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(BackupShipper.class);
@@ -49,14 +51,15 @@ public final class BackupShipper implements AutoCloseable {
     private final Map<Long, Long> syncedPositions = new ConcurrentSkipListMap<>();
     private final Map<Long, Long> backedUpPositions = new ConcurrentHashMap<>();
 
-    /** How far each log is copied within the gateway's zone. What is not acknowledged is sent again, with its remote copy. */
+    /** How far each log is copied to backups that are below the floor. Those records are sent again once the backups meet it. */
     private final Map<Long, Long> pendingPositions = new HashMap<>();
 
     private final AtomicReference<BackupSelector> selector = new AtomicReference<>(BackupSelector.UNASSIGNED);
     private final SlowBackupDetector slowBackupDetector = new SlowBackupDetector();
-    private final BackupForwarder forwarder;
+
     private final Set<Long> unreadableLeaseIds = new HashSet<>();
     private final Set<Long> abandonedLeaseIds = ConcurrentHashMap.newKeySet();
+    private volatile CopyFloor floor = CopyFloor.TWO_ZONES;
     private volatile boolean isClosed;
     private List<NodeInfo> lastBackups = List.of();
 
@@ -64,7 +67,6 @@ public final class BackupShipper implements AutoCloseable {
         this.store = store;
         this.clients = new StoreClients(transport);
         this.listener = listener;
-        forwarder = new BackupForwarder(transport, clients, slowBackupDetector, SILENCE_TIMEOUT);
     }
 
     public static BackupShipper start(ReceiptStore store, Transport transport, Listener listener) {
@@ -78,12 +80,18 @@ public final class BackupShipper implements AutoCloseable {
         selector.updateAndGet(current -> current.withStores(gateway, stores, hostCount));
     }
 
-    public void onReportCommitted(boolean isStreamClosing) {
-        forwarder.onReportCommitted(isStreamClosing, countLagRecords() > 0);
+    public void setFloor(CopyFloor floor) {
+        this.floor = floor;
     }
 
     public int countMissingHosts() {
-        return Math.max(getSelector().countMissingHosts(), forwarder.hasRecentlySkippedRemoteCopy() ? 1 : 0);
+        return getSelector().countMissingHosts();
+    }
+
+    /** Returns whether no working backup meets the floor, so that no record can be acknowledged. */
+    public boolean isBelowFloor() {
+        BackupSelector current = getSelector();
+        return !current.getStores().isEmpty() && (!current.hasWorkingStore() || !current.meetsFloor(floor));
     }
 
     private BackupSelector getSelector() {
@@ -110,12 +118,10 @@ public final class BackupShipper implements AutoCloseable {
                     hasBacklog |= shipBatch(log.getKey(), log.getValue());
                 }
                 if (hasBacklog) {
-                    slowBackupDetector.findSlowStore(countLagRecords()).ifPresent(backup -> {
-                        markFailed(backup, "it stores records more slowly than the log grows");
-                        if (getSelector().isRemoteStore(backup)) {
-                            forwarder.excludeTarget(backup);
-                        }
-                    });
+                    slowBackupDetector
+                            .findSlowStore(countLagRecords())
+                            .ifPresent(
+                                    backup -> markFailed(backup, "it stores records more slowly than the log grows"));
                 } else {
                     slowBackupDetector.onCaughtUp();
                     LockSupport.parkNanos(BATCH_INTERVAL.toNanos());
@@ -132,13 +138,9 @@ public final class BackupShipper implements AutoCloseable {
         if (backedUpPosition >= syncedPosition || backups.isEmpty() || abandonedLeaseIds.contains(leaseId)) {
             return false;
         }
-        BackupForwarder.Mode mode = forwarder.updateMode(currentSelector, countLagRecords());
-        if (mode == BackupForwarder.Mode.LOCAL_ONLY && currentSelector.hasRemoteStore(backups)) {
-            backups = currentSelector.withoutRemoteStores().getBackups();
-        }
-        long sentPosition = mode == BackupForwarder.Mode.PENDING
-                ? Math.max(backedUpPosition, pendingPositions.getOrDefault(leaseId, 0L))
-                : backedUpPosition;
+        boolean meetsFloor = currentSelector.meetsFloor(floor);
+        long sentPosition =
+                meetsFloor ? backedUpPosition : Math.max(backedUpPosition, pendingPositions.getOrDefault(leaseId, 0L));
         if (sentPosition >= syncedPosition) {
             return false;
         }
@@ -157,8 +159,7 @@ public final class BackupShipper implements AutoCloseable {
             return false;
         }
         var batch = new StoreMessage.Blocks(leaseId, Block.concatenateBlocks(blocks));
-        if (!sendToBackups(backups, batch)
-                || (mode == BackupForwarder.Mode.FORWARDING && !forwarder.forwardBatch(batch))) {
+        if (!sendToBackups(backups, batch)) {
             return false;
         }
         if (!backups.equals(lastBackups)) {
@@ -167,14 +168,11 @@ public final class BackupShipper implements AutoCloseable {
             lastBackups = backups;
         }
         long position = blocks.getLast().lastPosition();
-        if (mode == BackupForwarder.Mode.PENDING) {
-            pendingPositions.put(leaseId, position);
-        } else {
+        if (meetsFloor) {
             backedUpPositions.put(leaseId, position);
             listener.onBackedUp(leaseId, position);
-            if (mode != BackupForwarder.Mode.LOCAL_ONLY && position >= syncedPosition) {
-                forwarder.onRemoteCopyCaughtUp();
-            }
+        } else {
+            pendingPositions.put(leaseId, position);
         }
         return position < syncedPosition;
     }

@@ -44,8 +44,7 @@ public sealed interface StoreMessage {
             ReadChanges.class,
             Changes.class,
             ListLedgerExtents.class,
-            ListClusterExtents.class,
-            ForwardBlocks.class));
+            ListClusterExtents.class));
 
     /** The request succeeded, and its effect is durable. */
     record Done() implements StoreMessage {}
@@ -77,9 +76,6 @@ public sealed interface StoreMessage {
     /** Consecutive encoded blocks. As a request, it asks the store to keep them. */
     @SuppressWarnings("ArrayRecordComponent") // Messages are never compared.
     record Blocks(long leaseId, byte[] bytes) implements StoreMessage {}
-
-    /** Asks the store to send {@code blocks} to the store {@code target}, and to return its reply. */
-    record ForwardBlocks(Addressee target, Blocks blocks, long timeoutMillis) implements StoreMessage {}
 
     /** Asks the store to fetch {@code extents} from another store, as far as its rate limit allows in the duration. */
     record CopyExtents(Addressee source, List<Extent> extents, long durationMillis) implements StoreMessage {}

@@ -40,7 +40,7 @@ public final class StoreServer implements ConnectionListener {
     private final @Nullable SegmentArchiver archiver;
     private final ScanSource scanSource;
     private final Transport transport;
-    private final StoreClients forwardingClients;
+
     private final EventLoop loop;
     private final RunningRequests runningRequests;
     private final AtomicBoolean isBusy = new AtomicBoolean();
@@ -61,7 +61,7 @@ public final class StoreServer implements ConnectionListener {
 
         this.store = store;
         this.transport = transport;
-        forwardingClients = new StoreClients(transport);
+
         this.loop = loop;
     }
 
@@ -135,7 +135,7 @@ public final class StoreServer implements ConnectionListener {
                 store.storeBlocks(leaseId, Block.decodeAll(leaseId, bytes));
                 yield new StoreMessage.Done();
             }
-            case StoreMessage.ForwardBlocks forward -> forwardBlocks(forward);
+
             case StoreMessage.CopyExtents copy -> {
                 copyExtents(copy);
                 yield new StoreMessage.Done();
@@ -191,17 +191,6 @@ public final class StoreServer implements ConnectionListener {
         return archiver;
     }
 
-    /** An unreachable target is no failure of this store, so it is not logged here. */
-    private StoreMessage forwardBlocks(StoreMessage.ForwardBlocks request) {
-        try {
-            return forwardingClients
-                    .getClient(request.target())
-                    .sendRequest(request.blocks(), StoreMessage.Done.class, Duration.ofMillis(request.timeoutMillis()));
-        } catch (IOException exception) {
-            return new StoreMessage.Failure(Failures.describeFailure(exception));
-        }
-    }
-
     private void copyExtents(StoreMessage.CopyExtents request) throws IOException {
         long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(request.durationMillis());
         try (var source = new StoreClient(transport, request.source())) {
@@ -226,7 +215,7 @@ public final class StoreServer implements ConnectionListener {
     @Override
     public void onClose(FramedConnection connection) {
         worker.execute(scanSource::close);
-        worker.execute(forwardingClients::close);
+
         worker.shutdown();
     }
 }
