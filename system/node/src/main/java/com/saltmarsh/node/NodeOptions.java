@@ -9,7 +9,7 @@ import io.netty.util.NetUtil;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.UnknownHostException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Objects;
@@ -22,6 +22,9 @@ import picocli.CommandLine.TypeConversionException;
 
 /** The command-line options that every role has. */
 public final class NodeOptions {
+    /** Containers have their own host names, and cloned machines can share a machine id. This changes at a reboot. */
+    private static final Path BOOT_ID_PATH = Path.of("/proc/sys/kernel/random/boot_id");
+
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
 
     @Option(
@@ -86,7 +89,7 @@ public final class NodeOptions {
             names = "--host-id",
             paramLabel = "ID",
             description =
-                    "Identifies the machine. The copies of a bid are kept on different machines. Default: the host name.")
+                    "Identifies the machine. The copies of a bid are kept on different machines. Default: the kernel's boot id, which all containers on a machine share.")
     private @Nullable String hostId;
 
     @Option(
@@ -139,11 +142,15 @@ public final class NodeOptions {
     }
 
     public String getHostId() {
+        if (hostId != null) {
+            return hostId;
+        }
         try {
-            return hostId != null ? hostId : InetAddress.getLocalHost().getHostName();
-        } catch (UnknownHostException exception) {
+            return Files.readString(BOOT_ID_PATH).strip();
+        } catch (IOException exception) {
             throw new IllegalArgumentException(
-                    "--host-id is required, because the host name cannot be resolved: " + exception.getMessage(),
+                    "--host-id is required, because %s cannot be read: %s"
+                            .formatted(BOOT_ID_PATH, exception.getMessage()),
                     exception);
         }
     }
@@ -191,6 +198,9 @@ public final class NodeOptions {
         cpuOptions.validate();
         if (!NAME.matcher(name).matches()) {
             throw new UsageException("--name='%s' must match %s".formatted(name, NAME));
+        }
+        if (hostId != null && hostId.isBlank()) {
+            throw new UsageException("--host-id='%s' is blank; name the machine, or omit the option".formatted(hostId));
         }
         InetAddress listenAddress = getPeerListenAddress().resolve().getAddress();
         if (listenAddress == null) {
