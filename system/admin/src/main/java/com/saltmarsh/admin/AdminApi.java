@@ -90,6 +90,7 @@ public final class AdminApi {
                 .addRoute("GET", "/v1/campaigns/{id}/explain", READ_ONLY, explain::explainCampaign)
                 .addRoute("GET", "/v1/spend{?allow_stale}", READ_ONLY, spend::listReports)
                 .addRoute("GET", "/v1/cluster", READ_ONLY, cluster::getCluster)
+                .addRoute("POST", "/v1/topology:forget{?host_id,zone,expected_version}", ADMIN, cluster::forgetLocation)
                 .addRoute("POST", "/v1/leases/{id}:write-off{?expected_micros}", ADMIN, cluster::writeOffLease)
                 .addRoute("POST", "/v1/leases/{id}:confirm-log", ADMIN, cluster::confirmLog)
                 .addRoute("DELETE", "/v1/nodes/{name}{?confirm_erased}", ADMIN, cluster::removeNode);

@@ -61,6 +61,7 @@ final class ClusterEndpoints {
                         .put("host_id", node.hostId())
                         .put("zone", node.zone())
                         .put("http_url", node.httpUrl()));
+        TopologyJson.writeTopology(ledger, body);
         Exchanges.sendJson(exchange, 200, body);
     }
 
@@ -92,6 +93,26 @@ final class ClusterEndpoints {
 
     static String formatRestoreVersion(Ledger ledger) {
         return Long.toUnsignedString(ledger.getLeaseTable().getRestoreId());
+    }
+
+    void forgetLocation(HttpExchange exchange) throws InterruptedException {
+        String hostId = exchange.getQueryParameter("host_id");
+        String zone = exchange.getQueryParameter("zone");
+        String name = zone == null ? hostId : zone;
+        if (name == null || name.isEmpty() || (hostId != null && zone != null)) {
+            throw new HttpProblem(
+                    400, "exactly one of the query parameters host_id and zone is required, and must not be empty");
+        }
+        String version = exchange.getQueryParameter("expected_version");
+        if (version == null) {
+            throw new HttpProblem(
+                    428,
+                    "expected_version is required, so that a node that has returned stays registered; send topology_version from GET /v1/cluster");
+        }
+        applyCommand(
+                exchange,
+                new AdminCommand.ForgetLocation(
+                        zone != null, name, Exchanges.parseInteger("expected_version", version, 0, Long.MAX_VALUE)));
     }
 
     /** Each start of a node gives it a new version. */

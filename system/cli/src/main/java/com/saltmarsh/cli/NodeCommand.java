@@ -10,8 +10,13 @@ import picocli.CommandLine.Parameters;
 /** {@code saltmarsh node}. */
 @Command(
         name = "node",
-        description = "List the nodes that the wallet knows, and remove one that will not return.",
-        subcommands = {NodeCommand.ListAll.class, NodeCommand.Remove.class},
+        description = "List the nodes and hosts that the wallet knows, and remove those that will not return.",
+        subcommands = {
+            NodeCommand.ListAll.class,
+            NodeCommand.Remove.class,
+            TopologyCommands.ListHosts.class,
+            TopologyCommands.Forget.class
+        },
         footer = {"", "Examples:", "  saltmarsh node list", "  saltmarsh node remove gateway-7"})
 final class NodeCommand {
     private NodeCommand() {}
