@@ -34,6 +34,8 @@ import picocli.CommandLine.Option;
             ReplicaCommands.ChangeReplicas.class,
             ReplicaCommands.TransferLeadership.class,
             ReplicaCommands.OverrideVoteFilter.class,
+            TimeCommands.Show.class,
+            TimeCommands.Correct.class,
             BackupCommands.Backup.class,
             BackupCommands.Restore.class,
             BackupCommands.FinishRestore.class

@@ -50,6 +50,7 @@ public final class RaftLog implements AutoCloseable {
 
     private final RaftConfig config;
     private final RaftTransport transport;
+    private final StateMachine<?, ?> stateMachine;
     private final Executor executor;
     private final Consumer<Throwable> failureHandler;
     private final ExecutorService blockingExecutor = Executors.newCachedThreadPool(
@@ -90,6 +91,7 @@ public final class RaftLog implements AutoCloseable {
             Logger eventLogger) {
         this.config = config;
         this.transport = transport;
+        this.stateMachine = stateMachine;
         this.executor = executor;
         this.failureHandler = failureHandler;
         var adapter = new StateMachineAdapter<>(
@@ -162,6 +164,24 @@ public final class RaftLog implements AutoCloseable {
         return replica.awaitNode().readState().members().stream()
                 .flatMap(address -> Stream.ofNullable(replica.findLastStatus(address)))
                 .toList();
+    }
+
+    /**
+     * Returns the Raft address of each member, or none before this replica has joined. During a change it has the old and the new members. Waits for JRaft's lock.
+     */
+    public List<String> listMemberAddresses() {
+        return getClusterId() == 0 ? List.of() : replica.awaitNode().readState().members();
+    }
+
+    /** Returns what {@link StateMachine#answerQuery} returns on the member at {@code address}. */
+    public CompletableFuture<byte[]> queryMember(String address, Duration timeout) {
+        return transport.sendRequest(
+                address,
+                RaftTransport.TrafficClass.CONTROL,
+                RequestType.QUERY,
+                getClusterId(),
+                new byte[0],
+                timeout.toMillis());
     }
 
     /** Replaces a damaged or missing attached file by an intact copy. Returns false if no reachable replica has one. */
@@ -272,6 +292,9 @@ public final class RaftLog implements AutoCloseable {
         if (type == RequestType.READ_ATTACHED_FILE && clusterId == replica.getClusterId()) {
             return CompletableFuture.supplyAsync(
                     () -> Uncheck.apply(fileCopier::readChunk, new WireReader(body)), blockingExecutor);
+        }
+        if (type == RequestType.QUERY && clusterId == replica.getClusterId()) {
+            return CompletableFuture.completedFuture(stateMachine.answerQuery());
         }
         if (type == RequestType.AWAIT_CATCH_UP && clusterId == replica.getClusterId()) {
             return requestReadBarrier(Duration.ofMillis(RaftClient.CHANGE_TIMEOUT_MILLIS))

@@ -19,5 +19,7 @@ enum RequestType {
     /** Answered with a chunk of an attached file, unless the receiver's copy is damaged. */
     READ_ATTACHED_FILE,
     /** Answered once the receiver has applied every entry that was committed before the request. */
-    AWAIT_CATCH_UP
+    AWAIT_CATCH_UP,
+    /** Answered by {@link StateMachine#answerQuery}. */
+    QUERY
 }

@@ -53,6 +53,11 @@ public interface StateMachine<E, S> {
     /** Reports an attached file for which the application must call {@link RaftLog#repairAttachedFile}. Called on any thread. */
     default void reportDamagedFile(String name) {}
 
+    /** Returns the answer to another member's {@link RaftLog#queryMember}. Called on an I/O thread, so it must not block. */
+    default byte[] answerQuery() {
+        return new byte[0];
+    }
+
     /** Replaces the whole state. */
     void restoreSnapshot(S snapshot);
 }

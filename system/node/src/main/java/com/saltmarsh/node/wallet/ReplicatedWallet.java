@@ -18,7 +18,10 @@ import com.saltmarsh.protocol.ledger.LedgerSnapshot;
 import com.saltmarsh.protocol.message.Message;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.TokenTable;
+import com.saltmarsh.protocol.wallet.ClockOffsets;
+import com.saltmarsh.protocol.wallet.ClockReading;
 import com.saltmarsh.protocol.wallet.ReplicatedLog;
+import com.saltmarsh.protocol.wallet.Timekeeper;
 import com.saltmarsh.protocol.wallet.WalletReplica;
 import com.saltmarsh.raft.RaftConfig;
 import com.saltmarsh.raft.RaftLog;
@@ -67,6 +70,7 @@ final class ReplicatedWallet implements WalletAccess {
     private final EventRecorder events;
     private final LedgerHistory history;
     private final WalletReplica replica;
+    private final Timekeeper timekeeper;
     private final RaftLog log;
     private final AppendBatcher appendBatcher;
     private final ProtocolDriver driver;
@@ -76,10 +80,10 @@ final class ReplicatedWallet implements WalletAccess {
             RaftConfig config,
             RaftTransport transport,
             Timeouts timeouts,
-            Clock clock,
+            Clock systemClock,
             PrometheusRegistry registry,
             NodeTokens tokens) {
-        this.clock = clock;
+
         this.tokens = tokens;
         history = new LedgerHistory(
                 config.dataDirectory(),
@@ -87,14 +91,20 @@ final class ReplicatedWallet implements WalletAccess {
                         Thread.ofPlatform().name("history-writer").daemon().factory()),
                 Halt::halt);
         events = new EventRecorder(registry);
-        replica = new WalletReplica(timeouts, clock, new CommandLog(), events);
+        replica = new WalletReplica(timeouts, systemClock, new CommandLog(), events);
+        timekeeper = replica.getTimekeeper();
+        timekeeper.setMemberCount(0);
+        clock = timekeeper.getLedgerClock();
+
         driver = new ProtocolDriver(loop, replica);
         log = new RaftLog(config, transport, new LedgerStateMachine(), driver, Halt::halt);
         appendBatcher = new AppendBatcher(log::appendEntry, loop, clock);
         metrics = new WalletMetrics(registry, log);
         startHistoryScrubbing();
+        var prober = new ClockProber(log, config.address(), timekeeper, driver);
+        Thread.ofPlatform().daemon().name("clock-probe").start(Halt.guardTask(prober::runProbes));
         var _ = loop.scheduleWithFixedDelay(
-                () -> driver.execute(() -> metrics.sampleLedger(replica.getLedger(), clock.getEpochMillis())),
+                () -> driver.execute(() -> metrics.sampleLedger(replica.getLedger(), timekeeper)),
                 0,
                 WalletMetrics.SAMPLE_INTERVAL_MILLIS,
                 TimeUnit.MILLISECONDS);
@@ -110,6 +120,15 @@ final class ReplicatedWallet implements WalletAccess {
                 1,
                 1,
                 TimeUnit.SECONDS);
+    }
+
+    /** Returns this replica's estimate of ledger time, which is valid once a read barrier has completed. */
+    Clock getLedgerClock() {
+        return clock;
+    }
+
+    CompletableFuture<ClockOffsets> measureClockOffsets() {
+        return CompletableFuture.supplyAsync(timekeeper::measureOffsets, loop);
     }
 
     RaftLog getLog() {
@@ -174,6 +193,13 @@ final class ReplicatedWallet implements WalletAccess {
 
     @Override
     public CompletableFuture<Void> requestReadBarrier(Duration timeout) {
+        if (!timekeeper.getSynchronization().isDone()) {
+            return timekeeper
+                    .getSynchronization()
+                    .copy()
+                    .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS)
+                    .thenCompose(_ -> requestReadBarrier(timeout));
+        }
         return trackQuorum(() -> log.requestReadBarrier(timeout));
     }
 
@@ -328,6 +354,11 @@ final class ReplicatedWallet implements WalletAccess {
                 metrics.snapshots.inc();
                 metrics.snapshotSeconds.set((System.nanoTime() - startNanos) / 1e9);
             };
+        }
+
+        @Override
+        public byte[] answerQuery() {
+            return ClockReading.CODEC.encode(timekeeper.readClock());
         }
 
         @Override

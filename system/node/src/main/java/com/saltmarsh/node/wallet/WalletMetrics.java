@@ -4,6 +4,7 @@ import com.saltmarsh.protocol.ledger.CellLease;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.message.Message;
 import com.saltmarsh.protocol.model.LeaseState;
+import com.saltmarsh.protocol.wallet.Timekeeper;
 import com.saltmarsh.raft.RaftLog;
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
@@ -46,6 +47,7 @@ final class WalletMetrics {
     private final Gauge streams;
     private final Gauge reportLagSeconds;
     private final Gauge inDoubtMicros;
+    private final Gauge clockOffsetSeconds;
     private long sampledCpuNanos;
 
     WalletMetrics(PrometheusRegistry registry, RaftLog log) {
@@ -72,6 +74,8 @@ final class WalletMetrics {
         leases = addGauge("leases", "Cell leases that are not closed", "state");
         streams = addGauge("streams", "Streams that are not closed");
         reportLagSeconds = addGauge("report_lag_seconds", "Age of the oldest as_of among the leases");
+        clockOffsetSeconds =
+                addGauge("clock_offset_seconds", "How far the wall clock of this replica is ahead of ledger time");
         inDoubtMicros = addGauge("in_doubt_micros", "Money in doubt, over all campaigns");
     }
 
@@ -83,7 +87,11 @@ final class WalletMetrics {
     }
 
     /** Runs on the wallet's event loop. */
-    void sampleLedger(Ledger ledger, long nowMillis) {
+    void sampleLedger(Ledger ledger, Timekeeper timekeeper) {
+        long nowMillis = timekeeper.getLedgerClock().getEpochMillis();
+        if (timekeeper.getSynchronization().isDone()) {
+            clockOffsetSeconds.set(timekeeper.measureOffsets().ownMillis() / 1e3);
+        }
         long cpuNanos = threads.getCurrentThreadCpuTime();
         loopCpuSeconds.inc((cpuNanos - sampledCpuNanos) / 1e9);
         sampledCpuNanos = cpuNanos;

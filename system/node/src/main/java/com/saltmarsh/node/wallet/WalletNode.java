@@ -7,6 +7,7 @@ import com.saltmarsh.admin.ReplicaAdministrator;
 import com.saltmarsh.admin.ReplicaApi;
 import com.saltmarsh.admin.ReplicaTokens;
 import com.saltmarsh.admin.RestoredTokens;
+import com.saltmarsh.admin.TimeApi;
 import com.saltmarsh.admin.TokenApi;
 import com.saltmarsh.admin.TokenMigration;
 import com.saltmarsh.admin.TokenService;
@@ -22,6 +23,7 @@ import com.saltmarsh.node.SystemClock;
 import com.saltmarsh.node.WalletConnection;
 import com.saltmarsh.node.warmup.WalletWarmUp;
 import com.saltmarsh.process.DataDirectory;
+import com.saltmarsh.protocol.Clock;
 import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.CommandResult;
@@ -94,14 +96,15 @@ public final class WalletNode {
             NodeProcess process, RaftConfig raftConfig, Timeouts timeouts, @Nullable ArchiveConfig archive)
             throws IOException, InterruptedException {
         NodeOptions options = process.getOptions();
-        var clock = new SystemClock();
+
         var tokenMigration = TokenMigration.open(options.getDataDirectory(), options.getSecretsDirectory());
         process.getTokens().setRecoveryToken(RecoverySecret.replaceSecret(options.getDataDirectory()));
         var raftTransport = new RaftTransport(process.getTls());
         int peerThreadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 3, 1, 4);
         var transport = new Transport(EventLoops.createLowLatencyGroup("peer-io", peerThreadCount), process.getTls());
         var wallet = new ReplicatedWallet(
-                raftConfig, raftTransport, timeouts, clock, process.getRegistry(), process.getNodeTokens());
+                raftConfig, raftTransport, timeouts, new SystemClock(), process.getRegistry(), process.getNodeTokens());
+        Clock clock = wallet.getLedgerClock();
         var receipts =
                 ReceiptNode.openOnWallet(options.getDataDirectory(), archive, process.getTls(), process.getRegistry());
         var node = new WalletNode(wallet, receipts);
@@ -140,6 +143,7 @@ public final class WalletNode {
         var adminApi = new AdminApi(wallet, clock, timeouts, receiptApi.getRestoreRecorder());
         adminApi.addRoutes(router);
         adminApi.startSamplingSpend();
+        new TimeApi(wallet, raftConfig.address(), wallet::measureClockOffsets).addRoutes(router);
         receiptApi.addRoutes(router);
         receiptApi.startLeaderTasks(wallet.getLog()::isLeading, process.getRegistry());
         new TokenApi(wallet, transport).addRoutes(router);
@@ -159,7 +163,7 @@ public final class WalletNode {
     }
 
     /** Returns false if this replica does not catch up within {@link #CATCH_UP_TIMEOUT}. */
-    private boolean detectOutage(SystemClock clock) {
+    private boolean detectOutage(Clock clock) {
         return wallet.requestReadBarrier(CATCH_UP_TIMEOUT)
                 .thenCompose(_ ->
                         wallet.readLedger(ledger -> OutageDetector.areCellsRecovering(ledger, clock.getEpochMillis())))

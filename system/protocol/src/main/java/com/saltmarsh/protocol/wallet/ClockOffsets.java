@@ -1,17 +1,18 @@
 package com.saltmarsh.protocol.wallet;
 
+import com.saltmarsh.protocol.ledger.LedgerTime;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
 
 /**
- * How far the wall clocks of the replicas are ahead of ledger time. Every result needs a majority of all members, because
+ * How far the wall clocks of the replicas are ahead of the ledger {@code time}. Every result needs a majority of all members, because
  * the clock of one that does not answer can have any value. A minority of wrong clocks therefore decides nothing.
  *
  * @param peers by Raft address, the other members that have answered recently
  * @param memberCount 0 while it is unknown
  */
-public record ClockOffsets(long ownMillis, Map<String, Range> peers, int memberCount) {
+public record ClockOffsets(LedgerTime time, long ownMillis, Map<String, Range> peers, int memberCount) {
     /** Clocks agree if they differ by at most this, which bounds the error that one wrong clock can cause after an outage. */
     public static final long AGREEMENT_MILLIS = 100;
 

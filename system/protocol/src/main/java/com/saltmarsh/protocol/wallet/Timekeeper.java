@@ -108,8 +108,8 @@ public final class Timekeeper {
 
     /** Steers the clock of a leader. Returns false while it does not know the time, and must not serve. */
     boolean steerClock() {
-        LedgerTime time = ledgerClock.getTime();
-        ClockOffsets offsets = measureOffsets(time.millis());
+        ClockOffsets offsets = measureOffsets();
+        LedgerTime time = offsets.time();
         OptionalLong step = offsets.findAgreedOffset();
         if (!synchronization.isDone()) {
             if (step.isEmpty() && localClock.getNanos() - leaderStartNanos >= AGREEMENT_TIMEOUT.toNanos()) {
@@ -127,9 +127,12 @@ public final class Timekeeper {
         return true;
     }
 
-    /** Returns the offsets of the members' wall clocks from the ledger time {@code nowMillis}, which was just read. */
-    public ClockOffsets measureOffsets(long nowMillis) {
+    public ClockOffsets measureOffsets() {
+        // In this order, a pause between the calls cannot make a clock seem later than it is, and cause a step past it.
+        long wallMillis = localClock.getEpochMillis();
         long nowNanos = localClock.getNanos();
+        LedgerTime time = ledgerClock.getTime();
+        long nowMillis = time.millis();
         samplesByAddress.values().removeIf(sample -> nowNanos - sample.requestNanos() > SAMPLE_TTL.toNanos());
         Map<String, ClockOffsets.Range> peers = new TreeMap<>();
         samplesByAddress.forEach((address, sample) -> peers.put(
@@ -137,6 +140,6 @@ public final class Timekeeper {
                 new ClockOffsets.Range(
                         sample.wallMillis() + (nowNanos - sample.replyNanos()) / 1_000_000 - nowMillis,
                         sample.wallMillis() + (nowNanos - sample.requestNanos()) / 1_000_000 + 1 - nowMillis)));
-        return new ClockOffsets(localClock.getEpochMillis() - nowMillis, peers, memberCount);
+        return new ClockOffsets(time, wallMillis - nowMillis, peers, memberCount);
     }
 }
