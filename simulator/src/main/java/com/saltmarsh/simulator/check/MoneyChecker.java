@@ -1,16 +1,17 @@
 package com.saltmarsh.simulator.check;
 
 import com.saltmarsh.protocol.cell.Caller;
+import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.CellLease;
 import com.saltmarsh.protocol.ledger.ClosedStream;
 import com.saltmarsh.protocol.ledger.ClosedStream.Closer;
 import com.saltmarsh.protocol.ledger.Command;
 import com.saltmarsh.protocol.ledger.CommandResult;
+import com.saltmarsh.protocol.ledger.LeaderCommand;
 import com.saltmarsh.protocol.ledger.LeaseTable;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.LedgerStream;
 import com.saltmarsh.protocol.ledger.SpendReport;
-import com.saltmarsh.protocol.message.Message;
 import com.saltmarsh.protocol.model.LeaseState;
 import com.saltmarsh.protocol.model.OfferId;
 import com.saltmarsh.protocol.model.Receipt;
@@ -19,9 +20,8 @@ import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;
 import com.saltmarsh.simulator.cluster.CheckFailure;
 import com.saltmarsh.simulator.cluster.ClusterObserver;
 import com.saltmarsh.simulator.cluster.GatewayProcess;
+import com.saltmarsh.simulator.cluster.Scheduler;
 import com.saltmarsh.simulator.cluster.SimulatedCluster;
-import com.saltmarsh.simulator.cluster.SimulatedProcess;
-import com.saltmarsh.simulator.cluster.WalletProcess;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -34,6 +34,9 @@ import java.util.Set;
  * acknowledged edits. Only a bid or a commit changes what it reads, so checking after those is checking after every event.
  */
 public final class MoneyChecker implements ClusterObserver {
+    /** Precedes the time of every clock, wrong ones included. */
+    private static final long PAST_MILLIS = Scheduler.START_EPOCH_MILLIS / 2;
+
     private record SentBid(Receipt receipt, long leaseId, long trueMillis) {}
 
     /** The true history of one campaign. */
@@ -60,8 +63,8 @@ public final class MoneyChecker implements ClusterObserver {
     private final Map<Long, Long> writeOffMicrosByLease = new HashMap<>();
     private int recoveredCount;
 
-    /** How far any leader's clock has been ahead of the true time. {@code as_of} is in the leader's time. */
-    private long leaderClockLeadMillis;
+    /** How far ledger time has been ahead of the true time since its last correction. {@code as_of} is in ledger time. */
+    private long ledgerLeadMillis;
 
     public MoneyChecker(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -78,13 +81,12 @@ public final class MoneyChecker implements ClusterObserver {
     }
 
     @Override
-    public void onMessageSent(SimulatedProcess sender, Message message) {
-        recordClockLead(sender);
-    }
-
-    @Override
-    public void onMessageReceived(SimulatedProcess receiver, Message message) {
-        recordClockLead(receiver);
+    public void onAppend(Command command) {
+        if (command instanceof LeaderCommand.AdvanceTime(var stamp)
+                && stamp.correctionCount() == ledger.getTime().correctionCount()) {
+            ledgerLeadMillis = Math.max(
+                    ledgerLeadMillis, stamp.millis() - cluster.getScheduler().getEpochMillis());
+        }
     }
 
     @Override
@@ -108,6 +110,10 @@ public final class MoneyChecker implements ClusterObserver {
 
     @Override
     public void onCommit(Command command, CommandResult result) {
+        if (command instanceof AdminCommand.CorrectTime && result instanceof CommandResult.Applied) {
+            ledgerLeadMillis =
+                    Math.max(0, ledger.getTimeMillis() - cluster.getScheduler().getEpochMillis());
+        }
         List<RecoveredReceipt> recovered = ledger.getRecoveredReceipts();
         while (recoveredCount < recovered.size()) {
             recordRecoveredReceipt(recovered.get(recoveredCount++));
@@ -123,14 +129,6 @@ public final class MoneyChecker implements ClusterObserver {
             throw new CheckFailure(
                     "write-off: the charge of leaseId=%d rose from %d to %d micros after its fence",
                     lease.getId(), previousMicros, micros);
-        }
-    }
-
-    private void recordClockLead(SimulatedProcess process) {
-        if (process instanceof WalletProcess) {
-            leaderClockLeadMillis = Math.max(
-                    leaderClockLeadMillis,
-                    process.getClock().getEpochMillis() - cluster.getScheduler().getEpochMillis());
         }
     }
 
@@ -158,16 +156,26 @@ public final class MoneyChecker implements ClusterObserver {
 
     private void checkLedger() {
         unsettledBids.removeIf(bid -> trySettleBid(bid.receipt()));
+        unsettledBids.forEach(this::checkReceiptTime);
         for (int campaignIndex = 0; campaignIndex < ledger.getCampaigns().size(); campaignIndex++) {
             SpendReport report = ledger.getSpendReport(campaignIndex, Long.MAX_VALUE);
             History history = getHistory(campaignIndex);
             checkBalance(campaignIndex, report);
             checkSpend(history, report);
             checkUnsettledBids(campaignIndex, report);
-            history.pauseAcknowledged = !ledger.getCampaigns()
-                            .getDefinition(campaignIndex)
-                            .isActiveAt(cluster.getScheduler().getEpochMillis())
-                    && (history.pauseAcknowledged || ledger.isChangeBound(campaignIndex));
+            // An end time that passes by itself is no acknowledged edit. TimeChecker checks those.
+            history.pauseAcknowledged =
+                    !ledger.getCampaigns().getDefinition(campaignIndex).isActiveAt(PAST_MILLIS)
+                            && (history.pauseAcknowledged || ledger.isChangeBound(campaignIndex));
+        }
+    }
+
+    private void checkReceiptTime(SentBid unsettled) {
+        CellLease lease = leases.findLease(unsettled.leaseId());
+        if (lease != null && unsettled.receipt().timeMillis() < lease.getReceiptsUntilMillis()) {
+            throw new CheckFailure(
+                    "time: receiptsUntilMillis=%d has passed the uncharged %s",
+                    lease.getReceiptsUntilMillis(), unsettled);
         }
     }
 
@@ -245,7 +253,7 @@ public final class MoneyChecker implements ClusterObserver {
     private void checkUnsettledBids(int campaignIndex, SpendReport report) {
         for (SentBid bid : unsettledBids) {
             if (bid.receipt().campaignIndex() == campaignIndex
-                    && bid.trueMillis() + leaderClockLeadMillis < report.asOfMillis()) {
+                    && bid.trueMillis() + ledgerLeadMillis < report.asOfMillis()) {
                 throw new CheckFailure("as_of: %s omits %s", report, bid);
             }
         }

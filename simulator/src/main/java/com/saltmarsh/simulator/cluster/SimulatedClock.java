@@ -6,13 +6,14 @@ import java.time.Duration;
 /** A process's clocks. The monotonic clock has a random origin, so it can be negative. */
 public final class SimulatedClock implements Clock {
     private final Scheduler scheduler;
+    private final SimulatedNode node;
     private final long originNanos;
     private long rateChangeNanos;
     private long offsetNanos;
     private double drift;
-    private long wallOffsetMillis;
 
-    SimulatedClock(Scheduler scheduler) {
+    SimulatedClock(Scheduler scheduler, SimulatedNode node) {
+        this.node = node;
         this.scheduler = scheduler;
         this.originNanos = scheduler.getRandom().nextLong();
     }
@@ -24,7 +25,7 @@ public final class SimulatedClock implements Clock {
 
     @Override
     public long getEpochMillis() {
-        return Scheduler.START_EPOCH_MILLIS + wallOffsetMillis + getElapsedNanos() / 1_000_000;
+        return Scheduler.START_EPOCH_MILLIS + node.wallOffsetMillis + getElapsedNanos() / 1_000_000;
     }
 
     /** Sets the speed of both clocks: 1 is exact, and 0 stops them, as the suspension of a virtual machine does. */
@@ -35,7 +36,7 @@ public final class SimulatedClock implements Clock {
     }
 
     public void stepWallClock(long deltaMillis) {
-        wallOffsetMillis += deltaMillis;
+        node.wallOffsetMillis += deltaMillis;
     }
 
     public void advanceBothClocks(Duration duration) {

@@ -34,6 +34,9 @@ public final class SimulatedNode {
 
     long extraWalletDelayNanos;
 
+    /** The error of the machine's wall clock, which outlasts a process. */
+    long wallOffsetMillis;
+
     SimulatedNode(Role role, String name, String hostId, String zone) {
         this.role = role;
         this.name = name;
@@ -105,5 +108,9 @@ public final class SimulatedNode {
     @Override
     public String toString() {
         return name;
+    }
+
+    public void setWallOffsetMillis(long offsetMillis) {
+        wallOffsetMillis = offsetMillis;
     }
 }

@@ -45,7 +45,7 @@ public abstract sealed class SimulatedProcess permits WalletProcess, GatewayProc
         this.scheduler = cluster.getScheduler();
         this.node = node;
         this.info = node.createInfo(scheduler.getRandom().nextLong());
-        this.clock = new SimulatedClock(scheduler);
+        this.clock = new SimulatedClock(scheduler, node);
     }
 
     abstract ProtocolNode getProtocol();

@@ -11,7 +11,6 @@ import com.saltmarsh.simulator.cluster.SimulatedCluster;
 import com.saltmarsh.simulator.cluster.SimulatedDisk;
 import com.saltmarsh.simulator.cluster.SimulatedNode;
 import com.saltmarsh.simulator.cluster.SimulatedProcess;
-import com.saltmarsh.simulator.cluster.WalletProcess;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -235,9 +234,8 @@ final class FaultScheduler {
         startNode(process.getNode());
     }
 
-    /** A wallet derives its wall time from its monotonic clock, so a step of the system clock does not reach it. */
     private void stepClock(SimulatedProcess process, Duration duration) {
-        if (process instanceof WalletProcess || random.nextBoolean()) {
+        if (random.nextBoolean()) {
             process.getClock().advanceBothClocks(duration);
         } else {
             process.getClock().stepWallClock(random.nextLong(-3_600_000, 3_600_000));

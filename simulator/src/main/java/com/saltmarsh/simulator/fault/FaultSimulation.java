@@ -17,6 +17,7 @@ import com.saltmarsh.simulator.check.DurabilityChecker;
 import com.saltmarsh.simulator.check.FloorChecker;
 import com.saltmarsh.simulator.check.LeaseChecker;
 import com.saltmarsh.simulator.check.MoneyChecker;
+import com.saltmarsh.simulator.check.TimeChecker;
 import com.saltmarsh.simulator.cluster.BidderProcess;
 import com.saltmarsh.simulator.cluster.CheckFailure;
 import com.saltmarsh.simulator.cluster.ClusterConfig;
@@ -62,6 +63,7 @@ public final class FaultSimulation {
     private final MoneyChecker moneyChecker;
     private final DurabilityChecker receiptChecker;
     private final FloorChecker floorChecker;
+    private final TimeChecker timeChecker;
     private final RandomWorkload workload;
     private final FaultScheduler injector;
     /** 0 if the hosts have no zones. */
@@ -98,7 +100,8 @@ public final class FaultSimulation {
         moneyChecker = new MoneyChecker(cluster);
         receiptChecker = new DurabilityChecker(cluster);
         floorChecker = new FloorChecker(cluster);
-        List.of(moneyChecker, receiptChecker, floorChecker, new LeaseChecker(config.timeouts()))
+        timeChecker = new TimeChecker(cluster);
+        List.of(moneyChecker, timeChecker, receiptChecker, floorChecker, new LeaseChecker(config.timeouts()))
                 .forEach(cluster::addObserver);
         workload = new RandomWorkload(cluster);
         injector = new FaultScheduler(cluster, trace);
@@ -118,6 +121,7 @@ public final class FaultSimulation {
         startCluster();
         runFaults();
         requireProgress();
+        counts.put("time corrections", cluster.getLedger().getTime().correctionCount());
         counts.put("events", scheduler.getEventCount());
         counts.put("simulated seconds", scheduler.getNanos() / 1_000_000_000);
         counts.put("bids", (long) moneyChecker.getBidCount());
@@ -158,7 +162,15 @@ public final class FaultSimulation {
     }
 
     private void runFaults() {
-        switch (random.nextInt(23)) {
+        switch (random.nextInt(27)) {
+            case 23, 24 -> {
+                runHealthyCluster();
+                new ClockFaults(cluster, injector, workload, timeChecker).runWrongMinority();
+            }
+            case 25, 26 -> {
+                runHealthyCluster();
+                new ClockFaults(cluster, injector, workload, timeChecker).runWrongMajority();
+            }
             case 0 -> runSingleFault(cluster.getConsensus().getLeaderNode());
             case 1 -> runSingleFault(scheduler.pickElement(cluster.listNodes(Role.GATEWAY)));
             case 2 -> runSingleFault(scheduler.pickElement(cluster.listNodes()));

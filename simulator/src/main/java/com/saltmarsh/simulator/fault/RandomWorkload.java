@@ -89,6 +89,12 @@ final class RandomWorkload {
         }
     }
 
+    /** Gives a campaign an end time that passes within the next seconds. */
+    void scheduleEnd() {
+        Instant endTime = Instant.ofEpochMilli(scheduler.getEpochMillis() + random.nextLong(3000));
+        adminCaller.putCampaign(activateUntil(campaigns.getCampaign(random.nextInt(campaigns.size())), endTime));
+    }
+
     /** Resumes every campaign, and lowers each budget that would take long to spend. */
     void limitBudgets() {
         for (int index = 0; index < campaigns.size(); index++) {
