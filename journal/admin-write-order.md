@@ -1,3 +1,5 @@
+Superseded by [write preconditions](write-preconditions.md).
+
 # The order of admin writes
 
 **Problem.** A cut-off follower answered 503 to a raise, and its proposal committed after the heal, over an acknowledged

@@ -1,3 +1,5 @@
+Superseded by [write preconditions](write-preconditions.md).
+
 # An abandoned write undid a later decrease or pause
 
 **Found by** an independent test with random faults and recorded histories, by a model.

@@ -1,3 +1,5 @@
+Superseded by [write preconditions](write-preconditions.md).
+
 # An aborted import delayed every campaign write
 
 **Found by** an independent test of [the order of writes](bug-concurrent-writes-superseded.md), by a model.

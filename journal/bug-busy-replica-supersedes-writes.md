@@ -1,3 +1,5 @@
+Superseded by [write preconditions](write-preconditions.md).
+
 # A busy replica refused one caller's sequential writes
 
 **Found by** an independent test of the [abandoned write fix](bug-abandoned-write.md), which caused it, by a model.

@@ -1,3 +1,5 @@
+Superseded by [write preconditions](write-preconditions.md).
+
 # Concurrent writes to one campaign got 503
 
 **Found by** a measurement of the [abandoned write fix](bug-abandoned-write.md), which caused it, by a model.

@@ -1,3 +1,5 @@
+Superseded by [write preconditions](write-preconditions.md).
+
 # An import without versions kept getting 412
 
 **Found by** an independent test of the admin API, by a model.

@@ -1,3 +1,5 @@
+Superseded by [write preconditions](write-preconditions.md).
+
 # The command line's import lost every attempt during edits
 
 **Found by** an independent test of [the order of writes](bug-concurrent-writes-superseded.md), which caused it, by a model.

@@ -1,3 +1,5 @@
+Superseded by [write preconditions](write-preconditions.md).
+
 # The rest of a request hid how long it had waited
 
 **Found by** an independent test of the [order of writes](bug-abandoned-write.md), by a model.

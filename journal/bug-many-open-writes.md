@@ -1,3 +1,5 @@
+Superseded by [write preconditions](write-preconditions.md).
+
 # Over 1,024 open writes superseded each other
 
 **Found by** a code review, by a model, and reproduced on processes.

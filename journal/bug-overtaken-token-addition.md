@@ -1,3 +1,5 @@
+Superseded by [write preconditions](write-preconditions.md).
+
 # The loser of a race for a token's name got 503
 
 **Found by** a review of changed tests, by a model: `TokenApiTest.acceptsConcurrentAdditionsOncePerName` passed reliably only with a stopped clock.

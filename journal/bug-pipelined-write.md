@@ -1,3 +1,5 @@
+Superseded by [write preconditions](write-preconditions.md).
+
 # A pipelined write undid a later pause
 
 **Found by** an independent test of the admin API, by a model.

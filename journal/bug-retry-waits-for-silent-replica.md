@@ -1,3 +1,5 @@
+Superseded by [write preconditions](write-preconditions.md).
+
 # The command line's retries waited for a silent replica
 
 **Found by** an independent test of the clients, by a model.

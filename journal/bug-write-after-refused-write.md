@@ -1,3 +1,5 @@
+Superseded by [write preconditions](write-preconditions.md).
+
 # A delayed creation took effect after a later pause got 404
 
 **Found by** an independent test of the admin API, by a model.
