@@ -457,6 +457,7 @@ paths:
                   under_replicated_records: {type: integer}
                   unreachable_records: {type: integer}
                   archived_records: {type: integer}
+                  legacy_archived_records: {type: integer, description: The archived records that are read from the keys of a release before 0.4.0}
                   unreachable_nodes: {type: array, items: {type: string}, description: The registered nodes that do not answer}
                   archive_failures: {type: object, additionalProperties: {type: string}, description: The last error by node name}
         default: {$ref: "#/components/responses/Problem"}
@@ -468,6 +469,10 @@ paths:
       security: [{adminToken: []}]
       parameters:
         - $ref: "#/components/parameters/AllowIncomplete"
+        - name: adopt_legacy_keys
+          in: query
+          description: Also index the objects of releases before 0.4.0 of which this cluster has no record. Set it only if no other cluster has used the archive.
+          schema: {type: boolean, default: false}
         - $ref: "#/components/parameters/Progress"
       responses:
         "200":

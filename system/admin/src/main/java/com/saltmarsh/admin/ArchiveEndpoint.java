@@ -5,11 +5,13 @@ import com.saltmarsh.http.ApiJson;
 import com.saltmarsh.http.HttpExchange;
 import com.saltmarsh.http.HttpProblem;
 import com.saltmarsh.protocol.ledger.AdminCommand;
+import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.receipt.finance.ArchiveOwnership;
 import com.saltmarsh.receipt.replication.ArchiveCoordinator;
+import com.saltmarsh.receipt.replication.ArchiveRescan;
 import com.saltmarsh.receipt.replication.StoreClients;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
@@ -31,26 +33,34 @@ final class ArchiveEndpoint {
 
     void handleRescan(HttpExchange exchange) throws IOException {
         boolean allowIncomplete = Exchanges.getBoolean(exchange, "allow_incomplete");
+        boolean adoptLegacyKeys = Exchanges.getBoolean(exchange, "adopt_legacy_keys");
         scans.sendResult(exchange, context -> {
-            AdminCommand.UpdateArchive change = rescanArchive(context.clients(), allowIncomplete)
-                    .orElseThrow(() ->
-                            new HttpProblem(409, "no reachable gateway or wallet replica was started with --archive"));
+            AdminCommand.UpdateArchive change;
+            try {
+                change = createRescan(ledgerClient, ledgerClient.copyLedger(), context.clients(), exchange)
+                        .findChange(allowIncomplete, adoptLegacyKeys)
+                        .orElseThrow(() -> new HttpProblem(
+                                409, "no reachable gateway or wallet replica was started with --archive"));
+            } catch (IOException exception) {
+                throw new HttpProblem(503, "cannot list the archive: " + exception.getMessage());
+            }
+            commitChange(change);
             ObjectNode result = ApiJson.MAPPER.createObjectNode();
             result.set("added_extents", ApiJson.MAPPER.valueToTree(change.addedExtents()));
             return result.set("removed_extents", ApiJson.MAPPER.valueToTree(change.removedExtents()));
         });
     }
 
-    /** Makes the index agree with the archive, and returns the change, or nothing if no node has an archive. */
-    private Optional<AdminCommand.UpdateArchive> rescanArchive(StoreClients clients, boolean allowEmpty) {
-        try {
-            Optional<AdminCommand.UpdateArchive> change =
-                    ArchiveCoordinator.rescanArchive(ledgerClient.copyLedger(), clients, allowEmpty);
-            change.ifPresent(this::commitChange);
-            return change;
-        } catch (IOException exception) {
-            throw new HttpProblem(503, "cannot list the archive: " + exception.getMessage());
-        }
+    /** Returns a rescan of the keys that {@code ledger} owns, which ends when the caller of {@code exchange} disconnects. */
+    static ArchiveRescan createRescan(
+            LedgerClient ledgerClient, Ledger ledger, StoreClients clients, HttpExchange exchange) {
+        long clusterId = ledgerClient.getHistory().findClusterId(ledger);
+        return new ArchiveRescan(ledger, ArchiveOwnership.fetchOwnedKeys(ledger, clusterId, clients), clients, () -> {
+            // Not an IOException, which a restore would take for an unavailable archive.
+            if (!exchange.isCallerConnected()) {
+                throw new HttpProblem(503, "the caller disconnected during the listing of the archive");
+            }
+        });
     }
 
     void runRound(StoreClients clients) {

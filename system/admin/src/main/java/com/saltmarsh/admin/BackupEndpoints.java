@@ -12,7 +12,6 @@ import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
 import com.saltmarsh.receipt.finance.DivergedBackupException;
 import com.saltmarsh.receipt.finance.RestorePlanner;
-import com.saltmarsh.receipt.replication.ArchiveCoordinator;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -68,7 +67,8 @@ final class BackupEndpoints {
             List<String> problems = new ArrayList<>();
             try {
                 // The backup does not know what was archived after it. Only the private copy changes here.
-                ArchiveCoordinator.rescanArchive(ledger, context.clients(), /* allowEmpty= */ false)
+                ArchiveEndpoint.createRescan(ledgerClient, ledger, context.clients(), exchange)
+                        .findChange(/* allowEmpty= */ false, /* adoptLegacyKeys= */ false)
                         .ifPresent(change -> ledger.applyCommand(ledger.getAppliedIndex(), 0, change));
             } catch (IOException exception) {
                 String problem = "cannot list the archive: " + exception.getMessage();
@@ -123,8 +123,8 @@ final class BackupEndpoints {
                                 ledgerClient.startProposal(new AdminCommand.RestoreDays(recorded))));
                 LateReceiptRecorder.commitReceipts(ledgerClient, planner.listLateReceipts());
                 // An object that the listing lacks stays in the index, because the archive may be only unavailable.
-                LedgerClient.awaitProposal(ledgerClient.startProposal(
-                        new AdminCommand.UpdateArchive(restoredLedger, planner.listArchivedExtents(), List.of())));
+                LedgerClient.awaitProposal(ledgerClient.startProposal(AdminCommand.UpdateArchive.copyEntries(
+                        restoredLedger, ledger.getArchiveIndex(), planner.listArchivedExtents())));
                 ledgerClient.commitCommand(stageCampaigns(command));
                 LOG.warn("Finished the restore: problems={} token_name={}", problems, exchange.getTokenName());
             }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.saltmarsh.protocol.ledger.AdminCommand;
+import com.saltmarsh.protocol.ledger.ArchiveLayout;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.message.CellMessage.LogOrigin;
 import com.saltmarsh.protocol.message.CellMessage.LogReport;
@@ -21,6 +22,9 @@ import com.saltmarsh.receipt.storage.SegmentCompressor;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -29,6 +33,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -38,6 +43,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each test starts with a log of several segments, whose copy on the backup has other boundaries. */
 @Execution(ExecutionMode.CONCURRENT) // Each test mostly waits for passes of the compressor.
@@ -48,6 +55,8 @@ class ReceiptArchiveTest extends ReceiptApiFixture {
     private volatile boolean corruptsUploads;
     private final AtomicBoolean failsNextRead = new AtomicBoolean();
     private volatile boolean delaysDeletions;
+    private volatile boolean isListingEndless;
+    private final AtomicLong endlessPageCount = new AtomicLong();
     private final List<IORunnable> delayedDeletions = new CopyOnWriteArrayList<>();
 
     @Override
@@ -75,6 +84,9 @@ class ReceiptArchiveTest extends ReceiptApiFixture {
 
             @Override
             public List<String> listNames(String parent, String afterName) throws IOException {
+                if (isListingEndless) {
+                    return List.of("%020d".formatted(endlessPageCount.incrementAndGet()));
+                }
                 return directory.listNames(parent, afterName).stream().limit(2).toList();
             }
 
@@ -125,9 +137,26 @@ class ReceiptArchiveTest extends ReceiptApiFixture {
         reportRange(BID_COUNT, (BID_COUNT - 10) * 1000);
     }
 
+    private Path getScopedDirectory(String archiveName) {
+        return root.resolve(archiveName)
+                .resolve(ArchiveLayout.formatScopedDirectory(
+                        wallet.readLedger(ArchiveLayout::of).join().clusterId(), LEASE_ID));
+    }
+
+    private Path getLegacyDirectory() {
+        return root.resolve("archive/lease-1");
+    }
+
+    private List<File> listObjects(String archiveName) {
+        return listSegments(getScopedDirectory(archiveName));
+    }
+
     private List<File> listFiles(String directory) {
-        File[] files =
-                root.resolve(directory).resolve("lease-1").toFile().listFiles((_, name) -> name.endsWith(".segment"));
+        return listSegments(root.resolve(directory).resolve("lease-1"));
+    }
+
+    private static List<File> listSegments(Path directory) {
+        File[] files = directory.toFile().listFiles((_, name) -> name.endsWith(".segment"));
         return files == null ? List.of() : Stream.of(files).sorted().toList();
     }
 
@@ -145,7 +174,7 @@ class ReceiptArchiveTest extends ReceiptApiFixture {
         restartNode();
         removeBackup();
         runRoundsUntil(() -> listFiles("gateway/receipts").size() == 1);
-        assertThat(listFiles("archive")).hasSizeGreaterThan(1);
+        assertThat(listObjects("archive")).hasSizeGreaterThan(1);
     }
 
     private void restartNode() throws Exception {
@@ -175,7 +204,7 @@ class ReceiptArchiveTest extends ReceiptApiFixture {
         assertThat(getStatus().path("under_replicated_records").asLong()).isEqualTo(1 + 2 * BID_COUNT - archivedCount);
 
         sendPrune("before=" + getBidTime(1000), 200);
-        runRoundsUntil(() -> listFiles("archive").isEmpty());
+        runRoundsUntil(() -> listObjects("archive").isEmpty());
         assertThat(getStatus().path("archived_records").asLong()).isZero();
         assertReconciled(0, BID_COUNT * 1000);
     }
@@ -199,7 +228,7 @@ class ReceiptArchiveTest extends ReceiptApiFixture {
 
         corruptsUploads = false;
         runRoundsUntil(() -> getStatus().path("archived_records").asLong() > 0);
-        Path object = listFiles("archive").getFirst().toPath();
+        Path object = listObjects("archive").getFirst().toPath();
         Files.write(object, Arrays.copyOf(Files.readAllBytes(object), 50));
         runRoundsUntil(
                 () -> getStatus().at("/archive_failures/gateway").asText().contains("is damaged"));
@@ -215,7 +244,7 @@ class ReceiptArchiveTest extends ReceiptApiFixture {
     void reportsLostObjectAsMissingAfterRescan() throws Exception {
         appendLargeBids();
         archiveLog();
-        Path object = listFiles("archive").getFirst().toPath();
+        Path object = listObjects("archive").getFirst().toPath();
         Files.move(object, root.resolve("moved"));
         assertThat(admin.sendGet(RECONCILE).expectStatus(503).toString()).contains("the archive has no object");
         sendPost(RESCAN, 200);
@@ -252,7 +281,7 @@ class ReceiptArchiveTest extends ReceiptApiFixture {
         long archivedCount = getStatus().path("archived_records").asLong();
         restoreBackup(createBackup());
         restartGateway();
-        Path object = listFiles("archive").getFirst().toPath();
+        Path object = listObjects("archive").getFirst().toPath();
         Files.move(object, root.resolve("moved"));
 
         sendPost(FINISH_RESTORE + "?allow_incomplete=true&dry_run=true", 200);
@@ -291,7 +320,15 @@ class ReceiptArchiveTest extends ReceiptApiFixture {
     }
 
     @Test
-    void refusesArchiveOfAnotherCluster() throws Exception {
+    void refusesObjectsOfCopyOfThisCluster() throws Exception {
+        storeForeignObject(getScopedDirectory("archive"));
+        appendLargeBids();
+        removeBackup();
+        runRoundsUntil(() -> getStatus().path("archive_failures").toString().contains("a copy of this cluster"));
+    }
+
+    /** Stores positions 1 to 201 of another log with the same lease id. */
+    private Path storeForeignObject(Path directory) throws Exception {
         try (var other = new TestNode(root, "other", NodeInfo.Role.GATEWAY)) {
             other.log.openLog(LEASE_ID);
             other.appendBids(9, 0, 100);
@@ -301,10 +338,148 @@ class ReceiptArchiveTest extends ReceiptApiFixture {
         try (var _ = SegmentCompressor.start(ReceiptStore.open(root.resolve("other/receipts")))) {
             waitUntil(() -> foreign.length() < plainBytes);
         }
-        createArchiveConfig().objects().putObject("lease-1", "0000000000000201_" + foreign.getName(), foreign.toPath());
+        return Files.copy(
+                foreign.toPath(), Files.createDirectories(directory).resolve("0000000000000201_" + foreign.getName()));
+    }
+
+    /** Gives the archive and the index the state in which a release before 0.4.0 leaves them. */
+    private void convertToLegacyKeys() throws IOException {
+        Files.move(getScopedDirectory("archive"), getLegacyDirectory());
+        wallet.applyCommand(new AdminCommand.UpdateArchive(
+                wallet.readLedger(Ledger::getArchivedExtents).join(), List.of(), 0, 0, List.of()));
+        assertThat(getStatus().required("legacy_archived_records"))
+                .isEqualTo(getStatus().required("archived_records"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"lease-1", "cluster-42/lease-1"})
+    void leavesObjectsOfAnotherClusterAlone(String directory) throws Exception {
+        // One foreign object is within this cluster's log, and one continues beyond its end.
+        Path longObject = storeForeignObject(root.resolve("archive").resolve(directory));
+        Path shortObject = Files.writeString(
+                longObject.resolveSibling("0000000000000005_0000000000000001-0000000000000005_0_0.segment"), "foreign");
+        assertThat(sendPost(RESCAN, 200).required("added_extents")).isEmpty();
         appendLargeBids();
+        archiveLog();
+        restoreBackup(createBackup());
+        restartGateway();
+        sendPost(FINISH_RESTORE, 200);
+        assertThat(sendPost(RESCAN, 200).required("added_extents")).isEmpty();
+        assertThat(exportBids("")).isEqualTo(listConfirmedBids(0, BID_COUNT));
+
+        sendPrune("before=" + getBidTime(1000), 200);
+        runRoundsUntil(() -> getStatus().required("archived_records").asLong() == 0);
+
+        assertThat(listObjects("archive")).isEmpty();
+        assertThat(longObject).exists();
+        assertThat(shortObject).hasContent("foreign");
+    }
+
+    @Test
+    void readsNoForeignObjectInsteadOfLostOne() throws Exception {
+        appendLargeBids();
+        archiveLog();
+        storeForeignObject(getLegacyDirectory());
+        Files.delete(listObjects("archive").getFirst().toPath());
+
+        assertThat(admin.sendGet("/v1/receipts").expectStatus(503).toString()).contains("has no object");
+        JsonNode result = sendPost(RESCAN, 200);
+        assertThat(result.required("added_extents")).isEmpty();
+        assertThat(result.required("removed_extents")).hasSize(1);
+    }
+
+    @Test
+    void readsOwnLegacyObjectsAndNeverDeletesThem() throws Exception {
+        appendLargeBids();
+        archiveLog();
+        convertToLegacyKeys();
+        List<File> objects = listSegments(getLegacyDirectory());
+        assertThat(exportBids("")).isEqualTo(listConfirmedBids(0, BID_COUNT));
+
+        Files.move(objects.getFirst().toPath(), root.resolve("moved"));
+        assertThat(sendPost(RESCAN, 200).required("removed_extents")).hasSize(1);
+        Files.move(root.resolve("moved"), objects.getFirst().toPath());
+        assertThat(sendPost(RESCAN, 200).required("added_extents")).hasSize(1);
+        assertReconciled(BID_COUNT * 1000, 0);
+
+        sendPrune("before=" + getBidTime(1000), 200);
+        runRoundsUntil(() -> getStatus().required("archived_records").asLong() == 0);
+        assertThat(getStatus().required("legacy_archived_records").asLong()).isZero();
+        assertThat(listSegments(getLegacyDirectory())).isEqualTo(objects);
+    }
+
+    @Test
+    void continuesLegacyLogUnderScopedKeys() throws Exception {
+        appendLargeBids();
+        recoverStream(List.of());
+        restartNode();
         removeBackup();
-        runRoundsUntil(() -> getStatus().path("archive_failures").toString().contains("another cluster"));
+        int segmentCount = listFiles("gateway/receipts").size();
+        runRoundsUntil(() -> listObjects("archive").size() == segmentCount - 1);
+        convertToLegacyKeys();
+        Files.delete(listSegments(getLegacyDirectory()).getLast().toPath());
+        sendPost(RESCAN, 200);
+
+        runRoundsUntil(() -> listFiles("gateway/receipts").size() == 1);
+
+        assertThat(listObjects("archive")).hasSize(1);
+        assertThat(getStatus().required("legacy_archived_records").asLong()).isPositive();
+        assertThat(exportBids("")).isEqualTo(listConfirmedBids(0, BID_COUNT));
+    }
+
+    @Test
+    void restoreOwnsLegacyObjectsThatMembershipLists() throws Exception {
+        appendLargeBids();
+        byte[] bytes = createBackup();
+        archiveLog();
+        convertToLegacyKeys();
+        publishMembership();
+        restoreBackup(bytes);
+        restartGateway();
+
+        sendPost(FINISH_RESTORE, 200);
+
+        assertThat(exportBids("")).isEqualTo(listConfirmedBids(0, BID_COUNT));
+    }
+
+    @Test
+    void adoptsUnrecordedLegacyObjectsOnlyOnRequest() throws Exception {
+        byte[] bytes = createBackup();
+        appendLargeBids();
+        archiveLog();
+        convertToLegacyKeys();
+        backup.close();
+        PathUtils.deleteDirectory(root.resolve("backup"));
+        restoreBackup(bytes);
+        backup = new TestNode(root, "backup", NodeInfo.Role.GATEWAY);
+        wallet.applyCommand(new AdminCommand.RegisterNode(backup.info));
+        restartGateway();
+        assertThat(sendPost(FINISH_RESTORE, 409).toString()).contains("no reachable store has");
+
+        assertThat(sendPost(RESCAN + "?adopt_legacy_keys=true", 200).required("added_extents"))
+                .hasSize(1);
+
+        sendPost(FINISH_RESTORE, 200);
+        assertReconciled(BID_COUNT * 1000, 0);
+    }
+
+    @Test
+    void endsListingWhenCallerDisconnects() throws Exception {
+        isListingEndless = true;
+        URI url = URI.create(admin.baseUrl());
+        try (var socket = new Socket(url.getHost(), url.getPort())) {
+            socket.getOutputStream()
+                    .write("POST %s HTTP/1.1\r\nHost: test\r\nAuthorization: Bearer %s\r\nContent-Length: 0\r\n\r\n"
+                            .formatted(RESCAN, admin.token())
+                            .getBytes(StandardCharsets.UTF_8));
+            waitUntil(() -> endlessPageCount.get() > 10);
+        }
+
+        waitUntil(() -> {
+            long pageCount = endlessPageCount.get();
+            LockSupport.parkNanos(Duration.ofSeconds(2).toNanos());
+            return endlessPageCount.get() == pageCount;
+        });
     }
 
     @Test
@@ -342,8 +517,8 @@ class ReceiptArchiveTest extends ReceiptApiFixture {
 
         runRoundsUntil(
                 () -> getStatus().at("/archive_failures/gateway").asText().contains("mount the archive")
-                        || !listFiles("mount-point").isEmpty());
-        assertThat(listFiles("mount-point")).isEmpty();
+                        || !listObjects("mount-point").isEmpty());
+        assertThat(listObjects("mount-point")).isEmpty();
 
         PathUtils.deleteDirectory(mountPoint);
         Files.createSymbolicLink(mountPoint, root.resolve("archive"));
@@ -372,14 +547,14 @@ class ReceiptArchiveTest extends ReceiptApiFixture {
         appendLargeBids();
         archiveLog();
 
-        Path directory = root.resolve("archive/lease-1");
+        Path directory = getScopedDirectory("archive");
         Files.createFile(directory.resolve("." + UUID.randomUUID()));
         Files.createFile(directory.resolve(
-                "." + UUID.randomUUID() + listFiles("archive").getFirst().getName() + ".tmp"));
+                "." + UUID.randomUUID() + listObjects("archive").getFirst().getName() + ".tmp"));
 
         sendPrune("before=" + getBidTime(1000), 200);
         wallet.applyCommand(new AdminCommand.UpdateArchive(
-                List.of(), wallet.readLedger(Ledger::getArchivedExtents).join(), 0));
+                List.of(), wallet.readLedger(Ledger::getArchivedExtents).join(), 0, 0, List.of()));
         receiptApi.runArchiveRound();
         assertThat(directory).isEmptyDirectory();
     }
@@ -388,7 +563,7 @@ class ReceiptArchiveTest extends ReceiptApiFixture {
     void answersExportThatNeedsFailingArchiveWithCause() throws Exception {
         appendLargeBids();
         archiveLog();
-        List<File> objects = listFiles("archive");
+        List<File> objects = listObjects("archive");
         Files.move(objects.getLast().toPath(), root.resolve("moved"));
         assertThat(admin.sendGet("/v1/receipts").expectStatus(503).toString()).contains("has no object");
 
@@ -402,7 +577,7 @@ class ReceiptArchiveTest extends ReceiptApiFixture {
     void refusesOutdatedCopyOfArchive() throws Exception {
         appendLargeBids();
         archiveLog();
-        Files.delete(listFiles("archive").getLast().toPath());
+        Files.delete(listObjects("archive").getLast().toPath());
         receiptApi.runArchiveRound();
         assertThat(getStatus().at("/archive_failures/gateway").asText()).contains("outdated copy");
 
@@ -416,7 +591,7 @@ class ReceiptArchiveTest extends ReceiptApiFixture {
         appendLargeBids();
         archiveLog();
         JsonNode expectedCount = getStatus().required("archived_records");
-        File object = listFiles("archive").getFirst();
+        File object = listObjects("archive").getFirst();
         File movedObject = root.resolve("moved").toFile();
         assertThat(object.renameTo(movedObject)).isTrue();
         wallet.beforeProposal = _ -> {
@@ -436,7 +611,7 @@ class ReceiptArchiveTest extends ReceiptApiFixture {
         restartNode();
         removeBackup();
         corruptsUploads = true;
-        runRoundsUntil(() -> !listFiles("archive").isEmpty());
+        runRoundsUntil(() -> !listObjects("archive").isEmpty());
         restoreBackup(createBackup());
         restartGateway();
         sendPost(FINISH_RESTORE, 200);
@@ -451,7 +626,7 @@ class ReceiptArchiveTest extends ReceiptApiFixture {
         restartNode();
         removeBackup();
         corruptsUploads = true;
-        runRoundsUntil(() -> !listFiles("archive").isEmpty());
+        runRoundsUntil(() -> !listObjects("archive").isEmpty());
         assertThat(sendPost(RESCAN, 200).required("added_extents")).isEmpty();
     }
 }

@@ -79,6 +79,11 @@ public final class HttpExchange {
         return tokenName;
     }
 
+    /** Returns false once the caller has closed the connection, as it does after a timeout. */
+    public boolean isCallerConnected() {
+        return channel.isActive();
+    }
+
     /** Sets a response header, which is also sent with a problem that the handler throws later. */
     public void setHeader(String name, String value) {
         responseHeaders.set(name, value);

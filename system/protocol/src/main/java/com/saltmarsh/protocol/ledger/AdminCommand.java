@@ -188,14 +188,36 @@ public sealed interface AdminCommand extends Command {
     /** Applies, during a pending restore, the rollup of the lost ledger. Its segments are those of the days that were open in the backup. */
     record RestoreDays(DailySpend recorded) implements AdminCommand {}
 
-    /** Changes the ledger's index of the records that the receipt archive holds, unless its {@link ArchiveIndex#removalCount} has changed. */
+    /**
+     * Changes the ledger's index of the records that the receipt archive holds, unless its {@link ArchiveIndex#removalCount} has changed.
+     *
+     * @param scopedExtents those of {@code addedExtents} whose keys contain {@code clusterId}
+     */
     record UpdateArchive(
             List<Extent> addedExtents,
             List<Extent> removedExtents,
-            @Since(3) long expectedRemovalCount) implements AdminCommand {
-        /** Creates an update from what was found in the archive after {@code ledger} was read. */
+            @Since(3) long expectedRemovalCount,
+            @Since(4) long clusterId,
+            @Since(4) List<Extent> scopedExtents)
+            implements AdminCommand {
+        /** Creates an update from what was uploaded and deleted after {@code ledger} was read. */
         public UpdateArchive(Ledger ledger, List<Extent> addedExtents, List<Extent> removedExtents) {
-            this(addedExtents, removedExtents, ledger.getArchiveIndex().removalCount());
+            this(
+                    addedExtents,
+                    removedExtents,
+                    ledger.getArchiveIndex().removalCount(),
+                    ArchiveLayout.of(ledger).clusterId(),
+                    addedExtents);
+        }
+
+        /** Creates the update that gives {@code ledger} the entries that {@code source} has for {@code extents}. */
+        public static UpdateArchive copyEntries(Ledger ledger, ArchiveIndex source, List<Extent> extents) {
+            return new UpdateArchive(
+                    extents,
+                    List.of(),
+                    ledger.getArchiveIndex().removalCount(),
+                    source.clusterId(),
+                    Extent.intersectExtents(extents, source.scopedExtents()));
         }
     }
 

@@ -58,4 +58,9 @@ public record Extent(long leaseId, long firstPosition, long lastPosition) {
         }
         return remaining.stream().filter(extent -> extent.countRecords() > 0).toList();
     }
+
+    /** Returns the records that are in both lists, in the form of {@link #mergeExtents}. */
+    public static List<Extent> intersectExtents(List<Extent> first, List<Extent> second) {
+        return subtractExtents(first, subtractExtents(first, second));
+    }
 }

@@ -1,5 +1,6 @@
 package com.saltmarsh.receipt.finance;
 
+import com.saltmarsh.protocol.ledger.ArchiveLayout;
 import com.saltmarsh.protocol.model.AdvertiserCutoff;
 import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.protocol.model.NodeInfo;
@@ -17,6 +18,7 @@ import java.util.Set;
 /** The progress of a scan through those parts of one log that have holders. */
 final class LogCursor {
     final long leaseId;
+    final ArchiveLayout archiveLayout;
 
     private final Queue<Part> remainingParts;
     private final ReceiptFilter filter;
@@ -40,6 +42,11 @@ final class LogCursor {
         this.filter = filter;
         this.summedRanges = summedRanges;
         leaseId = parts.getFirst().extent().leaseId();
+        archiveLayout = parts.stream()
+                .filter(part -> !part.holders().isEmpty())
+                .findFirst()
+                .map(part -> part.archiveLayout().selectLease(leaseId))
+                .orElse(ArchiveLayout.NONE);
         position = firstPosition;
         remainingParts = new ArrayDeque<>(parts);
         remainingParts.removeIf(

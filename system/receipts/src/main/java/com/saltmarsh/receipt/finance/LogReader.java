@@ -99,7 +99,7 @@ final class LogReader {
                 StoreClient client = context.clients().getClient(store);
                 Query query = cursor.createQuery();
                 requests.put(
-                        replies.submit(() -> client.scanPage(query, PAGE_TIMEOUT)),
+                        replies.submit(() -> client.scanPage(query, cursor.archiveLayout, PAGE_TIMEOUT)),
                         new Request(cursor, store, query.extent().firstPosition()));
                 return true;
             }

@@ -1,6 +1,7 @@
 package com.saltmarsh.receipt.replication;
 
 import com.saltmarsh.protocol.ledger.AdminCommand;
+import com.saltmarsh.protocol.ledger.ArchiveLayout;
 import com.saltmarsh.protocol.ledger.CellLease;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.model.Extent;
@@ -9,7 +10,6 @@ import com.saltmarsh.receipt.replication.Inventory.Part;
 import com.saltmarsh.receipt.storage.ArchiveEvidence;
 import com.saltmarsh.receipt.storage.LedgerIdentity;
 import com.saltmarsh.receipt.storage.SegmentArchiver;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -19,16 +19,15 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 
 /**
  * On the wallet leader, has one node upload each old record, and keeps the ledger's index of the archive. The segment
  * with a log's last record stays on the nodes, because recovery and restores need it as proof of the log's end.
  */
 public final class ArchiveCoordinator {
-    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
+    static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration TASK_DURATION = Duration.ofSeconds(20);
-    private static final Duration TASK_TIMEOUT = Duration.ofMinutes(1);
+    static final Duration TASK_TIMEOUT = Duration.ofMinutes(1);
     private static final int MAX_EVIDENCE_EXTENT_COUNT = 16;
 
     /** Nodes delete one round late, so that a scan of a slightly older ledger still finds their segments. */
@@ -41,12 +40,17 @@ public final class ArchiveCoordinator {
     public Optional<AdminCommand.UpdateArchive> runRound(Ledger ledger, StoreClients clients) {
         Inventory inventory = clients.fetchInventory(ledger, REQUEST_TIMEOUT);
         List<NodeInfo> stores = sortByHealth(inventory);
-        if (stores.isEmpty() || ledger.getPendingRestore().isPending()) {
+        if (stores.isEmpty()
+                || ledger.getPendingRestore().isPending()
+                || ArchiveLayout.of(ledger).clusterId() == 0) {
             return Optional.empty();
         }
         List<Extent> indexed = listUnprunedExtents(ledger);
         if (!indexed.isEmpty()
-                || checkArchives(stores, clients, new StoreMessage.CheckArchive(ArchiveEvidence.NONE, false))
+                || checkArchives(
+                                        stores,
+                                        clients,
+                                        new StoreMessage.CheckArchive(ArchiveLayout.NONE, ArchiveEvidence.NONE, false))
                                 .size()
                         == stores.size()) {
             return runTasks(
@@ -68,18 +72,17 @@ public final class ArchiveCoordinator {
     }
 
     /** Returns the stores that pass {@code check}. */
-    private static Set<NodeInfo> checkArchives(
-            List<NodeInfo> stores, StoreClients clients, StoreMessage.CheckArchive check) {
+    static Set<NodeInfo> checkArchives(List<NodeInfo> stores, StoreClients clients, StoreMessage.CheckArchive check) {
         return clients.sendRequests(stores, _ -> check, StoreMessage.Done.class, TASK_TIMEOUT)
                 .keySet();
     }
 
-    private static List<Extent> listUnprunedExtents(Ledger ledger) {
+    static List<Extent> listUnprunedExtents(Ledger ledger) {
         return Extent.subtractExtents(
                 ledger.getArchivedExtents(), ledger.getPrunedReceipts().listExtents());
     }
 
-    private static List<Extent> listLatestExtents(Ledger ledger) {
+    static List<Extent> listLatestExtents(Ledger ledger) {
         return Extent.subtractExtents(
                         ledger.getArchiveIndex().latestExtents(),
                         ledger.getPrunedReceipts().listExtents())
@@ -96,11 +99,13 @@ public final class ArchiveCoordinator {
         List<Extent> evictions = ledger.excludeOpeningRecords(previousArchivedExtents);
         previousArchivedExtents = ledger.getArchivedExtents();
         List<Extent> deletions = listPrunedExtents(ledger);
+        ArchiveLayout layout = ArchiveLayout.of(ledger);
         Map<NodeInfo, StoreMessage.ArchiveResult> replies = clients.sendRequests(
                 stores,
                 store -> new StoreMessage.RunArchiveTask(
                         LedgerIdentity.of(ledger),
                         new SegmentArchiver.Task(
+                                layout,
                                 uploads.getOrDefault(store, List.of()),
                                 evictions,
                                 store.equals(stores.getFirst()) ? deletions : List.of(),
@@ -122,7 +127,7 @@ public final class ArchiveCoordinator {
     }
 
     /** The order is stable, because two nodes' segments have different boundaries and would be archived with overlaps. */
-    private static List<NodeInfo> sortByHealth(Inventory inventory) {
+    static List<NodeInfo> sortByHealth(Inventory inventory) {
         return inventory.listArchiveStores().stream()
                 .sorted(Comparator.comparing((NodeInfo store) -> !Objects.requireNonNull(
                                         inventory.extentsByStore().get(store))
@@ -170,86 +175,5 @@ public final class ArchiveCoordinator {
                 .map(extent -> new Extent(extent.leaseId(), 1, prunedPositions.getOrDefault(extent.leaseId(), 0L)))
                 .distinct()
                 .toList();
-    }
-
-    /**
-     * Lists the archive, and returns the change that makes the index agree with it, or nothing if no node has one.
-     *
-     * @param allowEmpty accepts an archive without any trace of the indexed records
-     */
-    public static Optional<AdminCommand.UpdateArchive> rescanArchive(
-            Ledger ledger, StoreClients clients, boolean allowEmpty) throws IOException {
-        Inventory inventory = clients.fetchInventory(ledger, REQUEST_TIMEOUT);
-        List<NodeInfo> stores = sortByHealth(inventory);
-        if (stores.isEmpty()) {
-            return Optional.empty();
-        }
-        Set<Long> leaseIds = new TreeSet<>(inventory.findLastPositions().keySet());
-        ledger.getArchivedExtents().forEach(extent -> leaseIds.add(extent.leaseId()));
-        ledger.getLeaseTable().getClosedStreams().forEach(stream -> leaseIds.add(stream.leaseId()));
-        ledger.getLeaseTable()
-                .getClosedStreamTable()
-                .getArchive()
-                .backupPositions()
-                .forEach(log -> leaseIds.add(log.leaseId()));
-        List<Extent> found = listFirstNonEmptyArchive(
-                allowEmpty ? stores : selectMountedStores(ledger, stores, clients), clients, leaseIds);
-        List<Extent> indexed = ledger.getArchivedExtents();
-        // A listed object can be a failed upload, so a node that has its records compares them first. A restore needs
-        // the whole index.
-        List<Extent> stored = ledger.getPendingRestore().isPending()
-                ? List.of()
-                : inventory.extentsByStore().values().stream()
-                        .flatMap(extents -> extents.stored().stream())
-                        .toList();
-        return Optional.of(new AdminCommand.UpdateArchive(
-                ledger,
-                Extent.subtractExtents(
-                        Extent.subtractExtents(found, stored),
-                        Extent.mergeExtents(indexed, ledger.getPrunedReceipts().listExtents())),
-                Extent.subtractExtents(indexed, found)));
-    }
-
-    /** Returns the stores that find the latest objects, or else any indexed ones, or all if each finds the storage that has lost them. */
-    private static List<NodeInfo> selectMountedStores(Ledger ledger, List<NodeInfo> stores, StoreClients clients)
-            throws IOException {
-        var evidence = new ArchiveEvidence(listUnprunedExtents(ledger), List.of(), "");
-        if (evidence.equals(ArchiveEvidence.NONE)) {
-            return stores;
-        }
-        var latestEvidence = new ArchiveEvidence(evidence.indexedExtents(), listLatestExtents(ledger), "");
-        for (StoreMessage.CheckArchive check : List.of(
-                new StoreMessage.CheckArchive(latestEvidence, false),
-                new StoreMessage.CheckArchive(evidence, false),
-                new StoreMessage.CheckArchive(evidence, true))) {
-            Set<NodeInfo> mounted = checkArchives(stores, clients, check);
-            if (mounted.size() >= (check.allowLostObjects() ? stores.size() : 1)) {
-                return List.copyOf(mounted);
-            }
-        }
-        throw new IOException(
-                "no node finds any of the archived records, and `saltmarsh receipts status` shows why; mount the archive, or if all of it is lost, run rescan-archive with allow_incomplete");
-    }
-
-    /** An empty listing can be that of a mount point, so it counts only if all {@code stores} agree. */
-    private static List<Extent> listFirstNonEmptyArchive(
-            List<NodeInfo> stores, StoreClients clients, Set<Long> leaseIds) throws IOException {
-        List<Extent> found = new ArrayList<>();
-        for (int index = 0; index < stores.size() && found.isEmpty(); index++) {
-            StoreClient client = clients.getClient(stores.get(index));
-            for (long leaseId : leaseIds) {
-                String afterName = "";
-                do {
-                    SegmentArchiver.Listing listing = client.sendRequest(
-                                    new StoreMessage.ListArchive(leaseId, afterName),
-                                    StoreMessage.ArchiveListing.class,
-                                    TASK_TIMEOUT)
-                            .listing();
-                    found.addAll(listing.extents());
-                    afterName = listing.lastName();
-                } while (!afterName.isEmpty());
-            }
-        }
-        return found;
     }
 }

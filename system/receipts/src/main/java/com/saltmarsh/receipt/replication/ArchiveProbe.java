@@ -1,5 +1,6 @@
 package com.saltmarsh.receipt.replication;
 
+import com.saltmarsh.protocol.ledger.ArchiveLayout;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.model.CopyPlacement;
 import com.saltmarsh.protocol.model.NodeInfo;
@@ -37,7 +38,8 @@ record ArchiveProbe(StoreClients clients, NodeInfo writer, String name) implemen
                     .isEmpty()) {
                 continue;
             }
-            Set<NodeInfo> readers = probe.sendRequest(stores, new StoreMessage.CheckArchive(probe.toEvidence(), false));
+            Set<NodeInfo> readers = probe.sendRequest(
+                    stores, new StoreMessage.CheckArchive(ArchiveLayout.NONE, probe.toEvidence(), false));
             if (2 * readers.size() > stores.size() && CopyPlacement.countHosts(readers) >= requiredHostCount) {
                 return Optional.of(probe);
             }

@@ -1,5 +1,6 @@
 package com.saltmarsh.receipt.replication;
 
+import com.saltmarsh.protocol.ledger.ArchiveLayout;
 import com.saltmarsh.protocol.ledger.CellLease;
 import com.saltmarsh.protocol.ledger.ClosedStream;
 import com.saltmarsh.protocol.ledger.Ledger;
@@ -22,7 +23,12 @@ import java.util.stream.Stream;
 /** What each reachable receipt store held when it was asked. */
 public record Inventory(Map<NodeInfo, StoreMessage.Extents> extentsByStore) {
     /** An extent, and the stores that can read all of it from their disk or the archive. No other can read any of it. */
-    public record Part(Extent extent, List<NodeInfo> holders, boolean isArchived) {}
+    public record Part(Extent extent, List<NodeInfo> holders, boolean isArchived, ArchiveLayout archiveLayout) {
+        /** Creates a part that is never read from the archive. */
+        public Part(Extent extent, List<NodeInfo> holders, boolean isArchived) {
+            this(extent, holders, isArchived, ArchiveLayout.NONE);
+        }
+    }
 
     private record StoredExtent(Extent extent, List<NodeInfo> stores, boolean isArchived) {}
 
@@ -98,9 +104,10 @@ public record Inventory(Map<NodeInfo, StoreMessage.Extents> extentsByStore) {
         findLastPositions().forEach((leaseId, position) -> lastPositions.merge(leaseId, position, Math::max));
         Map<Long, Long> prunedPositions = ledger.getPrunedReceipts().mapPositionsByLease();
         List<Part> parts = new ArrayList<>();
+        ArchiveLayout archiveLayout = ArchiveLayout.of(ledger);
         lastPositions.forEach((leaseId, lastPosition) -> {
             var log = new Extent(leaseId, prunedPositions.getOrDefault(leaseId, 0L) + 1, lastPosition);
-            splitLog(log, storedByLease.getOrDefault(leaseId, List.of()), parts);
+            splitLog(log, storedByLease.getOrDefault(leaseId, List.of()), archiveLayout, parts);
         });
         if (reachesBackupOfEveryRecord(ledger)) {
             parts.removeIf(part -> part.holders().isEmpty()
@@ -153,7 +160,8 @@ public record Inventory(Map<NodeInfo, StoreMessage.Extents> extentsByStore) {
         return recoveredIds;
     }
 
-    private static void splitLog(Extent log, List<StoredExtent> storedExtents, List<Part> parts) {
+    private static void splitLog(
+            Extent log, List<StoredExtent> storedExtents, ArchiveLayout archiveLayout, List<Part> parts) {
         long position = log.firstPosition();
         while (position <= log.lastPosition()) {
             long lastPosition = log.lastPosition();
@@ -170,8 +178,11 @@ public record Inventory(Map<NodeInfo, StoreMessage.Extents> extentsByStore) {
             }
             // An opening record alone holds no bid, so its loss is no gap.
             if (!holders.isEmpty() || lastPosition > 1) {
-                parts.add(
-                        new Part(new Extent(log.leaseId(), position, lastPosition), List.copyOf(holders), isArchived));
+                parts.add(new Part(
+                        new Extent(log.leaseId(), position, lastPosition),
+                        List.copyOf(holders),
+                        isArchived,
+                        archiveLayout));
             }
             position = lastPosition + 1;
         }

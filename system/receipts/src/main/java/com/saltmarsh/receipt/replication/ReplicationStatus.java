@@ -18,6 +18,7 @@ public record ReplicationStatus(
         long underReplicatedRecords,
         long unreachableRecords,
         long archivedRecords,
+        long legacyArchivedRecords,
         List<String> unreachableNodes,
         Map<String, String> archiveFailures) {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
@@ -53,6 +54,9 @@ public record ReplicationStatus(
                 underReplicatedCount,
                 unreachableCount,
                 ledger.getArchivedExtents().stream()
+                        .mapToLong(Extent::countRecords)
+                        .sum(),
+                ledger.getArchiveIndex().listLegacyExtents().stream()
                         .mapToLong(Extent::countRecords)
                         .sum(),
                 inventory.listUnreachableStores(ledger.getNodes()).stream()

@@ -1,5 +1,6 @@
 package com.saltmarsh.receipt.replication;
 
+import com.saltmarsh.protocol.ledger.ArchiveLayout;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.receipt.storage.Block;
 import com.saltmarsh.receipt.storage.LogScanner;
@@ -46,8 +47,9 @@ public final class StoreClient implements AutoCloseable {
         return Block.decodeAll(leaseId, reply.bytes());
     }
 
-    public LogScanner.Page scanPage(LogScanner.Query query, Duration timeout) throws IOException {
-        return sendRequest(new StoreMessage.ScanLog(query), StoreMessage.ScannedPage.class, timeout)
+    public LogScanner.Page scanPage(LogScanner.Query query, ArchiveLayout archiveLayout, Duration timeout)
+            throws IOException {
+        return sendRequest(new StoreMessage.ScanLog(query, archiveLayout), StoreMessage.ScannedPage.class, timeout)
                 .page();
     }
 

@@ -1,5 +1,6 @@
 package com.saltmarsh.receipt.replication;
 
+import com.saltmarsh.protocol.ledger.ArchiveLayout;
 import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.receipt.storage.ArchiveEvidence;
 import com.saltmarsh.receipt.storage.ChangeFile;
@@ -97,7 +98,7 @@ public sealed interface StoreMessage {
             implements StoreMessage {}
 
     /** Asks for a {@link ScannedPage}. */
-    record ScanLog(LogScanner.Query query) implements StoreMessage {}
+    record ScanLog(LogScanner.Query query, ArchiveLayout archiveLayout) implements StoreMessage {}
 
     /** The result of a part of a scan. */
     record ScannedPage(LogScanner.Page page) implements StoreMessage {}
@@ -127,13 +128,14 @@ public sealed interface StoreMessage {
     record ArchiveResult(SegmentArchiver.Result result) implements StoreMessage {}
 
     /** Asks a store that has an archive for the {@link ArchiveListing} after an earlier one's last name. */
-    record ListArchive(long leaseId, String afterName) implements StoreMessage {}
+    record ListArchive(long clusterId, boolean isLegacy, long leaseId, String afterName) implements StoreMessage {}
 
     /** A page of the archive's objects. */
     record ArchiveListing(SegmentArchiver.Listing listing) implements StoreMessage {}
 
     /** Succeeds if the store's archive has {@code evidence}, or with {@code allowLostObjects} can have had it. */
-    record CheckArchive(ArchiveEvidence evidence, boolean allowLostObjects) implements StoreMessage {}
+    record CheckArchive(ArchiveLayout layout, ArchiveEvidence evidence, boolean allowLostObjects)
+            implements StoreMessage {}
 
     /** Asks the store to put an empty object in its archive. */
     record CreateArchiveProbe(String probeName) implements StoreMessage {}

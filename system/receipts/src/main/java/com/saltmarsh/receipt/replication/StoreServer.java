@@ -1,6 +1,7 @@
 package com.saltmarsh.receipt.replication;
 
 import com.saltmarsh.os.BackgroundPriority;
+import com.saltmarsh.protocol.ledger.ArchiveLayout;
 import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.receipt.storage.Block;
 import com.saltmarsh.receipt.storage.Failures;
@@ -110,10 +111,14 @@ public final class StoreServer implements ConnectionListener {
                 lowerWorkerPriority();
                 yield new StoreMessage.ArchiveResult(requireArchiver().runTask(task));
             }
-            case StoreMessage.ListArchive(long leaseId, String afterName) ->
-                new StoreMessage.ArchiveListing(requireArchiver().listExtents(leaseId, afterName));
-            case StoreMessage.CheckArchive(var evidence, boolean allowLostObjects) -> {
-                requireArchiver().requireEvidence(evidence, allowLostObjects);
+            case StoreMessage.ListArchive(long clusterId, boolean isLegacy, long leaseId, String afterName) -> {
+                String directory = isLegacy
+                        ? ArchiveLayout.formatLegacyDirectory(leaseId)
+                        : ArchiveLayout.formatScopedDirectory(clusterId, leaseId);
+                yield new StoreMessage.ArchiveListing(requireArchiver().listExtents(directory, leaseId, afterName));
+            }
+            case StoreMessage.CheckArchive(var layout, var evidence, boolean allowLostObjects) -> {
+                requireArchiver().requireEvidence(layout, evidence, allowLostObjects);
                 yield new StoreMessage.Done();
             }
             case StoreMessage.CreateArchiveProbe(String probeName) -> {
@@ -124,7 +129,8 @@ public final class StoreServer implements ConnectionListener {
                 requireArchiver().deleteProbe(probeName, isShared);
                 yield new StoreMessage.Done();
             }
-            case StoreMessage.ScanLog(LogScanner.Query query) -> {
+            case StoreMessage.ScanLog(LogScanner.Query query, var archiveLayout) -> {
+                scanSource.setArchiveLayout(archiveLayout);
                 lowerWorkerPriority();
                 yield new StoreMessage.ScannedPage(LogScanner.scanPage(scanSource, query, PAGE_TIME_LIMIT));
             }

@@ -1,5 +1,6 @@
 package com.saltmarsh.receipt.storage;
 
+import com.saltmarsh.protocol.ledger.ArchiveLayout;
 import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.receipt.archive.ObjectStore;
 import java.io.IOException;
@@ -24,7 +25,7 @@ public record ArchiveEvidence(List<Extent> indexedExtents, List<Extent> latestEx
     }
 
     /** Throws unless {@code objects} has this evidence. With {@code allowLostObjects}, a log's directory suffices. */
-    void requirePresent(ObjectStore objects, boolean allowLostObjects) throws IOException {
+    void requirePresent(ObjectStore objects, ArchiveLayout layout, boolean allowLostObjects) throws IOException {
         if (!probeName.isEmpty()) {
             if (!objects.listNames(PROBE_DIRECTORY, probeName.substring(0, probeName.length() - 1))
                     .contains(probeName)) {
@@ -32,12 +33,13 @@ public record ArchiveEvidence(List<Extent> indexedExtents, List<Extent> latestEx
             }
             return;
         }
-        try (var reader = new ArchiveReader(objects)) {
-            for (Extent extent : indexedExtents) {
+        try (var reader = new ArchiveReader(objects, layout)) {
+            for (Extent extent : layout.splitByDirectory(indexedExtents)) {
                 if (reader.listNames(extent.leaseId(), extent.firstPosition()).stream()
                                 .anyMatch(name -> name.firstPosition() <= extent.lastPosition())
                         || (allowLostObjects
-                                && !objects.isDirectoryAbsent(ArchiveReader.formatDirectory(extent.leaseId())))) {
+                                && !objects.isDirectoryAbsent(
+                                        layout.formatDirectory(extent.leaseId(), extent.firstPosition())))) {
                     requireLatestExtents(reader);
                     return;
                 }

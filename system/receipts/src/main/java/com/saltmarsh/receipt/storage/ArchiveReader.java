@@ -1,5 +1,6 @@
 package com.saltmarsh.receipt.storage;
 
+import com.saltmarsh.protocol.ledger.ArchiveLayout;
 import com.saltmarsh.receipt.archive.ObjectStore;
 import java.io.IOException;
 import java.util.HashSet;
@@ -13,16 +14,19 @@ import org.jspecify.annotations.Nullable;
 /** Reads archived segments for one thread. It keeps one page of names, and one object open. */
 final class ArchiveReader implements LogSource, AutoCloseable {
     private final ObjectStore objects;
-    private long listedLeaseId;
+    private ArchiveLayout layout;
+    private String listedDirectory = "";
     private List<SegmentName> listedNames = List.of();
     private @Nullable FrameStream stream;
+    private String streamDirectory = "";
 
-    ArchiveReader(ObjectStore objects) {
+    ArchiveReader(ObjectStore objects, ArchiveLayout layout) {
         this.objects = objects;
+        this.layout = layout;
     }
 
-    static String formatDirectory(long leaseId) {
-        return "lease-" + leaseId;
+    void setLayout(ArchiveLayout layout) {
+        this.layout = layout;
     }
 
     static List<SegmentName> parseNames(List<String> objectNames) {
@@ -33,24 +37,24 @@ final class ArchiveReader implements LogSource, AutoCloseable {
 
     /** Returns the next page of the segments that end at or after {@code position}. */
     List<SegmentName> listNames(long leaseId, long position) throws IOException {
-        return listNamesAfter(leaseId, SegmentName.formatPosition(position));
+        return listNamesAfter(layout.formatDirectory(leaseId, position), SegmentName.formatPosition(position));
     }
 
     /** The result is empty only at the end of the listing. */
-    private List<SegmentName> listNamesAfter(long leaseId, String afterName) throws IOException {
-        List<String> page = objects.listNames(formatDirectory(leaseId), afterName);
+    private List<SegmentName> listNamesAfter(String directory, String afterName) throws IOException {
+        List<String> page = objects.listNames(directory, afterName);
         while (!page.isEmpty() && parseNames(page).isEmpty()) {
-            page = objects.listNames(formatDirectory(leaseId), page.getLast());
+            page = objects.listNames(directory, page.getLast());
         }
         listedNames = parseNames(page);
-        listedLeaseId = leaseId;
+        listedDirectory = directory;
         return listedNames;
     }
 
     private SegmentName requireName(long leaseId, long position) throws IOException {
         return findName(leaseId, position, Set.of())
                 .orElseThrow(() -> new IOException("the archive has no object in %s with position=%d"
-                        .formatted(formatDirectory(leaseId), position)));
+                        .formatted(layout.formatDirectory(leaseId, position), position)));
     }
 
     /** Objects from different nodes overlap, so the one with {@code position} can be on any later page. */
@@ -58,14 +62,15 @@ final class ArchiveReader implements LogSource, AutoCloseable {
             throws IOException {
         Predicate<SegmentName> isMatch =
                 name -> name.toExtent(leaseId).containsPosition(leaseId, position) && !excludedNames.contains(name);
-        if (stream != null && stream.leaseId == leaseId && isMatch.test(stream.name)) {
+        String directory = layout.formatDirectory(leaseId, position);
+        if (stream != null && streamDirectory.equals(directory) && isMatch.test(stream.name)) {
             return Optional.of(stream.name);
         }
-        if (listedLeaseId != leaseId || listedNames.stream().noneMatch(isMatch)) {
+        if (!listedDirectory.equals(directory) || listedNames.stream().noneMatch(isMatch)) {
             listNames(leaseId, position);
         }
         while (!listedNames.isEmpty() && listedNames.stream().noneMatch(isMatch)) {
-            listNamesAfter(leaseId, listedNames.getLast().formatObjectName());
+            listNamesAfter(directory, listedNames.getLast().formatObjectName());
         }
         return listedNames.stream().filter(isMatch).findFirst();
     }
@@ -92,7 +97,11 @@ final class ArchiveReader implements LogSource, AutoCloseable {
     }
 
     List<Block> readBlocks(long leaseId, SegmentName name, long position) throws IOException {
-        if (stream != null && stream.leaseId == leaseId && stream.name.equals(name) && stream.canReach(position)) {
+        String directory = layout.formatDirectory(leaseId, position);
+        if (stream != null
+                && streamDirectory.equals(directory)
+                && stream.name.equals(name)
+                && stream.canReach(position)) {
             try {
                 return readStream(stream, position);
             } catch (IOException _) {
@@ -100,7 +109,8 @@ final class ArchiveReader implements LogSource, AutoCloseable {
             }
         }
         close();
-        stream = new FrameStream(objects.openObject(formatDirectory(leaseId), name.formatObjectName()), leaseId, name);
+        streamDirectory = directory;
+        stream = new FrameStream(objects.openObject(directory, name.formatObjectName()), leaseId, name);
         return readStream(stream, position);
     }
 
@@ -108,7 +118,7 @@ final class ArchiveReader implements LogSource, AutoCloseable {
         try {
             List<Block> blocks = source.readBlocks(position);
             if (blocks.isEmpty()) {
-                throw new DamagedObjectException(source.leaseId, source.name);
+                throw new DamagedObjectException(streamDirectory, source.name);
             }
             return blocks;
         } catch (IOException exception) {

@@ -6,8 +6,7 @@ import java.io.IOException;
 final class DamagedObjectException extends IOException {
     private static final long serialVersionUID = 1;
 
-    DamagedObjectException(long leaseId, SegmentName name) {
-        super("archive object=%s/%s is damaged"
-                .formatted(ArchiveReader.formatDirectory(leaseId), name.formatObjectName()));
+    DamagedObjectException(String directory, SegmentName name) {
+        super("archive object=%s/%s is damaged".formatted(directory, name.formatObjectName()));
     }
 }

@@ -32,7 +32,12 @@ public record DirectoryObjectStore(Path root) implements ObjectStore {
     @Override
     public void putObject(String directory, String name, Path source) throws IOException {
         Path parent = resolveDirectory(directory);
-        FileAccess.createDirectory(parent);
+        // Each level is created separately, so that its name is synced.
+        Path ancestor = root;
+        for (Path element : root.relativize(parent)) {
+            ancestor = ancestor.resolve(element);
+            FileAccess.createDirectory(ancestor);
+        }
         Path file = parent.resolve(TEMPORARY_PREFIX + UUID.randomUUID() + name + TEMPORARY_SUFFIX);
         try {
             try (InputStream input = Files.newInputStream(source);

@@ -8,6 +8,7 @@ import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.PrunedReceipts.StreamBound;
 import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.protocol.model.NodeInfo;
+import com.saltmarsh.wire.Since;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,7 @@ import java.util.stream.IntStream;
  * @param campaignVersion the last version in the audit log, up to which a restore must find the campaign changes
  * @param confirmedMicros the confirmed spend of all campaigns, which a restore must find too; it may wrap around
  * @param openStreams the sequences from which the bids of open streams are not part of {@code confirmedMicros}
+ * @param scopedExtents those of {@code archivedExtents} whose keys contain the cluster id
  */
 public record Membership(
         long restoreId,
@@ -33,7 +35,8 @@ public record Membership(
         List<Extent> archivedExtents,
         long campaignVersion,
         long confirmedMicros,
-        List<StreamBound> openStreams) {
+        List<StreamBound> openStreams,
+        @Since(4) List<Extent> scopedExtents) {
     /** Earlier ones first. A restore raises the last id, and starts a new Raft log. */
     public static final Comparator<Membership> TIME_ORDER =
             Comparator.comparingLong(Membership::lastId).thenComparingLong(Membership::appliedIndex);
@@ -80,7 +83,8 @@ public record Membership(
                 ledger.getArchivedExtents(),
                 ledger.getCampaigns().getAuditLog().getLastVersion(),
                 sumConfirmedMicros(ledger),
-                listOpenStreams(ledger));
+                listOpenStreams(ledger),
+                ledger.getArchiveIndex().scopedExtents());
     }
 
     /** Returns the reported sequence of each open stream. */

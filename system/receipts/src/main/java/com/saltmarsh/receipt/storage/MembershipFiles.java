@@ -157,6 +157,7 @@ public final class MembershipFiles {
                         List.of(),
                         0,
                         0,
+                        List.of(),
                         List.of()));
             }
             input.readFormatVersion(LedgerSnapshot.FORMAT_VERSION);

@@ -1,5 +1,6 @@
 package com.saltmarsh.receipt.storage;
 
+import com.saltmarsh.protocol.ledger.ArchiveLayout;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +12,14 @@ public final class ScanSource implements LogSource, AutoCloseable {
 
     public ScanSource(ReceiptStore store, @Nullable SegmentArchiver archiver) {
         this.store = store;
-        archiveReader = archiver == null ? null : archiver.openReader();
+        archiveReader = archiver == null ? null : archiver.openReader(ArchiveLayout.NONE);
+    }
+
+    /** Sets the keys that the following reads use. */
+    public void setArchiveLayout(ArchiveLayout layout) {
+        if (archiveReader != null) {
+            archiveReader.setLayout(layout);
+        }
     }
 
     @Override

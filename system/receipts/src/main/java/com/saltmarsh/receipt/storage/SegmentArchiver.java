@@ -1,5 +1,6 @@
 package com.saltmarsh.receipt.storage;
 
+import com.saltmarsh.protocol.ledger.ArchiveLayout;
 import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.receipt.archive.ArchiveConfig;
 import com.saltmarsh.receipt.archive.ObjectStore;
@@ -30,10 +31,11 @@ public final class SegmentArchiver {
      * One round's work.
      *
      * @param evictions archived records, whose local segments are deleted once this node has compared them with the archive
-     * @param deletions pruned records, whose objects are deleted
+     * @param deletions pruned records, whose objects with scoped keys are deleted
      * @param evidence must be present around each change
      */
     public record Task(
+            ArchiveLayout layout,
             List<Upload> uploads,
             List<Extent> evictions,
             List<Extent> deletions,
@@ -66,12 +68,12 @@ public final class SegmentArchiver {
         return lastFailure;
     }
 
-    ArchiveReader openReader() {
-        return new ArchiveReader(objects);
+    ArchiveReader openReader(ArchiveLayout layout) {
+        return new ArchiveReader(objects, layout);
     }
 
-    public Listing listExtents(long leaseId, String afterName) throws IOException {
-        List<String> names = objects.listNames(ArchiveReader.formatDirectory(leaseId), afterName);
+    public Listing listExtents(String directory, long leaseId, String afterName) throws IOException {
+        List<String> names = objects.listNames(directory, afterName);
         List<Extent> extents = ArchiveReader.parseNames(names).stream()
                 .map(name -> name.toExtent(leaseId))
                 .toList();
@@ -79,11 +81,12 @@ public final class SegmentArchiver {
     }
 
     /** See {@link ArchiveEvidence#requirePresent}. */
-    public void requireEvidence(ArchiveEvidence evidence, boolean allowLostObjects) throws IOException {
+    public void requireEvidence(ArchiveLayout layout, ArchiveEvidence evidence, boolean allowLostObjects)
+            throws IOException {
         Object storageKey = objects.readStorageKey();
         if (!evidence.equals(ArchiveEvidence.NONE)) {
             verifiedStorageKey = null;
-            evidence.requirePresent(objects, allowLostObjects);
+            evidence.requirePresent(objects, layout, allowLostObjects);
         } else if (!storageKey.equals(verifiedStorageKey)) {
             throw new IOException("no other node has confirmed this node's archive; " + ArchiveEvidence.REMEDY);
         }
@@ -117,9 +120,8 @@ public final class SegmentArchiver {
             recordFailure("the archive has not answered since an earlier round");
             return new Result(List.of(), List.of());
         }
-        try (ArchiveReader reader = openReader()) {
-            var round = new Round(
-                    reader, task.evidence(), System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(task.durationMillis()));
+        try (ArchiveReader reader = openReader(task.layout().withoutLegacyExtents())) {
+            var round = new Round(reader, task);
             round.runSteps(task);
             recordFailure(round.failure);
             return new Result(round.archivedExtents, round.deletedExtents);
@@ -142,14 +144,22 @@ public final class SegmentArchiver {
         final List<Extent> deletedExtents = new ArrayList<>();
 
         String failure = "";
+        /** Sees only scoped keys, so no upload or deletion depends on a legacy object. */
         private final ArchiveReader reader;
+
+        private final ArchiveLayout layout;
         private final ArchiveEvidence evidence;
         private final long deadlineNanos;
 
-        Round(ArchiveReader reader, ArchiveEvidence evidence, long deadlineNanos) {
+        Round(ArchiveReader reader, Task task) {
             this.reader = reader;
-            this.evidence = evidence;
-            this.deadlineNanos = deadlineNanos;
+            layout = task.layout();
+            evidence = task.evidence();
+            deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(task.durationMillis());
+        }
+
+        private String formatScopedDirectory(long leaseId) {
+            return ArchiveLayout.formatScopedDirectory(layout.clusterId(), leaseId);
         }
 
         void runSteps(Task task) {
@@ -187,7 +197,7 @@ public final class SegmentArchiver {
 
         private void requireArchive() throws IOException {
             Object storageKey = objects.readStorageKey();
-            requireEvidence(evidence, false);
+            requireEvidence(layout, evidence, false);
             verifiedStorageKey = storageKey;
         }
 
@@ -216,7 +226,7 @@ public final class SegmentArchiver {
 
         private void uploadSegment(Segment segment) throws IOException {
             SegmentName name = segment.getName();
-            String directory = ArchiveReader.formatDirectory(segment.leaseId);
+            String directory = formatScopedDirectory(segment.leaseId);
             List<SegmentName> storedNames = reader.listNames(segment.leaseId, segment.firstPosition);
             // A failed upload is replaced and never deleted: a DELETE can take effect after a later attempt was
             // indexed.
@@ -256,24 +266,28 @@ public final class SegmentArchiver {
             }
         }
 
-        /** Lease ids repeat between clusters, so two of them must not share an archive. */
+        /** A copy of a cluster's data directories has the same cluster id, and writes other records at the same positions. */
         private void requireSameLog(Segment segment, List<SegmentName> storedNames) throws IOException {
             long position = segment.firstPosition;
             for (SegmentName stored : storedNames) {
                 long lastPosition = Math.min(stored.lastPosition(), segment.getLastPosition());
                 if (stored.firstPosition() <= position && hasDifferentBlock(stored, segment, lastPosition)) {
                     throw new IOException(
-                            "archive object=%s/%s belongs to another cluster; give each cluster its own --archive"
-                                    .formatted(
-                                            ArchiveReader.formatDirectory(segment.leaseId), stored.formatObjectName()));
+                            "archive object=%s/%s belongs to a copy of this cluster; give each copy its own --archive"
+                                    .formatted(formatScopedDirectory(segment.leaseId), stored.formatObjectName()));
                 }
             }
         }
 
         private void evictSegment(Segment segment) throws IOException {
             Extent extent = segment.getExtent();
-            store.requireSameBlocks(reader, extent);
-            objects.syncNames(ArchiveReader.formatDirectory(segment.leaseId));
+            ArchiveLayout logLayout = layout.selectLease(segment.leaseId);
+            try (ArchiveReader logReader = openReader(logLayout)) {
+                store.requireSameBlocks(logReader, extent);
+            }
+            for (Extent part : logLayout.splitByDirectory(List.of(extent))) {
+                objects.syncNames(logLayout.formatDirectory(part.leaseId(), part.firstPosition()));
+            }
             store.deleteSegments(extent);
             limitRate(segment);
         }
@@ -285,7 +299,7 @@ public final class SegmentArchiver {
                         .toList();
                 if (names.isEmpty()) {
                     objects.deletePartialUploads(
-                            ArchiveReader.formatDirectory(extent.leaseId()),
+                            formatScopedDirectory(extent.leaseId()),
                             SegmentName.formatPosition(extent.lastPosition() + 1));
                     requireArchive();
                     deletedExtents.add(extent);
@@ -293,7 +307,7 @@ public final class SegmentArchiver {
                 }
                 for (int index = 0; index < names.size() && hasTimeLeft(); index++) {
                     objects.deleteObject(
-                            ArchiveReader.formatDirectory(extent.leaseId()),
+                            formatScopedDirectory(extent.leaseId()),
                             names.get(index).formatObjectName());
                 }
             }

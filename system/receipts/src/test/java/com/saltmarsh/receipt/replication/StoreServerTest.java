@@ -19,7 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** A store whose archive throws or hangs. */
 class StoreServerTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
-    private static final StoreMessage LIST_ARCHIVE = new StoreMessage.ListArchive(1, "");
+    private static final StoreMessage LIST_ARCHIVE = new StoreMessage.ListArchive(1, false, 1, "");
 
     @TempDir
     Path root;

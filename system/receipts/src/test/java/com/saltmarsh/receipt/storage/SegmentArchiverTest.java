@@ -2,6 +2,7 @@ package com.saltmarsh.receipt.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.saltmarsh.protocol.ledger.ArchiveLayout;
 import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.receipt.archive.ArchiveConfig;
@@ -23,9 +24,10 @@ import org.junit.jupiter.api.io.TempDir;
 class SegmentArchiverTest {
     private static final long LEASE_ID = 5;
     private static final Extent LOG = new Extent(LEASE_ID, 1, 20_000);
+    private static final ArchiveLayout LAYOUT = new ArchiveLayout(7, List.of());
     private static final ArchiveEvidence PROBE = ArchiveEvidence.ofProbe("probe-1");
     private static final SegmentArchiver.Task TASK = new SegmentArchiver.Task(
-            List.of(new SegmentArchiver.Upload(LOG, LOG.lastPosition())), List.of(), List.of(), 60_000, PROBE);
+            LAYOUT, List.of(new SegmentArchiver.Upload(LOG, LOG.lastPosition())), List.of(), List.of(), 60_000, PROBE);
 
     @TempDir
     Path directory;
@@ -70,9 +72,10 @@ class SegmentArchiverTest {
         ReceiptStore store = createFullStore();
         SegmentArchiver archiver = createArchiver(store, 1);
         assertThat(archiver.runTask(TASK).archivedExtents()).containsExactly(LOG);
-        archiver.runTask(new SegmentArchiver.Task(List.of(), List.of(LOG), List.of(), 60_000, PROBE));
+        archiver.runTask(new SegmentArchiver.Task(LAYOUT, List.of(), List.of(LOG), List.of(), 60_000, PROBE));
         assertThat(store.listExtents()).isEmpty();
         try (var source = new ScanSource(store, archiver)) {
+            source.setArchiveLayout(LAYOUT);
             for (int index : new Random(1).ints(50, 0, blocks.size()).toArray()) {
                 assertThat(source.readBlocks(LEASE_ID, index + 1).getFirst()).isEqualTo(blocks.get(index));
             }
@@ -84,8 +87,9 @@ class SegmentArchiverTest {
         ReceiptStore store = createFullStore();
         Segment segment = store.listSegments().getFirst();
         var disk = new PowerLossFileSystem(archiveDirectory);
-        String key = "lease-5/" + segment.getName().formatObjectName();
-        FileAccess.createDirectory(disk.getRoot().resolve("lease-5"));
+        String key = "cluster-7/lease-5/" + segment.getName().formatObjectName();
+        FileAccess.createDirectory(disk.getRoot().resolve("cluster-7"));
+        FileAccess.createDirectory(disk.getRoot().resolve("cluster-7/lease-5"));
         try (FileChannel channel =
                 FileChannel.open(disk.getRoot().resolve(key), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
             FileAccess.writeBytes(channel, 0, ByteBuffer.wrap(Files.readAllBytes(segment.getFile())));
@@ -103,10 +107,10 @@ class SegmentArchiverTest {
     @Test
     void usesConfirmedDirectoryOnlyUntilItIsUnmounted() throws IOException {
         SegmentArchiver archiver = createArchiver(createFullStore(), 1);
-        var task = new SegmentArchiver.Task(TASK.uploads(), List.of(), List.of(), 60_000, ArchiveEvidence.NONE);
+        var task = new SegmentArchiver.Task(LAYOUT, TASK.uploads(), List.of(), List.of(), 60_000, ArchiveEvidence.NONE);
         assertThat(archiver.runTask(task).archivedExtents()).isEmpty();
 
-        archiver.runTask(new SegmentArchiver.Task(List.of(), List.of(), List.of(), 60_000, PROBE));
+        archiver.runTask(new SegmentArchiver.Task(LAYOUT, List.of(), List.of(), List.of(), 60_000, PROBE));
         assertThat(archiver.runTask(task).archivedExtents()).containsExactly(LOG);
 
         Files.move(archiveDirectory, directory.resolve("unmounted"));
