@@ -155,7 +155,7 @@ paths:
         - $ref: "#/components/parameters/ConfirmHighPrice"
       requestBody:
         required: true
-        description: At most 128 MiB
+        description: "At most 128 MiB, also after decoding Content-Encoding: gzip"
         content:
           application/x-ndjson:
             schema: {$ref: "#/components/schemas/Campaign"}
@@ -713,6 +713,7 @@ components:
           description: Defaults to bid_price_micros. Responses omit it until it is set above the price, so it follows the price.
         seat: {$ref: "#/components/schemas/Id", description: The buyer seat}
         version: {type: string, description: "Only in exports. Sent back, it protects the changes made since the export."}
+        delivery: {type: object, writeOnly: true, description: "Ignored, so that the lines of 'campaign list --json' can be sent back"}
         start_time: {$ref: "#/components/schemas/Time"}
         end_time: {$ref: "#/components/schemas/Time"}
         targeting:
@@ -736,7 +737,7 @@ components:
       description: A banner needs width and height. A video needs duration_seconds and mime_type.
       required: [id, markup]
       properties:
-        id: {$ref: "#/components/schemas/Id"}
+        id: {$ref: "#/components/schemas/Id", description: "The crid of its bids, which exchanges need to be unique across campaigns"}
         format: {enum: [banner, video], default: banner}
         width: {type: integer}
         height: {type: integer}
