@@ -26,6 +26,11 @@ final class SlowWitnessDetector {
         isSlow = isSlow ? score > 0 : score == MAX_SCORE;
     }
 
+    /** Returns whether the witness was overdue recently. */
+    boolean isSuspect() {
+        return score > 0;
+    }
+
     boolean isSlow() {
         return isSlow;
     }

@@ -322,14 +322,12 @@ final class WitnessTable {
         // A pause of the gateway does not count against a witness.
         long dueNanos = ticker.getDueNanos();
         chain.slowWitnessDetectors.forEach((witness, detector) -> {
-            // The bidder relays the acknowledgements of a witness that only the gateway finds silent.
-            boolean isRelayed = !detector.isSlow() && chain.current.witnesses.isReachableFromBidder(witness);
             detector.onTick(Math.max(
-                            isRelayed ? 0 : witness.getBacklogNanos(dueNanos),
+                            witness.getBacklogNanos(dueNanos),
                             chain.current.witnesses.getBacklogNanos(witness, dueNanos))
                     - deadlineNanos);
             // Regular heartbeats can stay in phase with periodic stalls, and so miss them.
-            if (detector.isSlow() && !witness.hasUnansweredBatch()) {
+            if (detector.isSuspect() && !witness.hasUnansweredBatch()) {
                 witness.sendBatch(clock.getNanos());
             }
         });

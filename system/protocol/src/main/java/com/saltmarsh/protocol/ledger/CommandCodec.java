@@ -40,7 +40,7 @@ public final class CommandCodec {
             AdminCommand.AdmitGateways.class,
             RetiredCommand.StartExport.class,
             RetiredCommand.FinishExport.class,
-            RetiredCommand.SetLeaderDay.class,
+            AdminCommand.SetLeaderDay.class,
             RetiredCommand.RecordWrite.class,
             RetiredCommand.OpenWrites.class,
             RetiredCommand.DropWrite.class,
