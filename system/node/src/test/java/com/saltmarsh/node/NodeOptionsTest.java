@@ -3,6 +3,9 @@ package com.saltmarsh.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -43,6 +46,15 @@ class NodeOptionsTest {
     void refusesHostThatNoPeerCanDial(String host) {
         assertThatThrownBy(() -> parseOptions("--advertise-host=" + host).validate())
                 .hasMessageContaining("--advertise-host");
+    }
+
+    @Test
+    void identifiesTheHostByItsKernelUnlessAnIdIsGiven() throws IOException {
+        assertThat(parseOptions("").getHostId())
+                .isEqualTo(Files.readAllLines(Path.of("/proc/sys/kernel/random/boot_id"))
+                        .getFirst());
+        assertThat(parseOptions("--host-id=rack4-07").getHostId()).isEqualTo("rack4-07");
+        assertThatThrownBy(parseOptions("--host-id=")::validate).hasMessageContaining("--host-id='' is blank");
     }
 
     private static NodeOptions parseOptions(String arguments) {
