@@ -34,11 +34,10 @@ public final class ReceiptApi {
         this.clientFactory = clientFactory;
         recorder = new GatewayRecorder(ledgerClient, clientFactory, clock);
         rollup = new SpendRollup(ledgerClient, ledgerReader, recorder, clock);
-        var reportWaiter = new ReportWaiter(ledgerClient, clock, timeouts.leaseTtl());
-        receipts = new ReceiptEndpoints(ledgerClient, ledgerReader, scans, reportWaiter);
+        receipts = new ReceiptEndpoints(ledgerClient, ledgerReader, scans, clock, timeouts.leaseTtl());
         lateReceipts = new LateReceiptRecorder(ledgerClient);
         prune = new PruneEndpoint(ledgerClient, lateReceipts, rollup, scans, clock);
-        dailySpend = new DailySpendEndpoint(ledgerClient, ledgerReader, rollup, reportWaiter, scans);
+        dailySpend = new DailySpendEndpoint(ledgerClient, ledgerReader, rollup, scans);
         archive = new ArchiveEndpoint(ledgerClient, scans);
         backups = new BackupEndpoints(ledgerClient, scans, clock);
     }

@@ -6,6 +6,7 @@ import com.saltmarsh.admin.format.TimeParser;
 import com.saltmarsh.http.ApiJson;
 import com.saltmarsh.http.HttpExchange;
 import com.saltmarsh.http.HttpProblem;
+import com.saltmarsh.protocol.Clock;
 import com.saltmarsh.protocol.ledger.InvoiceDays;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.PrunedReceipts;
@@ -19,6 +20,7 @@ import com.saltmarsh.receipt.replication.ReplicationStatus;
 import com.saltmarsh.receipt.storage.ReceiptFilter;
 import com.saltmarsh.receipt.storage.TimeRange;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -34,17 +36,20 @@ final class ReceiptEndpoints {
     private final LedgerClient ledgerClient;
     private final CompleteLedgerReader ledgerReader;
     private final ReceiptScans scans;
-    private final ReportWaiter reportWaiter;
+    private final Clock clock;
+    private final Duration leaseTtl;
 
     ReceiptEndpoints(
             LedgerClient ledgerClient,
             CompleteLedgerReader ledgerReader,
             ReceiptScans scans,
-            ReportWaiter reportWaiter) {
+            Clock clock,
+            Duration leaseTtl) {
         this.ledgerClient = ledgerClient;
         this.ledgerReader = ledgerReader;
         this.scans = scans;
-        this.reportWaiter = reportWaiter;
+        this.clock = clock;
+        this.leaseTtl = leaseTtl;
     }
 
     void exportReceipts(HttpExchange exchange) throws IOException {
@@ -62,7 +67,7 @@ final class ReceiptEndpoints {
         String campaignId = exchange.getQueryParameter("campaign_id");
         int campaignIndex =
                 campaignId == null ? ReceiptFilter.ANY_CAMPAIGN : ledgerClient.requireCampaignIndex(campaignId);
-        reportWaiter.awaitReports(timeRange.toMillis(), allowIncomplete);
+        new ReportWaiter(ledgerClient, clock, leaseTtl, timeRange.toMillis()).awaitReports(allowIncomplete);
         Ledger ledger = ledgerReader.copyLedger();
         if (!allowIncomplete) {
             requireUnpruned(timeRange, ledger.getPrunedReceipts());

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.saltmarsh.admin.format.ReceiptReader;
 import com.saltmarsh.http.ApiJson;
 import com.saltmarsh.http.HttpBinding;
@@ -15,7 +14,6 @@ import com.saltmarsh.http.HttpServer;
 import com.saltmarsh.http.Router;
 import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.ledger.AdminCommand;
-import com.saltmarsh.protocol.ledger.CellLease;
 import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.LeaderCommand;
 import com.saltmarsh.protocol.ledger.Ledger;
@@ -72,7 +70,7 @@ abstract class ReceiptApiFixture {
     ApiCaller admin;
     ReceiptApi receiptApi;
     long reportedSequence;
-
+    long gatewayClockOffsetMillis;
     private int restoreCount;
 
     @BeforeEach
@@ -107,8 +105,6 @@ abstract class ReceiptApiFixture {
         waitUntil(() -> gateway.backedUpPosition == position);
         reportRange(10, 10_000);
         publishMembership();
-        wallet.stampsTime = true;
-        wallet.answersBarriers = true;
     }
 
     @Nullable
@@ -140,31 +136,18 @@ abstract class ReceiptApiFixture {
     }
 
     void reportRange(long toSequence, long spentMicros) {
-        reportRange(LEASE_ID, STREAM_ID, toSequence, spentMicros, 30_000);
-    }
-
-    void reportRange(long leaseId, long streamId, long toSequence, long spentMicros, long refillMicros) {
         var range = new CellMessage.StreamRange(
-                streamId, reportedSequence, toSequence, createAmounts(spentMicros), new Amounts(), List.of(), false);
-        if (wallet.stampsTime) {
-            wallet.stampTime();
-        }
-        CellMessage.CellProgress progress = wallet.readLedger(ledger -> {
-                    CellLease lease = ledger.getLeaseTable().findLease(leaseId);
-                    return new CellMessage.CellProgress(
-                            lease == null ? 1 : lease.getProgress().reportSequence() + 1,
-                            wallet.epochMillis - 500,
-                            1,
-                            gateway.syncedPosition,
-                            gateway.syncedPosition,
-                            gateway.backedUpPosition,
-                            0,
-                            ledger.getTime().correctionCount(),
-                            0);
-                })
-                .join();
+                STREAM_ID, reportedSequence, toSequence, createAmounts(spentMicros), new Amounts(), List.of(), false);
+        var progress = new CellMessage.CellProgress(
+                toSequence + 1,
+                wallet.epochMillis - 500,
+                1,
+                gateway.syncedPosition,
+                gateway.syncedPosition,
+                gateway.backedUpPosition,
+                wallet.epochMillis - 500 + gatewayClockOffsetMillis);
         var report = new CellMessage.CellReport(
-                leaseId,
+                LEASE_ID,
                 progress,
                 CellMessage.CellPhase.SERVING,
                 List.of(range),
@@ -173,17 +156,8 @@ abstract class ReceiptApiFixture {
                 new Amounts(),
                 0,
                 List.of());
-        wallet.applyCommand(new LeaderCommand.ApplyReport(report, createAmounts(refillMicros)));
+        wallet.applyCommand(new LeaderCommand.ApplyReport(report, createAmounts(30_000)));
         reportedSequence = toSequence;
-    }
-
-    void setAdvertiser(String advertiserId) {
-        var campaign = (ObjectNode) admin.getJson("/v1/campaigns/sale");
-        admin.editCampaign(
-                        "PUT",
-                        "/v1/campaigns/sale",
-                        campaign.put("advertiser_id", advertiserId).toString())
-                .expectStatus(200);
     }
 
     void recoverStream(List<RecoveredReceipt> receipts) {
@@ -275,13 +249,12 @@ abstract class ReceiptApiFixture {
     }
 
     WalletBackup readBackup(byte[] bytes) throws IOException {
-        return WalletBackup.read(
-                Files.write(root.resolve("wallet.backup"), bytes), Files.createTempDirectory(root, "backup"));
+        return WalletBackup.read(Files.write(root.resolve("wallet.backup"), bytes), root);
     }
 
     void restoreBackup(byte[] bytes) throws IOException {
         WalletBackup decoded = readBackup(bytes);
-        wallet.history = new LedgerHistory(root.resolve("restored-" + restoreCount), Runnable::run, Assertions::fail);
+        wallet.history = new LedgerHistory(root.resolve("restored"), Runnable::run, Assertions::fail);
         wallet.history.linkFiles(decoded.historyFiles());
         wallet.restoreSnapshot(
                 PendingRestore.prepareSnapshot(decoded.snapshot(), decoded.timeMillis(), ++restoreCount));
@@ -295,15 +268,11 @@ abstract class ReceiptApiFixture {
     }
 
     void writeOffLease() {
-        writeOffLease(LEASE_ID);
+        wallet.applyCommand(new LeaderCommand.FenceLease(LEASE_ID));
+        wallet.applyCommand(new LeaderCommand.MarkInDoubt(LEASE_ID));
+        wallet.applyCommand(new LeaderCommand.MarkExpired(LEASE_ID));
+        sendPost("/v1/leases/" + LEASE_ID + ":write-off", 200);
         runLateReceiptRound();
-    }
-
-    void writeOffLease(long leaseId) {
-        wallet.applyCommand(new LeaderCommand.FenceLease(leaseId));
-        wallet.applyCommand(new LeaderCommand.MarkInDoubt(leaseId));
-        wallet.applyCommand(new LeaderCommand.MarkExpired(leaseId));
-        sendPost("/v1/leases/" + leaseId + ":write-off", 200);
     }
 
     TestNode startNode(String name) throws Exception {

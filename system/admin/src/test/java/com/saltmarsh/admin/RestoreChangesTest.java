@@ -238,15 +238,13 @@ class RestoreChangesTest extends RestoreFixture {
         openLease();
         admin.editCampaign("PUT", SALE, admin.getJson(SALE).toString().replace("globex", "initech"))
                 .expectStatus(200);
-
-        var expectedRows = DailySpendAssertions.fetchRows(admin, "");
+        String target = "/v1/spend/daily?from=2020-01-01&to=2100-01-01";
+        String expectedRows = admin.sendGet(target).getBody();
 
         restartFromBackup(backupBytes);
         wallet.advanceClock(Duration.ofDays(3).toMillis());
         sendPost(FINISH_RESTORE, 200);
-        assertThat(DailySpendAssertions.fetchRows(admin, ""))
-                .containsOnlyKeys("2027-01-15 acme sale")
-                .isEqualTo(expectedRows);
+        assertThat(admin.sendGet(target).getBody()).contains("globex").isEqualTo(expectedRows);
     }
 
     @Test

@@ -31,8 +31,6 @@ final class BackupCommands {
 
         @Override
         void runCommand(AdminClient client) throws IOException {
-            // A backup is a gzip stream, so a name that ends in .gz is right as well.
-            FileFormats.requireName(file, "backup");
             downloadResource(client, "/v1/wallet:backup", file);
         }
 

@@ -1,5 +1,6 @@
 package com.saltmarsh.cli;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -62,11 +63,12 @@ final class ClusterCommand {
             return LocalCluster.open(directory, System.err::println);
         }
 
-        void printStatus(LocalCluster cluster) throws IOException {
+        void printStatus(LocalCluster cluster, boolean showsFloors) throws IOException {
             var table = new TextTable("NAME", "STATE", "PID", "URL");
             ObjectNode json = JsonNodeFactory.instance.objectNode();
             ArrayNode nodes = json.putArray("nodes");
-            for (NodeStatus status : cluster.getStatus()) {
+            List<NodeStatus> statuses = cluster.getStatus();
+            for (NodeStatus status : statuses) {
                 ClusterNode node = status.node();
                 String state = status.state().name().toLowerCase(Locale.ROOT);
                 Long pid = status.state() == NodeState.STOPPED ? null : node.pid();
@@ -78,7 +80,15 @@ final class ClusterCommand {
                         .put("pid", pid)
                         .put("http_url", node.httpUrl());
             }
-            System.out.print(isJson ? json + "\n" : table);
+            // A replica is ready only while it reaches a quorum.
+            boolean hasQuorum = statuses.stream()
+                    .anyMatch(status -> status.node().role() == NodeRole.WALLET && status.state() == NodeState.READY);
+            JsonNode floors = showsFloors && hasQuorum ? cluster.readFloors() : null;
+            if (isJson) {
+                System.out.println(floors == null ? json : json.set("floor", floors));
+            } else {
+                System.out.print(table + (floors == null ? "" : TopologyCommands.formatFloors(floors)));
+            }
         }
     }
 
@@ -150,7 +160,7 @@ final class ClusterCommand {
             }
             cluster.start(optionsByRole);
             cluster.scale(gatewayCount, bidderCount);
-            printStatus(cluster);
+            printStatus(cluster, /* showsFloors= */ false);
             return 0;
         }
 
@@ -209,19 +219,19 @@ final class ClusterCommand {
             }
             LocalCluster cluster = openCluster();
             cluster.scale(gatewayCount, bidderCount);
-            printStatus(cluster);
+            printStatus(cluster, /* showsFloors= */ false);
             return 0;
         }
     }
 
     @Command(
             name = "status",
-            description = "Show whether each node is ready, not_ready or stopped.",
+            description = "Show whether each node is ready, not_ready or stopped, and the floor of a bid's copies.",
             footer = {"", "Example:", "  saltmarsh cluster status --data-dir data --json"})
     static final class Status extends Subcommand {
         @Override
         public Integer call() throws IOException {
-            printStatus(openCluster());
+            printStatus(openCluster(), /* showsFloors= */ true);
             return 0;
         }
     }
@@ -235,7 +245,7 @@ final class ClusterCommand {
         public Integer call() throws IOException, InterruptedException {
             LocalCluster cluster = openCluster();
             cluster.stop();
-            printStatus(cluster);
+            printStatus(cluster, /* showsFloors= */ false);
             return 0;
         }
     }

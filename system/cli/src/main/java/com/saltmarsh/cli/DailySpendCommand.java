@@ -4,7 +4,6 @@ import com.saltmarsh.admin.client.AdminClient;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -13,7 +12,7 @@ import picocli.CommandLine.Parameters;
         name = "daily",
         description = {
             "Write each campaign's bids and spend per UTC day, including pruned days.",
-            "Invoice confirmed_micros (1,000,000 micros are 1 USD) of the rows that are final. presumed_micros is charged to budgets, and not invoiced."
+            "Invoice confirmed_micros (1,000,000 micros are 1 USD). presumed_micros is charged to budgets, and not invoiced."
         },
         footer = {
             "",
@@ -22,10 +21,7 @@ import picocli.CommandLine.Parameters;
             "  saltmarsh receipts daily --from 2027-01-01 --to 2027-02-01 --advertiser acme"
         })
 final class DailySpendCommand extends CampaignFileCommands.FileCommand {
-    @Parameters(
-            paramLabel = "FILE",
-            arity = "0..1",
-            description = "The file to write, which is gzipped if its name ends in .gz. Default: standard output.")
+    @Parameters(paramLabel = "FILE", arity = "0..1", description = "The file to write. Default: standard output.")
     private String file = STANDARD_STREAM;
 
     @Option(
@@ -43,17 +39,13 @@ final class DailySpendCommand extends CampaignFileCommands.FileCommand {
 
     @Option(
             names = "--allow-incomplete",
-            description =
-                    "Omit the bids that are unreported, or whose receipts are on no reachable node, instead of failing.")
+            description = "Omit the bids whose receipts are on no reachable node, instead of failing.")
     private boolean allowIncomplete;
-
-    @Mixin
-    private RawCsvOption rawCsv;
 
     @Override
     void runCommand(AdminClient client) throws IOException {
-        String target = "/v1/spend/daily?format=" + rawCsv.selectFormat(selectExportFormat(file))
-                + formatParameter("from", fromDate)
+        refuseWorkbookName(file);
+        String target = "/v1/spend/daily?format=" + selectExportFormat(file) + formatParameter("from", fromDate)
                 + formatParameter("to", toDate) + formatParameter("advertiser_id", advertiserId) + "&allow_incomplete="
                 + allowIncomplete;
         downloadResource(client, target, file);

@@ -1,7 +1,6 @@
 package com.saltmarsh.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.saltmarsh.admin.client.AdminClient;
 import java.io.IOException;
 import java.util.Map;
@@ -66,7 +65,7 @@ final class LeaseCommand {
                 names = "--expected-micros",
                 paramLabel = "MICROS",
                 description =
-                        "Refuse unless the charge is exactly this amount. Default: the amount that it has when the command starts.")
+                        "Refuse unless the charge is exactly this amount. Default: the amount that this command prints.")
         private @Nullable Long expectedMicros;
 
         @Override
@@ -85,21 +84,12 @@ final class LeaseCommand {
                 throw new IllegalArgumentException("%s, and cannot be undone; add --yes --expected-micros %d to confirm"
                         .formatted(summary, charge.asLong()));
             }
-            long chargeMicros = expectedMicros != null ? expectedMicros : charge.asLong();
-            JsonNode result = client.sendJson(
-                    "POST", "/v1/leases/" + leaseId + ":write-off?expected_micros=" + chargeMicros, Map.of());
-            JsonNode chargedMicros = result.required("charged_micros");
-            if (isJson) {
-                output.println(JsonNodeFactory.instance
-                        .objectNode()
-                        .put("lease_id", leaseId)
-                        .set("charged_micros", chargedMicros));
-                return;
+            if (!isJson) {
+                output.println(summary);
             }
-            output.printf(
-                    "Wrote off lease %d, and charged %s (%d micros) as presumed spend.%n",
-                    leaseId, CampaignText.formatDollars(chargedMicros), chargedMicros.asLong());
-            printLeases(result);
+            long chargeMicros = expectedMicros != null ? expectedMicros : charge.asLong();
+            printLeases(client.sendJson(
+                    "POST", "/v1/leases/" + leaseId + ":write-off?expected_micros=" + chargeMicros, Map.of()));
         }
     }
 

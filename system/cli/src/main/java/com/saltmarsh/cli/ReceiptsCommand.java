@@ -7,7 +7,6 @@ import com.saltmarsh.admin.client.AdminClient;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -43,10 +42,7 @@ final class ReceiptsCommand {
                 "  saltmarsh receipts export --campaign spring-sale bids.ndjson.gz"
             })
     static final class Export extends CampaignFileCommands.FileCommand {
-        @Parameters(
-                paramLabel = "FILE",
-                arity = "0..1",
-                description = "The file to write, which is gzipped if its name ends in .gz. Default: standard output.")
+        @Parameters(paramLabel = "FILE", arity = "0..1", description = "The file to write. Default: standard output.")
         private String file = STANDARD_STREAM;
 
         @Option(
@@ -66,15 +62,13 @@ final class ReceiptsCommand {
 
         @Option(
                 names = "--allow-incomplete",
-                description = "Skip receipts that are pruned, unreported or on no reachable node, instead of failing.")
+                description = "Skip receipts that are pruned or on no reachable node, instead of failing.")
         private boolean allowIncomplete;
-
-        @Mixin
-        private RawCsvOption rawCsv;
 
         @Override
         void runCommand(AdminClient client) throws IOException {
-            String target = "/v1/receipts?format=" + rawCsv.selectFormat(selectExportFormat(file))
+            refuseWorkbookName(file);
+            String target = "/v1/receipts?format=" + selectExportFormat(file)
                     + formatParameter("from", fromTime) + formatParameter("to", toTime)
                     + formatParameter("campaign_id", campaignId) + "&allow_incomplete=" + allowIncomplete;
             downloadResource(client, target, file);

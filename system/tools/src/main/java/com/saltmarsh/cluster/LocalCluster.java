@@ -1,5 +1,6 @@
 package com.saltmarsh.cluster;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.saltmarsh.admin.client.AdminClient;
 import com.saltmarsh.os.CpuSet;
 import com.saltmarsh.process.LoopbackPorts;
@@ -181,6 +182,13 @@ public final class LocalCluster {
                                 NodeProcesses.isReady(node) ? NodeState.READY : NodeState.NOT_READY))
                         .orElseGet(() -> new NodeStatus(node.withPid(0), NodeState.STOPPED)))
                 .toList();
+    }
+
+    /** Returns the {@code floor} of {@code GET /v1/cluster}. This needs a quorum of the wallet. */
+    public JsonNode readFloors() throws IOException {
+        try (AdminClient client = ClusterLayout.load(directory).createAdminClient()) {
+            return client.getJson("/v1/cluster").required("floor");
+        }
     }
 
     /** Drains the surplus nodes of {@code role} or adds the missing ones, and returns those to start. */
