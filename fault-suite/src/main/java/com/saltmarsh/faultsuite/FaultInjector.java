@@ -154,6 +154,13 @@ final class FaultInjector {
         Namespaces.acceptAllPackets();
     }
 
+    /** Drops the packets between {@code node} and {@code peers} until the run ends. */
+    void separateNode(Node node, List<Node> peers) throws IOException {
+        Namespaces.dropPackets(List.of(node), peers);
+        Namespaces.dropPackets(peers, List.of(node));
+        recordEvents(Kind.DEGRADE, List.of(node));
+    }
+
     /** Takes all free space of the node's disk, and returns the file that holds it. */
     Path fillDisk(Node node) throws IOException {
         Path file = node.dataDirectory().resolve("filler");

@@ -9,6 +9,11 @@ record Node(String name, NodeRole role, String host, int httpPort, Path dataDire
         return "http://" + host + ":" + httpPort;
     }
 
+    /** Returns the node's index among those of its role. */
+    int getIndex() {
+        return Integer.parseInt(name.substring(name.indexOf('-') + 1));
+    }
+
     int getPeerPort() {
         return httpPort + 1;
     }

@@ -80,7 +80,29 @@ final class Scenarios {
         Stream.of(GATEWAY_AND_BIDDER, GATEWAY_AND_WITNESS).forEach(twoWitnesses::addDestruction);
         var threeWitnesses = new Scenarios(Setup.THREE_WITNESSES);
         threeWitnesses.addKill(GATEWAY_AND_TWO_BIDDERS, 30);
-        return Stream.of(local, quorum, noWitness, twoWitnesses, threeWitnesses)
+        var sharedHost = new Scenarios(Setup.SHARED_HOST);
+        sharedHost.addScenario(
+                "pause-witnesses-and-wipe-host",
+                Requirement.NONE,
+                RecoveryLimits.AFTER_REPAIR,
+                36,
+                FloorFaults::pauseWitnessesAndWipeHost);
+        var threeZones = new Scenarios(Setup.THREE_ZONES);
+        threeZones.addScenario(
+                "destroy-zone", Requirement.NONE, RecoveryLimits.SEVERAL_NODES, 24, FloorFaults::destroyZone);
+        threeZones.addScenario(
+                "pause-bidders-and-destroy-zone",
+                Requirement.NONE,
+                RecoveryLimits.AFTER_REPAIR,
+                30,
+                FloorFaults::pauseBiddersAndDestroyZone);
+        threeZones.addScenario(
+                "partition-stores-and-destroy-zone",
+                Requirement.NAMESPACES,
+                RecoveryLimits.AFTER_REPAIR,
+                36,
+                FloorFaults::partitionStoresAndDestroyZone);
+        return Stream.of(local, quorum, noWitness, twoWitnesses, threeWitnesses, sharedHost, threeZones)
                 .flatMap(group -> group.scenarios.stream())
                 .toList();
     }

@@ -110,7 +110,8 @@ final class TestCluster implements AutoCloseable {
         command.addAll(command.indexOf("-cp"), List.of("-XX:TieredStopAtLevel=1", "-XX:ReservedCodeCacheSize=240m"));
         command.addAll(List.of(
                 "--name=" + node.name(),
-                "--host-id=" + node.name(),
+                "--host-id=" + setup.getHostId(node),
+                "--zone=" + setup.getZone(node),
                 "--data-dir=" + node.dataDirectory(),
                 "--secrets-dir=" + getSecretsDirectory(),
                 "--listen-host=" + node.host(),
