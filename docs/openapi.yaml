@@ -306,6 +306,19 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Cluster"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/topology:forget:
+    post:
+      operationId: forgetLocation
+      tags: [cluster]
+      summary: Deregister the gateways and bidders of a host or a zone that is gone for good. This can lower the floor.
+      security: [{adminToken: []}]
+      parameters:
+        - {name: host_id, in: query, schema: {type: string}, description: Exactly one of host_id and zone is required}
+        - {name: zone, in: query, schema: {type: string}}
+        - {name: expected_version, in: query, required: true, schema: {type: integer, minimum: 0}, description: "The topology_version of /v1/cluster. If one of the nodes has registered since, the answer is 412."}
+      responses:
+        "200": {$ref: "#/components/responses/Cluster"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/replicas:
     get:
       operationId: listReplicas
@@ -837,10 +850,35 @@ components:
                   rule: {type: string, description: A rule of restrictions.md}
                   description: {type: string}
                   impressions: {type: integer}
+    Floor:
+      type: object
+      required: [host_count, zone_count]
+      properties:
+        host_count: {type: integer, minimum: 1, maximum: 2}
+        zone_count: {type: integer, minimum: 1, maximum: 2}
     Cluster:
       type: object
-      required: [leader, lease_ttl_ms, campaign_count, catalog_version, nodes, leases]
+      required: [leader, lease_ttl_ms, campaign_count, catalog_version, nodes, leases, floor, topology_version, hosts]
       properties:
+        floor:
+          type: object
+          description: How many hosts and zones must have a bid before it is sent, and its receipt before its bidder drops it
+          required: [bids, receipts]
+          properties:
+            bids: {$ref: "#/components/schemas/Floor"}
+            receipts: {$ref: "#/components/schemas/Floor"}
+        topology_version: {type: integer, description: Identifies the latest registration of a node}
+        hosts:
+          type: array
+          description: The registered hosts, from which the floor follows
+          items:
+            type: object
+            required: [host_id, zone, nodes, absent_nodes]
+            properties:
+              host_id: {type: string}
+              zone: {type: string}
+              nodes: {type: array, items: {type: string}}
+              absent_nodes: {type: array, items: {type: string}, description: The gateways and bidders among them that are in no open lease}
         leader: {type: [string, "null"]}
         lease_ttl_ms: {type: integer}
         restore_pending: {type: boolean, description: The ledger is restored from a backup and cannot bid yet}
