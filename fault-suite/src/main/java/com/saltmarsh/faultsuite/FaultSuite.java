@@ -179,6 +179,7 @@ final class FaultSuite implements Callable<Integer> {
                 "-XX:+UseZGC",
                 "-Xmx1g",
                 "-XX:TieredStopAtLevel=1",
+                "-XX:+UnlockDiagnosticVMOptions",
                 "-XX:-ReduceAllocationMerges",
                 "-XX:+PerfDisableSharedMem",
                 "-cp",
