@@ -1,9 +1,7 @@
 package com.saltmarsh.admin.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -44,14 +42,6 @@ class AdminClientTest {
         try (var client = new AdminClient(urls, "token", null, Duration.ofMillis(50))) {
             assertThatThrownBy(() -> client.openStream("/v1/campaigns:export").readAllBytes())
                     .isInstanceOf(HttpTimeoutException.class);
-        }
-    }
-
-    private static void sendJson(HttpExchange exchange, int status, String body) throws IOException {
-        try (exchange) {
-            exchange.getResponseHeaders().set("Content-Type", "application/json");
-            exchange.sendResponseHeaders(status, 0);
-            exchange.getResponseBody().write(body.getBytes(UTF_8));
         }
     }
 }
