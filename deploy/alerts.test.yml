@@ -407,3 +407,55 @@ tests:
         exp_alerts:
           - exp_labels: {instance: a, severity: critical}
             exp_annotations: {summary: A disk has under 10 GB free}
+
+  - interval: 1m
+    input_series:
+      - series: saltmarsh_gateway_blocked_bidders{instance="a"}
+        values: 0x20 1x20
+    alert_rule_test:
+      - {alertname: SaltmarshBiddersBlocked, eval_time: 20m, exp_alerts: []}
+      - {alertname: SaltmarshBiddersBlocked, eval_time: 21m, exp_alerts: []}
+      - alertname: SaltmarshBiddersBlocked
+        eval_time: 34m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: critical}
+            exp_annotations: {summary: Bidders get no requests because their bids would have too few copies}
+
+  - interval: 1m
+    input_series:
+      - series: saltmarsh_gateway_bidders_lacking_witnesses{instance="a"}
+        values: 0x20 1x20
+    alert_rule_test:
+      - {alertname: SaltmarshBiddersLackWitnesses, eval_time: 20m, exp_alerts: []}
+      - {alertname: SaltmarshBiddersLackWitnesses, eval_time: 21m, exp_alerts: []}
+      - alertname: SaltmarshBiddersLackWitnesses
+        eval_time: 34m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: Bids wait for too few witnesses}
+
+  - interval: 1m
+    input_series:
+      - series: saltmarsh_receipt_backups_below_floor{instance="a"}
+        values: 0x20 1x20
+    alert_rule_test:
+      - {alertname: SaltmarshBackupsBelowFloor, eval_time: 20m, exp_alerts: []}
+      - {alertname: SaltmarshBackupsBelowFloor, eval_time: 21m, exp_alerts: []}
+      - alertname: SaltmarshBackupsBelowFloor
+        eval_time: 34m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: critical}
+            exp_annotations: {summary: No backup on another host or in another zone takes receipts}
+
+  - interval: 1m
+    input_series:
+      - series: saltmarsh_receipt_missing_backup_hosts{instance="a"}
+        values: 0x20 1x20
+    alert_rule_test:
+      - {alertname: SaltmarshBackupHostsMissing, eval_time: 20m, exp_alerts: []}
+      - {alertname: SaltmarshBackupHostsMissing, eval_time: 21m, exp_alerts: []}
+      - alertname: SaltmarshBackupHostsMissing
+        eval_time: 34m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: New receipts are on too few hosts or zones}

@@ -31,6 +31,18 @@ groups:
         labels: {severity: warning}
         annotations: {summary: A bidder takes no requests}
 
+      - alert: SaltmarshBiddersBlocked
+        expr: saltmarsh_gateway_blocked_bidders > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: Bidders get no requests because their bids would have too few copies}
+
+      - alert: SaltmarshBiddersLackWitnesses
+        expr: saltmarsh_gateway_bidders_lacking_witnesses > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: Bids wait for too few witnesses}
+
       - alert: SaltmarshSlowAnswers
         expr: |
           sum by (instance) (rate(saltmarsh_gateway_request_duration_seconds_bucket{le="0.01"}[5m]))
@@ -133,6 +145,18 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations: {summary: The backup lacks over 2 s of receipts}
+
+      - alert: SaltmarshBackupsBelowFloor
+        expr: saltmarsh_receipt_backups_below_floor > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: No backup on another host or in another zone takes receipts}
+
+      - alert: SaltmarshBackupHostsMissing
+        expr: saltmarsh_receipt_missing_backup_hosts > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: New receipts are on too few hosts or zones}
 
       - alert: SaltmarshReceiptsUnderReplicated
         expr: saltmarsh_receipt_under_replicated_records > 0
