@@ -1,3 +1,5 @@
+Superseded by [copy-floor.md](copy-floor.md), except for the probes and the idle bidder.
+
 # Bidders bid without witnesses although their cell had, or was about to have, others
 
 **Found by** a code review, by a model, and reproduced in the simulator. Independent tests, by models, found the last six causes, the last two by reading.

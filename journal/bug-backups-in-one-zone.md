@@ -1,3 +1,5 @@
+Superseded by [copy-floor.md](copy-floor.md).
+
 # A gateway's backups moved into its own zone
 
 **Found by** an independent test of the core, by a model.

@@ -1,3 +1,5 @@
+Superseded by [copy-floor.md](copy-floor.md).
+
 # A gateway's drain timed out while the stores in other zones were slow
 
 **Found by** an independent test of the backups across zones, by a model. It was a regression of [keeping bidders' copies](bug-full-remote-stores-lose-receipts.md).

@@ -1,3 +1,5 @@
+Superseded by [copy-floor.md](copy-floor.md).
+
 # Bidders dropped their copies while no other zone took a gateway's backups
 
 **Found by** a code review, by a model, and by an independent test of the forwarding, by a model.

@@ -1,3 +1,5 @@
+Superseded by [copy-floor.md](copy-floor.md), except for the probes and the idle bidder.
+
 # Packet loss at a gateway removed its bidders' witnesses
 
 **Found by** an independent test of the core protocol, by a model.
