@@ -15,7 +15,6 @@ import com.saltmarsh.simulator.cluster.CheckFailure;
 import com.saltmarsh.simulator.cluster.ClusterObserver;
 import com.saltmarsh.simulator.cluster.SimulatedCluster;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -30,8 +29,8 @@ final class AdminCaller implements ClusterObserver {
     private final SimulatedCluster cluster;
     private final RandomGenerator random;
     private final Map<String, Long> lastAppliedCalls = new HashMap<>();
-    /** The commands of two calls can be equal, so the key is a command's identity. */
-    private final IdentityHashMap<AdminCommand, Long> revocationCalls = new IdentityHashMap<>();
+    /** Several calls can send equal commands, so a commit counts for every call that has sent its command by then. */
+    private final Map<AdminCommand, Long> revocationCalls = new HashMap<>();
 
     private long lastRevocationCall;
     private long callCount;

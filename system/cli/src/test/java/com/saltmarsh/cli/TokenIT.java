@@ -71,6 +71,7 @@ class TokenIT {
 
     @Test
     void refusesEveryTokenOneLeaseTtlAfterTheQuorumIsLost() throws Exception {
+        runCommand("campaign create sale --advertiser acme --budget 5 --bid-cpm 1 --size 300x250 --markup x");
         List<ClusterNode> survivors = List.of(wallet, gateway, bidder);
         assertThat(survivors).allMatch(node -> getStatus(node, "/metrics", manifest.adminToken()) == 200);
         assertThat(survivors).allMatch(node -> getStatus(node, "/metrics", "unknown") == 401);
