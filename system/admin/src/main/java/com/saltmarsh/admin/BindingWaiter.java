@@ -11,7 +11,6 @@ import com.saltmarsh.protocol.ledger.CampaignTable;
 import com.saltmarsh.protocol.ledger.CommandResult.CampaignsPut;
 import com.saltmarsh.protocol.ledger.DecreaseLog.Outcome;
 import com.saltmarsh.protocol.ledger.Ledger;
-import com.saltmarsh.protocol.model.CampaignDefinition;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,8 +24,7 @@ import java.util.stream.IntStream;
 final class BindingWaiter {
     private static final Duration BIND_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
-    /** The most by which the clock of the caller or of a cell is taken to differ from this replica's. */
-    private static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(1);
+
     /** The changes examined in one task on the wallet's event loop. */
     private static final int READ_BATCH_SIZE = 1000;
 
@@ -88,39 +86,36 @@ final class BindingWaiter {
             results.addAll(
                     batch.stream().noneMatch(Progress::isPending)
                             ? batch
-                            : ledgerClient.readLocalLedger(ledger -> batch.stream()
-                                    .map(update -> update.isPending() ? readProgress(ledger, update) : update)
-                                    .toList()));
+                            : ledgerClient.readLocalLedger(ledger -> readBatch(ledger, batch)));
         }
         return results;
     }
 
-    private Progress readProgress(Ledger ledger, Progress update) {
+    private static List<Progress> readBatch(Ledger ledger, List<Progress> batch) {
+        long passedMillis = ledger.getLeaseTable().getLeases().stream()
+                .mapToLong(lease -> lease.getProgress().asOfMillis())
+                .min()
+                .orElse(0);
+        return batch.stream()
+                .map(update -> update.isPending() ? readProgress(ledger, update, passedMillis) : update)
+                .toList();
+    }
+
+    /** The time of every cell has reached {@code passedMillis}, so no cell bids for a definition that ended before it. */
+    private static Progress readProgress(Ledger ledger, Progress update, long passedMillis) {
         CampaignTable campaigns = ledger.getCampaigns();
         CampaignState state = update.state();
         int index = state.campaignIndex();
         Outcome outcome = update.budgetOutcome() == Outcome.PENDING
                 ? campaigns.getBudgetOutcome(index, state.version())
                 : update.budgetOutcome();
-        // Undoing a resumption stops the campaign too.
-        boolean isStopPending = (outcome == Outcome.UNDONE || isStopped(state.definition()))
-                && isStopped(campaigns.getDefinition(index))
-                && mayCellBidLonger(campaigns, index)
-                && !ledger.isDefinitionBound(index);
-        return new Progress(state, outcome, isStopPending);
-    }
-
-    /** An end time that is past on any clock stops a campaign as a pause does, so it must bind too. */
-    private boolean isStopped(CampaignDefinition definition) {
-        return definition.activeUntilMillis() <= clock.getEpochMillis() + MAX_CLOCK_SKEW.toMillis();
-    }
-
-    /** Returns whether a cell may have an earlier definition that ends after the current one, and has not ended on every clock. */
-    private boolean mayCellBidLonger(CampaignTable campaigns, int index) {
-        return campaigns.getEarlierEndMillis(index)
-                > Math.max(
-                        campaigns.getDefinition(index).activeUntilMillis(),
-                        clock.getEpochMillis() - MAX_CLOCK_SKEW.toMillis());
+        // A later write may have extended the campaign again. An undone write has the end time that replaced it.
+        long endMillis = Math.max(
+                campaigns.getDefinition(index).activeUntilMillis(),
+                outcome == Outcome.UNDONE ? 0 : state.definition().activeUntilMillis());
+        // A pause is the earliest end time, so this also covers every edit that shortens a campaign.
+        boolean mayCellBidLonger = campaigns.getEarlierEndMillis(index) > Math.max(endMillis, passedMillis - 1);
+        return new Progress(state, outcome, mayCellBidLonger && !ledger.isDefinitionBound(index));
     }
 
     private static void requireBinding(List<Progress> updates, int changeCount) {

@@ -19,8 +19,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Bounds the age of each lease's unreported bids in monotonic time. The timestamp of a lease cannot: it is on a leader's
- * wall clock, and looks recent for a while if that was ahead of the reader's. Thread-safe.
+ * Bounds the age of each lease's unreported bids in monotonic time. Ledger time alone cannot: it runs slow while it
+ * slews, and can lack the duration of an outage while no majority of the replicas' clocks is right. Thread-safe.
  *
  * <p>A timestamp that the ledger lacks after a read barrier is committed after that barrier's start. A cell takes its next
  * timestamp from the reply to that commit, so the next one covers every bid sent before the barrier's start.
@@ -36,7 +36,7 @@ final class ReportAgeMonitor {
     private static final int MAX_RETRY_COUNT = 20;
 
     /**
-     * @param committedAfterNanos {@code asOfMillis}, the cell's own timestamp or 0 if that is unknown, was committed after this time
+     * @param committedAfterNanos {@code asOfMillis} was committed after this time
      * @param reportedUntilNanos the ledger has every bid of the lease that was sent before this time
      */
     private record Progress(long asOfMillis, long committedAfterNanos, long reportedUntilNanos) {}
@@ -109,16 +109,11 @@ final class ReportAgeMonitor {
     private synchronized List<OverdueLease> recordSample(Ledger ledger, long barrierNanos) {
         Map<Long, Progress> sample = new HashMap<>();
         for (CellLease lease : ledger.getLeaseTable().getLeases()) {
-            long asOfMillis = lease.getReportedAsOfMillis();
+            long asOfMillis = lease.getProgress().asOfMillis();
             Progress previous = progressByLeaseId.get(lease.getId());
             if (previous == null) {
                 sample.put(lease.getId(), new Progress(asOfMillis, lastBarrierNanos, lastBarrierNanos));
-            } else if (previous.asOfMillis() == 0) {
-                // The cell may have reported this timestamp before the snapshot too.
-                sample.put(
-                        lease.getId(),
-                        new Progress(asOfMillis, previous.committedAfterNanos(), previous.reportedUntilNanos()));
-            } else if (asOfMillis != 0 && asOfMillis != previous.asOfMillis()) {
+            } else if (asOfMillis > previous.asOfMillis()) {
                 sample.put(lease.getId(), new Progress(asOfMillis, lastBarrierNanos, previous.committedAfterNanos()));
             } else {
                 sample.put(lease.getId(), previous);
@@ -141,7 +136,7 @@ final class ReportAgeMonitor {
                 boolean hasRecentTimestamp = Math.abs(nowMillis - asOfMillis) <= SpendReport.MAX_AGE_MILLIS;
                 long reportedUntilMillis = nowMillis - Math.ceilDiv(ageNanos, 1_000_000);
                 if (progress.reportedUntilNanos() == unknownNanos) {
-                    // A recent timestamp of a silent lease can come from a clock that was ahead.
+                    // A recent timestamp of a silent lease can be from before an outage that ledger time lacks.
                     reportedUntilMillis = hasRecentTimestamp ? 0 : asOfMillis;
                 }
                 overdueLeases.add(new OverdueLease(leaseId, reportedUntilMillis, hasRecentTimestamp));

@@ -33,7 +33,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AdminApiTest {
     private static final String DOMAIN = "news.example";
@@ -207,7 +206,7 @@ class AdminApiTest {
     }
 
     @Test
-    void waitsForEndTimeThatMayBePastOnOtherClocks() {
+    void waitsForPauseUntilEveryCellHasPassedTheEndTime() {
         wallet.openCell(40_000);
         Instant time = Instant.ofEpochMilli(wallet.epochMillis);
         importFile("", "id,end_time\nsale," + time.plusSeconds(1), "text/csv").expectStatus(503);
@@ -220,12 +219,17 @@ class AdminApiTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-end-time-on-slow-clock.md", withExceptions = AssertionError.class)
-    void waitsForPastEndTimeOnReplicaWhoseClockIsAnHourBehind() {
+    void waitsForEveryEditThatShortensTheEndTime() {
         wallet.openCell(40_000);
-        Instant callerTime = Instant.ofEpochMilli(wallet.epochMillis).plusSeconds(3600);
+        Instant endTime = Instant.ofEpochMilli(wallet.epochMillis).plusSeconds(3600);
 
-        importFile("", "id,end_time\nsale," + callerTime, "text/csv").expectStatus(503);
+        importFile("", "id,end_time\nsale," + endTime, "text/csv").expectStatus(503);
+        wallet.applyReport(0, 0, 0);
+        importFile("", "id,end_time\nsale," + endTime, "text/csv").expectStatus(200);
+        importFile("", "id,end_time\nsale," + endTime.minusMillis(1), "text/csv")
+                .expectStatus(503);
+        importFile("", "id,end_time\nsale," + endTime.plusSeconds(1), "text/csv")
+                .expectStatus(200);
     }
 
     @Test

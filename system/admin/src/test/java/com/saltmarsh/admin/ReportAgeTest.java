@@ -2,9 +2,11 @@ package com.saltmarsh.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.LeaderCommand;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.LedgerSnapshot;
+import com.saltmarsh.protocol.ledger.LedgerTime;
 import com.saltmarsh.protocol.ledger.PendingRestore;
 import java.time.Duration;
 import java.time.Instant;
@@ -16,9 +18,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A report's staleness does not depend on the wall clock of the leader that gave a lease its timestamp. */
+/** A report's staleness does not depend on ledger time, which is wrong if most replicas' clocks are. */
 class ReportAgeTest extends AdminApiFixture {
-    private static final long LEADER_SKEW_MILLIS = 6_000;
+    private static final long SKEW_MILLIS = 6_000;
     private static final String REPORT_PATH = "/v1/campaigns/sale/spend";
 
     private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor();
@@ -38,18 +40,18 @@ class ReportAgeTest extends AdminApiFixture {
     @Test
     void refusesReportWhenReaderReachesTimestampOfSilentCell() {
         startWithoutPeriodicSamples();
-        wallet.ledgerListener = _ -> applyReport(LEADER_SKEW_MILLIS);
+        wallet.ledgerListener = _ -> applyReport(SKEW_MILLIS);
         admin.sendGet(REPORT_PATH).expectStatus(503);
         wallet.ledgerListener = _ -> {};
 
-        wallet.advanceClock(LEADER_SKEW_MILLIS);
+        wallet.advanceClock(SKEW_MILLIS);
         assertStale();
     }
 
     @Test
     void refusesReportOfSilentCellAfterReplayOfLog() {
-        applyReport(LEADER_SKEW_MILLIS);
-        wallet.advanceClock(LEADER_SKEW_MILLIS);
+        applyReport(SKEW_MILLIS);
+        wallet.advanceClock(SKEW_MILLIS);
         startWithoutPeriodicSamples();
         assertStale();
     }
@@ -58,7 +60,7 @@ class ReportAgeTest extends AdminApiFixture {
     void refusesReportAfterOneDelayedCommit() {
         startWithoutPeriodicSamples();
         admin.sendGet(REPORT_PATH).expectStatus(503);
-        wallet.advanceClock(LEADER_SKEW_MILLIS);
+        wallet.advanceClock(SKEW_MILLIS);
         admin.sendGet(REPORT_PATH).expectStatus(503);
 
         // The cell may have received this timestamp before it was cut off.
@@ -67,39 +69,18 @@ class ReportAgeTest extends AdminApiFixture {
     }
 
     @Test
-    void doesNotCountLoweredTimestampAsReport() {
+    void refusesReportOfLeaseFromBeforeCorrection() {
+        wallet.applyCommand(new LeaderCommand.AdvanceTime(new LedgerTime(0, wallet.epochMillis + SKEW_MILLIS)));
+        applyReport(SKEW_MILLIS);
         startWithoutPeriodicSamples();
         assertRefused();
-        wallet.advanceClock(LEADER_SKEW_MILLIS);
-        assertRefused();
-        lowerTimestamp();
-        assertRefused();
 
-        // The cell resends a report from before it was cut off, with the timestamp of a leader that was ahead.
-        applyReport(0);
-        assertStale();
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void doesNotCountRepeatedTimestampAfterLowering(boolean installsSnapshot) {
-        applyReport(LEADER_SKEW_MILLIS);
-        lowerTimestamp();
-        if (installsSnapshot) {
-            wallet.restoreSnapshot(wallet.readLedger(Ledger::captureSnapshot).join());
+        wallet.applyCommand(new AdminCommand.CorrectTime(0, wallet.epochMillis));
+        // The cell resends reports that it made on the earlier time.
+        for (int reportCount = 0; reportCount < 3; reportCount++) {
+            applyReport(0);
+            assertStale();
         }
-        startWithoutPeriodicSamples();
-        wallet.advanceClock(LEADER_SKEW_MILLIS);
-        assertRefused();
-
-        // A cell repeats its timestamp while the next one, also from before the partition, awaits an offer in flight.
-        wallet.applyReport(0, 0, 0);
-        assertRefused();
-        applyReport(0);
-        assertStale();
-
-        applyReport(0);
-        admin.sendGet(REPORT_PATH).expectStatus(200);
     }
 
     @ParameterizedTest
@@ -120,21 +101,21 @@ class ReportAgeTest extends AdminApiFixture {
         startWithoutPeriodicSamples();
         long firstReportMillis = wallet.epochMillis;
         for (int reportCount = 0; reportCount < 3; reportCount++) {
-            applyReport(LEADER_SKEW_MILLIS);
+            applyReport(SKEW_MILLIS);
             assertRefused();
         }
         long lastReportMillis = wallet.epochMillis;
-        wallet.advanceClock(LEADER_SKEW_MILLIS);
+        wallet.advanceClock(SKEW_MILLIS);
         assertThat(getStaleAsOfMillis()).isBetween(firstReportMillis, lastReportMillis);
-        wallet.advanceClock(LEADER_SKEW_MILLIS);
+        wallet.advanceClock(SKEW_MILLIS);
         assertThat(getStaleAsOfMillis()).isBetween(firstReportMillis, lastReportMillis);
     }
 
     @Test
     void limitsAsOfWithoutSampleOfAnyReport() {
-        applyReport(LEADER_SKEW_MILLIS);
+        applyReport(SKEW_MILLIS);
         long lastReportMillis = wallet.epochMillis;
-        wallet.advanceClock(LEADER_SKEW_MILLIS);
+        wallet.advanceClock(SKEW_MILLIS);
         startWithoutPeriodicSamples();
         assertThat(getStaleAsOfMillis()).isLessThanOrEqualTo(lastReportMillis);
     }
@@ -158,10 +139,6 @@ class ReportAgeTest extends AdminApiFixture {
             wallet.applyReport(0, 0, 0);
             wallet.advanceClock(-skewMillis);
         }
-    }
-
-    private void lowerTimestamp() {
-        wallet.applyCommand(new LeaderCommand.LowerAsOf(leaseId, wallet.epochMillis - 2 * LEADER_SKEW_MILLIS));
     }
 
     private long getStaleAsOfMillis() {

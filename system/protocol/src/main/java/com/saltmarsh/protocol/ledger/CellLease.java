@@ -33,8 +33,7 @@ public final class CellLease {
 
     LeaseState state;
     CellMessage.CellProgress progress;
-    /** See {@link #getReportedAsOfMillis}. No snapshot has it, so no rule may read it. */
-    long reportedAsOfMillis;
+
     /** The committed time at the opening, or at a later correction. See {@link #getMinReceiptMillis}. */
     long minReceiptMillis;
     /** The result of the latest report, which a retry gets again. */
@@ -79,14 +78,6 @@ public final class CellLease {
 
     public long getId() {
         return id;
-    }
-
-    /**
-     * Returns the timestamp in the cell's latest report, which no correction of ledger time changes, or 0 if no report
-     * has been applied since the snapshot.
-     */
-    public long getReportedAsOfMillis() {
-        return reportedAsOfMillis;
     }
 
     public LeaseTerms getTerms() {

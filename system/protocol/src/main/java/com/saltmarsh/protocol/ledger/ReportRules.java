@@ -35,7 +35,7 @@ final class ReportRules {
             return new CommandResult.Refilled(lease.lastRefills);
         }
         lease.updateProgress(report.progress(), report.progress().logPosition());
-        lease.reportedAsOfMillis = report.progress().asOfMillis();
+
         lease.lastRefills = new Amounts(refills.size());
         if (lease.isOpen()) {
             report.receivedGrants().stream().filter(Grant::isCancellation).forEach(grant -> cancelGrant(lease, grant));
