@@ -93,6 +93,7 @@ class AdminApiTest {
         campaign.put("budget_micros", 2_000_000)
                 .put("start_time", "2099-01-01T00:00:00Z")
                 .put("end_time", "2099-01-02T00:00:00Z");
+        wallet.afterNextProposal = () -> wallet.applyReport(0, 0, 0);
         admin.editCampaign("PUT", "/v1/campaigns/sale", campaign.toString()).expectStatus(200);
         assertThat(getDelivery().path("state").asText()).isEqualTo("not_started");
         wallet.epochMillis = Instant.parse("2099-01-02T00:00:00Z").toEpochMilli();

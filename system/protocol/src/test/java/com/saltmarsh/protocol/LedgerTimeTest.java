@@ -2,6 +2,7 @@ package com.saltmarsh.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.saltmarsh.protocol.EventListener.Event;
 import com.saltmarsh.protocol.ledger.AdminCommand.CorrectTime;
 import com.saltmarsh.protocol.ledger.CellLease;
 import com.saltmarsh.protocol.ledger.Command;
@@ -87,7 +88,10 @@ class LedgerTimeTest {
     @Test
     void cellTakesANewLeaseAfterACorrectionWithoutPresumedSpend() {
         startCluster();
-        cluster.applyCommand(new AdvanceTime(new LedgerTime(0, cluster.clock.getEpochMillis() + 3_600_000)));
+        cluster.wallet
+                .getTimekeeper()
+                .getLedgerClock()
+                .advanceTo(new LedgerTime(0, cluster.clock.getEpochMillis() + 3_600_000));
         cluster.runMillis(500);
         assertThat(cluster.sendRequest("sale")).isEqualTo("sale at 1000");
         assertThat(cluster.loggedReceipts.getFirst().timeMillis() - cluster.clock.getEpochMillis())
