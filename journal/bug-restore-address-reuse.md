@@ -1,3 +1,5 @@
+Superseded by [connection-addressee.md](connection-addressee.md).
+
 # A restore was refused if a gateway had a removed one's address
 
 **Found by.** An independent test of the operator's tools, by a model.
