@@ -109,7 +109,10 @@ public final class ReceiptApi {
                         ADMIN,
                         prune::pruneReceipts)
                 .addRoute(
-                        "POST", "/v1/receipts:rescan-archive{?allow_incomplete,progress}", ADMIN, archive::handleRescan)
+                        "POST",
+                        "/v1/receipts:rescan-archive{?allow_incomplete,adopt_legacy_keys,progress}",
+                        ADMIN,
+                        archive::handleRescan)
                 .addRoute("GET", "/v1/wallet:backup", ADMIN, backups::getBackup)
                 .addRoute(
                         "POST",

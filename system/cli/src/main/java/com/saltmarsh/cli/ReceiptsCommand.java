@@ -144,6 +144,11 @@ final class ReceiptsCommand {
                                             underReplicatedCount,
                                             unreachableCount,
                                             status.path("archived_records").asLong()));
+            long legacyCount = status.path("legacy_archived_records").asLong();
+            if (legacyCount > 0 && !isJson) {
+                output.printf(
+                        "%d archived records are under the keys of a release before 0.4.0, lease-*/.%n", legacyCount);
+            }
             status.path("archive_failures")
                     .forEachEntry((name, failure) ->
                             System.err.printf("Archiving fails on %s: %s%n", name, failure.asText()));
@@ -169,9 +174,19 @@ final class ReceiptsCommand {
                 description = "Accept an archive that has none of the archived records, after all of it was lost.")
         private boolean allowIncomplete;
 
+        @Option(
+                names = "--adopt-legacy-keys",
+                description =
+                        "Also index the objects that releases before 0.4.0 wrote, of which this cluster has no record. Use it only if no other cluster has used this archive.")
+        private boolean adoptLegacyKeys;
+
         @Override
         void runCommand(AdminClient client) throws IOException {
-            runScan(client, "POST", "/v1/receipts:rescan-archive", "&allow_incomplete=" + allowIncomplete);
+            runScan(
+                    client,
+                    "POST",
+                    "/v1/receipts:rescan-archive",
+                    "&allow_incomplete=" + allowIncomplete + "&adopt_legacy_keys=" + adoptLegacyKeys);
         }
 
         @Override
