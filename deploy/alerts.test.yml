@@ -233,6 +233,18 @@ tests:
 
   - interval: 1m
     input_series:
+      - series: saltmarsh_wallet_clock_offset_seconds{instance="a"}
+        values: 0.5x20 -5x20
+    alert_rule_test:
+      - {alertname: SaltmarshClockOffset, eval_time: 20m, exp_alerts: []}
+      - alertname: SaltmarshClockOffset
+        eval_time: 34m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: The clock of a wallet replica differs from ledger time}
+
+  - interval: 1m
+    input_series:
       - series: saltmarsh_wallet_damaged_history_files{instance="a"}
         values: 0x20 1x20
     alert_rule_test:

@@ -96,6 +96,12 @@ groups:
         labels: {severity: critical}
         annotations: {summary: Spend reports are more than 2 s old}
 
+      - alert: SaltmarshClockOffset
+        expr: abs(saltmarsh_wallet_clock_offset_seconds) > 1
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: The clock of a wallet replica differs from ledger time}
+
       - alert: SaltmarshMoneyInDoubt
         expr: saltmarsh_wallet_in_doubt_micros > 0 and saltmarsh_wallet_is_leader == 1
         for: 1m

@@ -363,6 +363,25 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Replicas"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/time:
+    get:
+      operationId: getTime
+      tags: [time]
+      summary: Show ledger time, and the offsets of the replicas' clocks
+      responses:
+        "200": {$ref: "#/components/responses/Time"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/time:correct:
+    post:
+      operationId: correctTime
+      tags: [time]
+      summary: Lower ledger time to the clocks of most replicas
+      security: [{adminToken: []}]
+      parameters:
+        - {name: expected_correction_count, in: query, required: true, schema: {type: integer, minimum: 0}, description: "The correction_count in /v1/time. Another value gets 412."}
+      responses:
+        "200": {$ref: "#/components/responses/Time"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/tokens:
     get:
       operationId: listTokens
@@ -667,6 +686,25 @@ components:
       schema: {type: string}
       description: From the list of campaigns or a dry run. The request may change any campaign that was not written since.
   responses:
+    Time:
+      description: Ledger time. Only the GET call lists the clocks.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [ledger_time, correction_count]
+            properties:
+              ledger_time: {type: string, format: date-time}
+              correction_count: {type: integer, minimum: 0}
+              majority_offset_ms: {type: integer, description: How far a majority of clocks that agree is ahead of ledger time. Absent if there is none.}
+              clocks:
+                type: array
+                items:
+                  type: object
+                  required: [address, offset_ms]
+                  properties:
+                    address: {$ref: "#/components/schemas/RaftAddress"}
+                    offset_ms: {type: integer, description: How far the replica's wall clock is ahead of ledger time}
     Campaign:
       description: The campaign
       headers:

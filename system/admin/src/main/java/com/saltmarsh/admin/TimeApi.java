@@ -44,9 +44,7 @@ public final class TimeApi {
     private void sendTime(HttpExchange exchange) {
         ClockOffsets offsets = readOffsets();
         ObjectNode body = describeTime(offsets.time().millis(), offsets.time().correctionCount());
-        offsets.findAgreedOffset()
-                .ifPresentOrElse(
-                        millis -> body.put("majority_offset_ms", millis), () -> body.putNull("majority_offset_ms"));
+        offsets.findAgreedOffset().ifPresent(millis -> body.put("majority_offset_ms", millis));
         ArrayNode clocks = body.putArray("clocks");
         clocks.addObject().put("address", ownAddress).put("offset_ms", offsets.ownMillis());
         offsets.peers()
