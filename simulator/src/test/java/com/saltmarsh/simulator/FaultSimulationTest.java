@@ -28,6 +28,7 @@ class FaultSimulationTest {
         assertThat(Closer.values()).allMatch(closer -> exercised.contains("streams closed by " + closer));
         assertThat(CellPhase.values()).allMatch(phase -> exercised.contains("cell reports " + phase));
         assertThat(Kind.values()).allMatch(kind -> exercised.contains("recovered receipts " + kind));
+        assertThat(exercised).contains("entries with late receipts");
     }
 
     @Test

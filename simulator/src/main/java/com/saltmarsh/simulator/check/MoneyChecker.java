@@ -76,6 +76,10 @@ public final class MoneyChecker implements ClusterObserver {
         return sentBids.size();
     }
 
+    public boolean isConfirmed(Receipt receipt) {
+        return confirmedBids.contains(new OfferId(receipt));
+    }
+
     public boolean areAllBidsCharged() {
         return unsettledBids.isEmpty();
     }

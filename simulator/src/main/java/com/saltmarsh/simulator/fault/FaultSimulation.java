@@ -2,6 +2,7 @@ package com.saltmarsh.simulator.fault;
 
 import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.ledger.AdminCommand.ConfirmLog;
+import com.saltmarsh.protocol.ledger.AdminCommand.RecordLateReceipts;
 import com.saltmarsh.protocol.ledger.AdminCommand.WriteOffLease;
 import com.saltmarsh.protocol.ledger.CellLease;
 import com.saltmarsh.protocol.ledger.Command;
@@ -12,6 +13,7 @@ import com.saltmarsh.protocol.message.Message;
 import com.saltmarsh.protocol.model.LeaseTerms.Durability;
 import com.saltmarsh.protocol.model.LeaseTerms.GrantMode;
 import com.saltmarsh.protocol.model.NodeInfo.Role;
+import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.protocol.model.WitnessPolicy;
 import com.saltmarsh.simulator.check.DurabilityChecker;
 import com.saltmarsh.simulator.check.FloorChecker;
@@ -31,6 +33,7 @@ import com.saltmarsh.simulator.cluster.SimulatedNode;
 import com.saltmarsh.simulator.cluster.SimulatedProcess;
 import com.saltmarsh.simulator.cluster.WalletProcess;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -66,6 +69,7 @@ public final class FaultSimulation {
     private final TimeChecker timeChecker;
     private final RandomWorkload workload;
     private final FaultScheduler injector;
+    private final LateReceiptReader lateReceipts;
     /** 0 if the hosts have no zones. */
     private final int zoneCount;
 
@@ -105,6 +109,7 @@ public final class FaultSimulation {
                 .forEach(cluster::addObserver);
         workload = new RandomWorkload(cluster);
         injector = new FaultScheduler(cluster, trace);
+        lateReceipts = new LateReceiptReader(cluster, workload.getAdminCaller());
     }
 
     /** Runs the seed, and returns counts that show what it exercised. It throws if a check fails. */
@@ -115,6 +120,13 @@ public final class FaultSimulation {
             public void onMessageReceived(SimulatedProcess receiver, Message message) {
                 if (message instanceof CellReport report) {
                     counts.merge("cell reports " + report.phase(), 1L, Long::sum);
+                }
+            }
+
+            @Override
+            public void onCommit(Command command, CommandResult result) {
+                if (command instanceof RecordLateReceipts) {
+                    counts.merge("entries with late receipts", 1L, Long::sum);
                 }
             }
         });
@@ -151,6 +163,7 @@ public final class FaultSimulation {
                 PROGRESS_TIMEOUT,
                 () -> cluster.getLedger().getCampaigns().size() > 0);
         workload.startTraffic();
+        scheduler.scheduleEvery(LateReceiptReader.INTERVAL, lateReceipts::proposeReceipts);
     }
 
     private void addNode(Role role, int hostIndex) {
@@ -256,6 +269,11 @@ public final class FaultSimulation {
                 () -> streamProcesses(BidderProcess.class)
                         .allMatch(bidder -> bidder.getProtocol().getRetainedOfferCount() == 0
                                 && bidder.getProtocol().getWitnessedOfferCount() == 0));
+        List<Receipt> loggedBids = new ArrayList<>(lateReceipts.listSentBids());
+        scheduler.runUntil("every bid that a log shows as sent is confirmed", PROGRESS_TIMEOUT, () -> {
+            loggedBids.removeIf(moneyChecker::isConfirmed);
+            return loggedBids.isEmpty();
+        });
         streamProcesses(WalletProcess.class).forEach(WalletProcess::saveSnapshot);
         scheduler.runFor(Duration.ofMillis(100));
         receiptChecker.reconcileReceipts();

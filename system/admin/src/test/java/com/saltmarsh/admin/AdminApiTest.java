@@ -377,8 +377,9 @@ class AdminApiTest {
                 .isEqualTo(40_000);
         admin.sendRequest("POST", writeOffPath + "?expected_micros=39999", "").expectStatus(409);
         admin.sendRequest("DELETE", "/v1/nodes/gateway-0", "", "If-Match", "*").expectStatus(409);
-        assertThat(admin.sendRequest("POST", writeOffPath, "").expectStatus(200).path("leases"))
-                .isEmpty();
+        JsonNode writeOff = admin.sendRequest("POST", writeOffPath, "").expectStatus(200);
+        assertThat(writeOff.path("leases")).isEmpty();
+        assertThat(writeOff.required("charged_micros").asLong()).isEqualTo(40_000);
         assertThat(getSpend("presumed_micros")).isEqualTo(40_000);
         assertThat(admin.sendRequest("DELETE", "/v1/nodes/gateway-0", "", "If-Match", "*")
                         .expectStatus(200)

@@ -20,6 +20,7 @@ import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVRecord;
 
@@ -51,6 +52,8 @@ public final class ReceiptReader {
             throw new IOException("is not CSV or NDJSON in UTF-8; decompress or convert it first", exception);
         } catch (JsonProcessingException exception) {
             throw new IOException("row %d: %s".formatted(reader.rowNumber, exception.getOriginalMessage()), exception);
+        } catch (CSVException exception) {
+            throw new IOException("row %d: %s".formatted(reader.rowNumber + 1, exception.getMessage()), exception);
         } catch (IllegalArgumentException | DateTimeParseException | ArithmeticException exception) {
             throw new IOException("row %d: %s".formatted(reader.rowNumber, exception.getMessage()), exception);
         }
