@@ -85,7 +85,7 @@ class BidServerTest {
     @Test
     void sendsCurrentDateWithEveryResponse() throws Exception {
         for (int round = 0; round < 2; round++) {
-            Thread.sleep(round * 1000);
+            Thread.sleep(round * 1000L);
             for (String request : List.of(
                     formatRequest("", "{}"),
                     formatRequest("", "delay"),
