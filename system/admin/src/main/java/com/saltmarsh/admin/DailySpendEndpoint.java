@@ -36,10 +36,12 @@ final class DailySpendEndpoint {
     private final CompleteLedgerReader ledgerReader;
     private final SpendRollup rollup;
 
-    private final ReceiptScans scans;
+    private final ReportWaiter reportWaiter;
+private final ReceiptScans scans;
 
     DailySpendEndpoint(
-            LedgerClient ledgerClient, CompleteLedgerReader ledgerReader, SpendRollup rollup, ReceiptScans scans) {
+            LedgerClient ledgerClient, CompleteLedgerReader ledgerReader, SpendRollup rollup, ReportWaiter reportWaiter, ReceiptScans scans) {
+this.reportWaiter = reportWaiter;
 
         this.ledgerClient = ledgerClient;
         this.ledgerReader = ledgerReader;
@@ -61,6 +63,7 @@ final class DailySpendEndpoint {
         int fromDay = toEpochDay(fromDate);
         int toDay = toEpochDay(toDate);
         tryCloseDays(toDay);
+reportWaiter.awaitReports(toDay * DailyRow.DAY_MILLIS, allowIncomplete);
 
         Ledger ledger = ledgerReader.copyLedger();
         DailySpend spend = ledger.getDailySpend();

@@ -34,10 +34,11 @@ public final class ReceiptApi {
         this.clientFactory = clientFactory;
         recorder = new GatewayRecorder(ledgerClient, clientFactory, clock);
         rollup = new SpendRollup(ledgerClient, ledgerReader, recorder, clock);
-        receipts = new ReceiptEndpoints(ledgerClient, ledgerReader, scans, clock, timeouts.leaseTtl());
+        var reportWaiter = new ReportWaiter(ledgerClient, clock, timeouts.leaseTtl());
+receipts = new ReceiptEndpoints(ledgerClient, ledgerReader, scans, reportWaiter);
         lateReceipts = new LateReceiptRecorder(ledgerClient);
         prune = new PruneEndpoint(ledgerClient, lateReceipts, rollup, scans, clock);
-        dailySpend = new DailySpendEndpoint(ledgerClient, ledgerReader, rollup, scans);
+        dailySpend = new DailySpendEndpoint(ledgerClient, ledgerReader, rollup, reportWaiter, scans);
         archive = new ArchiveEndpoint(ledgerClient, scans);
         backups = new BackupEndpoints(ledgerClient, scans, clock);
     }

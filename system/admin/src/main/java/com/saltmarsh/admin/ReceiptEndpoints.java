@@ -36,20 +36,17 @@ final class ReceiptEndpoints {
     private final LedgerClient ledgerClient;
     private final CompleteLedgerReader ledgerReader;
     private final ReceiptScans scans;
-    private final Clock clock;
-    private final Duration leaseTtl;
+    private final ReportWaiter reportWaiter;
 
     ReceiptEndpoints(
             LedgerClient ledgerClient,
             CompleteLedgerReader ledgerReader,
             ReceiptScans scans,
-            Clock clock,
-            Duration leaseTtl) {
+            ReportWaiter reportWaiter) {
         this.ledgerClient = ledgerClient;
         this.ledgerReader = ledgerReader;
         this.scans = scans;
-        this.clock = clock;
-        this.leaseTtl = leaseTtl;
+        this.reportWaiter = reportWaiter;
     }
 
     void exportReceipts(HttpExchange exchange) throws IOException {
@@ -67,7 +64,7 @@ final class ReceiptEndpoints {
         String campaignId = exchange.getQueryParameter("campaign_id");
         int campaignIndex =
                 campaignId == null ? ReceiptFilter.ANY_CAMPAIGN : ledgerClient.requireCampaignIndex(campaignId);
-        new ReportWaiter(ledgerClient, clock, leaseTtl, timeRange.toMillis()).awaitReports(allowIncomplete);
+        reportWaiter.awaitReports(timeRange.toMillis(), allowIncomplete);
         Ledger ledger = ledgerReader.copyLedger();
         if (!allowIncomplete) {
             requireUnpruned(timeRange, ledger.getPrunedReceipts());

@@ -1,5 +1,6 @@
 package com.saltmarsh.admin;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -12,7 +13,7 @@ import org.apache.commons.io.function.Uncheck;
 
 /** Compares the daily spend of a running API with an independent sum of its receipt export. */
 public final class DailySpendAssertions {
-    private static final String ALL_DAYS = "/v1/spend/daily?from=1970-01-01&to=2100-01-01";
+    static final String ALL_DAYS = "/v1/spend/daily?from=1970-01-01&to=2100-01-01";
 
     /** One row's values. */
     public record Totals(long bidCount, long confirmedMicros, long presumedMicros) {
@@ -26,14 +27,13 @@ public final class DailySpendAssertions {
 
     private DailySpendAssertions() {}
 
-    /** Returns the rows, by date and campaign id. */
+    /** Returns the rows, by date, advertiser and campaign id. */
     public static Map<String, Totals> assertRowsEqualExport(ApiCaller wallet, String parameters) {
         Map<String, Totals> expected = new TreeMap<>();
         for (JsonNode receipt : fetchLines(wallet, "/v1/receipts?format=ndjson" + parameters)) {
             long micros = receipt.path("price_micros").asLong();
             expected.merge(
-                    receipt.path("time").asText().substring(0, 10) + " "
-                            + receipt.path("campaign_id").asText(),
+                    formatKey(receipt, "invoice_date"),
                     receipt.path("status").asText().equals("confirmed")
                             ? new Totals(1, micros, 0)
                             : new Totals(0, 0, micros),
@@ -48,15 +48,14 @@ public final class DailySpendAssertions {
     public static Map<String, Totals> fetchRows(ApiCaller wallet, String parameters) {
         return fetchLines(wallet, ALL_DAYS + parameters).stream()
                 .collect(Collectors.toMap(
-                        row -> row.path("date").asText() + " "
-                                + row.path("campaign_id").asText(),
+                        row -> formatKey(row, "date"),
                         row -> new Totals(
                                 row.path("bid_count").asLong(),
                                 row.path("confirmed_micros").asLong(),
                                 row.path("presumed_micros").asLong())));
     }
 
-    private static List<JsonNode> fetchLines(ApiCaller wallet, String target) {
+    static List<JsonNode> fetchLines(ApiCaller wallet, String target) {
         ApiCaller.Reply reply = wallet.sendGet(target);
         reply.expectStatus(200);
         return Uncheck.get(() -> new ObjectMapper()
@@ -64,4 +63,8 @@ public final class DailySpendAssertions {
                 .<JsonNode>readValues(reply.getBody())
                 .readAll());
     }
+
+private static String formatKey(JsonNode line, String dateField) {
+return Stream.of(dateField, "advertiser_id", "campaign_id").map(field -> line.required(field).asText()).collect(Collectors.joining(" "));
+}
 }

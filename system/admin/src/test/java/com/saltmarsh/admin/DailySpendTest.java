@@ -1,5 +1,7 @@
 package com.saltmarsh.admin;
 
+import com.saltmarsh.protocol.message.BidderMessage;
+import com.saltmarsh.protocol.ledger.LeaderCommand;
 import static com.saltmarsh.admin.DailySpendAssertions.assertRowsEqualExport;
 import static com.saltmarsh.admin.DailySpendAssertions.fetchRows;
 import static com.saltmarsh.receipt.TestNode.waitUntil;
@@ -54,15 +56,34 @@ class DailySpendTest extends ReceiptApiFixture {
         assertThat(admin.sendGet("/v1/spend/daily?from=2027-01-15&to=2027-01-16&advertiser_id=acme")
                         .getBody())
                 .isEqualTo(
-                        "{\"date\":\"2027-01-15\",\"advertiser_id\":\"acme\",\"campaign_id\":\"sale\",\"bid_count\":11,\"confirmed_micros\":10020,\"presumed_micros\":0}\n");
+                        "{\"date\":\"2027-01-15\",\"advertiser_id\":\"acme\",\"campaign_id\":\"sale\",\"bid_count\":11,\"confirmed_micros\":10020,\"presumed_micros\":0,\"final\":false}\n");
         assertThat(admin.sendGet("/v1/spend/daily?from=2027-01-16&to=2027-02-01&format=csv")
                         .getBody())
                 .isEqualTo(
-                        "\uFEFFdate,advertiser_id,campaign_id,bid_count,confirmed_micros,presumed_micros\r\n\"2027-01-16\",\"acme\",\"sale\",\"1\",\"21\",\"0\"\r\n");
+                        "\uFEFFdate,advertiser_id,campaign_id,bid_count,confirmed_micros,presumed_micros,final\r\n\"2027-01-16\",\"acme\",\"sale\",\"1\",\"21\",\"0\",\"false\"\r\n");
     }
 
-    @ParameterizedTest
-    @CsvSource(textBlock = """
+    @Test
+void escapesIdsForSpreadsheetsExceptInRawCsv() {
+recoverStream(List.of());
+setAdvertiser("jan-001");
+long leaseId = wallet.openCell(1000);
+wallet.applyCommand(new LeaderCommand.FenceLease(leaseId));
+wallet.applyCommand(new LeaderCommand.RecoverStream(new BidderMessage.RecoveryReport(leaseId + 1, 1, 0,
+List.of(new RecoveredReceipt(Kind.CONFIRMED, new Receipt(leaseId + 1, 1, 0, 700, wallet.epochMillis, "=1+1", "1"))))));
+String target = "/v1/spend/daily?from=2027-01-15&to=2027-01-16&advertiser_id=jan-001&format=";
+assertThat(admin.sendGet(target + "csv").getBody()).contains("\"'jan-001\"");
+assertThat(admin.sendGet(target + "raw-csv").getBody()).isEqualTo("date,advertiser_id,campaign_id,bid_count,confirmed_micros,presumed_micros,final\r\n2027-01-15,jan-001,sale,1,700,0,false\r\n");
+
+assertThat(fetchExport("format=csv")).contains("\"'=1+1\"", "\"'jan-001\"");
+String rawExport = fetchExport("format=raw-csv");
+assertThat(rawExport).startsWith("bid_id,").contains(",=1+1,", ",jan-001,2027-01-15\r\n");
+wallet.advanceClock(1);
+assertThat(sendPrune("before=" + getBidTime(1001), 200, rawExport).path("pruned_count").asLong()).isEqualTo(11);
+}
+
+@ParameterizedTest
+@CsvSource(textBlock = """
             to=2027-01-02,                                    400, from is required
             from=2027-01-01&to=2027-01-02T00:00:00Z,          400, must be a UTC date
             from=2027-01-02&to=2027-01-02,                    400, which is excluded
@@ -106,9 +127,7 @@ class DailySpendTest extends ReceiptApiFixture {
         Map<String, Totals> rows = assertRowsEqualExport(admin, "");
 
         for (long daysKept : List.of(3L, 1L, 0L)) {
-            sendPost(
-                    "/v1/receipts:prune?before="
-                            + Instant.ofEpochMilli(wallet.epochMillis - daysKept * DailyRow.DAY_MILLIS),
+            sendPrune("before=" + Instant.ofEpochMilli(wallet.epochMillis - daysKept * DailyRow.DAY_MILLIS),
                     200);
             assertThat(fetchRows(admin, "")).isEqualTo(rows);
         }
@@ -131,7 +150,7 @@ class DailySpendTest extends ReceiptApiFixture {
                         .expectStatus(503)
                         .toString())
                 .contains("missing_micros=2000");
-        Map<String, Totals> knownRows = Map.of("2027-01-15 sale", new Totals(10, 10_000, 0));
+        Map<String, Totals> knownRows = Map.of("2027-01-15 acme sale", new Totals(10, 10_000, 0));
         assertThat(fetchRows(admin, "&allow_incomplete=true")).isEqualTo(knownRows);
 
         sendPost("/v1/receipts:prune?before=2000-01-01&allow_incomplete=true", 200);
@@ -148,7 +167,7 @@ class DailySpendTest extends ReceiptApiFixture {
         restoreBackup(backupBytes);
         restartGateway();
         sendPost(FINISH_RESTORE, 200);
-        assertThat(fetchRows(admin, "")).isEqualTo(Map.of("2027-01-15 sale", new Totals(12, 12_000, 0)));
+        assertThat(fetchRows(admin, "")).isEqualTo(Map.of("2027-01-15 acme sale", new Totals(12, 12_000, 0)));
     }
 
     @Test
@@ -187,35 +206,6 @@ class DailySpendTest extends ReceiptApiFixture {
         return node;
     }
 
-    private void setAdvertiser(String advertiserId) {
-        var campaign = (ObjectNode) admin.getJson("/v1/campaigns/sale");
-        admin.editCampaign(
-                        "PUT",
-                        "/v1/campaigns/sale",
-                        campaign.put("advertiser_id", advertiserId).toString())
-                .expectStatus(200);
-    }
-
-    @Test
-    void keepsRowsOfFinalDaysWithFormerAdvertiser() {
-        appendBid(10, MIDNIGHT_MILLIS, true);
-        reportRange(11, 20);
-        recoverStream(List.of());
-        wallet.epochMillis = MIDNIGHT_MILLIS + 5000;
-        String finalRows =
-                admin.sendGet("/v1/spend/daily?from=2027-01-15&to=2027-01-16").getBody();
-
-        setAdvertiser("typo");
-        setAdvertiser("globex");
-        runRollup();
-
-        String target = "/v1/spend/daily?from=2027-01-15&to=2027-01-17&advertiser_id=";
-        assertThat(admin.sendGet(target + "acme").getBody())
-                .isEqualTo(finalRows)
-                .contains("acme");
-        assertThat(admin.sendGet(target + "globex").getBody()).hasLineCount(1).contains("2027-01-16", "globex");
-    }
-
     @Test
     void answersWithProblemWhenStoredDayIsDamaged() throws Exception {
         wallet.advanceClock(2 * DailyRow.DAY_MILLIS);
@@ -226,14 +216,4 @@ class DailySpendTest extends ReceiptApiFixture {
                 .contains("\"status\":5");
     }
 
-    @Test
-    void datesAdvertiserChangeOnTheLeadersClock() {
-        wallet.advanceClock(30 * DailyRow.DAY_MILLIS);
-        setAdvertiser("globex");
-        appendBid(10, MIDNIGHT_MILLIS, true);
-        reportRange(11, 20);
-        assertThat(admin.sendGet("/v1/spend/daily?from=2027-01-16&to=2027-01-17")
-                        .getBody())
-                .contains("globex");
-    }
 }

@@ -1,5 +1,8 @@
 package com.saltmarsh.admin;
 
+import com.saltmarsh.protocol.ledger.CellLease;
+import com.saltmarsh.protocol.ledger.LedgerTime;
+import java.util.Objects;
 import com.saltmarsh.protocol.Clock;
 import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.Command;
@@ -29,7 +32,11 @@ final class InMemoryWallet implements WalletAccess, Clock {
     volatile long lastQuorumMillis;
     /** How far each call of {@link #getNanos} advances it. By default timeouts expire without waiting. */
     volatile Duration clockStep = Duration.ofSeconds(1);
-    /** Runs at each read barrier and after each admin command. */
+    /** Whether each read barrier commits {@link #epochMillis} as ledger time. */
+volatile boolean stampsTime;
+/** Whether each open lease reports at each read barrier, as a cell without new bids does. */
+volatile boolean answersBarriers;
+/** Runs at each read barrier and after each admin command. */
     volatile Consumer<Ledger> ledgerListener = _ -> {};
     /** Receives the result of each read of the ledger. */
     volatile Consumer<Object> readListener = _ -> {};
@@ -73,7 +80,26 @@ final class InMemoryWallet implements WalletAccess, Clock {
         epochMillis += millis;
     }
 
-    synchronized void restoreSnapshot(LedgerSnapshot snapshot) {
+    synchronized void stampTime() {
+applyCommand(new LeaderCommand.AdvanceTime(new LedgerTime(ledger.getTime().correctionCount(), epochMillis)));
+}
+
+private synchronized void applyEmptyReports() {
+ledger.getLeaseTable().getLeases().stream().filter(lease -> lease.isOpen() && !lease.getStreams().isEmpty()).map(CellLease::getId).toList()
+.forEach(id -> applyEmptyReport(id, /* passesBarrier= */ true, epochMillis));
+}
+
+/** Applies a report without spend, which can pass the barrier that followed the previous report. */
+synchronized void applyEmptyReport(long reportingLeaseId, boolean passesBarrier, long receiptsUntilMillis) {
+CellMessage.CellProgress previous = Objects.requireNonNull(ledger.getLeaseTable().findLease(reportingLeaseId)).getProgress();
+var progress = new CellMessage.CellProgress(
+previous.reportSequence() + 1, ledger.getTimeMillis(), previous.catalogVersion(), previous.logPosition(), previous.replayPosition(), previous.backupPosition(),
+receiptsUntilMillis, ledger.getTime().correctionCount(), passesBarrier ? previous.reportSequence() : previous.barrierSequence());
+var report = new CellMessage.CellReport(reportingLeaseId, progress, CellMessage.CellPhase.SERVING, List.of(), new Amounts(), new Amounts(), new Amounts(), 0, List.of());
+applyCommand(new LeaderCommand.ApplyReport(report, new Amounts()));
+}
+
+synchronized void restoreSnapshot(LedgerSnapshot snapshot) {
         ledger = new Ledger(snapshot);
     }
 
@@ -130,8 +156,14 @@ final class InMemoryWallet implements WalletAccess, Clock {
         if (!hasQuorum) {
             return CompletableFuture.failedFuture(new IllegalStateException("no quorum"));
         }
-        ledgerListener.accept(ledger);
-        lastQuorumMillis = epochMillis;
+        if (stampsTime) {
+stampTime();
+}
+if (answersBarriers) {
+applyEmptyReports();
+}
+ledgerListener.accept(ledger);
+lastQuorumMillis = epochMillis;
         return CompletableFuture.completedFuture(null);
     }
 

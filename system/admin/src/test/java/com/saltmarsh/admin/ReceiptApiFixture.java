@@ -1,5 +1,7 @@
 package com.saltmarsh.admin;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.saltmarsh.protocol.ledger.CellLease;
 import static com.saltmarsh.admin.InMemoryWallet.createAmounts;
 import static com.saltmarsh.receipt.TestNode.createReceipt;
 import static com.saltmarsh.receipt.TestNode.waitUntil;
@@ -70,7 +72,7 @@ abstract class ReceiptApiFixture {
     ApiCaller admin;
     ReceiptApi receiptApi;
     long reportedSequence;
-    long gatewayClockOffsetMillis;
+    
     private int restoreCount;
 
     @BeforeEach
@@ -104,7 +106,9 @@ abstract class ReceiptApiFixture {
         long position = gateway.appendBids(STREAM_ID, 0, 10);
         waitUntil(() -> gateway.backedUpPosition == position);
         reportRange(10, 10_000);
-        publishMembership();
+publishMembership();
+wallet.stampsTime = true;
+wallet.answersBarriers = true;
     }
 
     @Nullable
@@ -136,31 +140,30 @@ abstract class ReceiptApiFixture {
     }
 
     void reportRange(long toSequence, long spentMicros) {
-        var range = new CellMessage.StreamRange(
-                STREAM_ID, reportedSequence, toSequence, createAmounts(spentMicros), new Amounts(), List.of(), false);
-        var progress = new CellMessage.CellProgress(
-                toSequence + 1,
-                wallet.epochMillis - 500,
-                1,
-                gateway.syncedPosition,
-                gateway.syncedPosition,
-                gateway.backedUpPosition,
-                wallet.epochMillis - 500 + gatewayClockOffsetMillis);
-        var report = new CellMessage.CellReport(
-                LEASE_ID,
-                progress,
-                CellMessage.CellPhase.SERVING,
-                List.of(range),
-                new Amounts(),
-                new Amounts(),
-                new Amounts(),
-                0,
-                List.of());
-        wallet.applyCommand(new LeaderCommand.ApplyReport(report, createAmounts(30_000)));
-        reportedSequence = toSequence;
-    }
+reportRange(LEASE_ID, STREAM_ID, toSequence, spentMicros, 30_000);
+}
 
-    void recoverStream(List<RecoveredReceipt> receipts) {
+void reportRange(long leaseId, long streamId, long toSequence, long spentMicros, long refillMicros) {
+var range = new CellMessage.StreamRange(streamId, reportedSequence, toSequence, createAmounts(spentMicros), new Amounts(), List.of(), false);
+if (wallet.stampsTime) {
+wallet.stampTime();
+}
+CellMessage.CellProgress progress = wallet.readLedger(ledger -> {
+CellLease lease = ledger.getLeaseTable().findLease(leaseId);
+return new CellMessage.CellProgress(
+lease == null ? 1 : lease.getProgress().reportSequence() + 1, wallet.epochMillis - 500, 1, gateway.syncedPosition, gateway.syncedPosition, gateway.backedUpPosition, 0, ledger.getTime().correctionCount(), 0);
+}).join();
+var report = new CellMessage.CellReport(leaseId, progress, CellMessage.CellPhase.SERVING, List.of(range), new Amounts(), new Amounts(), new Amounts(), 0, List.of());
+wallet.applyCommand(new LeaderCommand.ApplyReport(report, createAmounts(refillMicros)));
+reportedSequence = toSequence;
+}
+
+void setAdvertiser(String advertiserId) {
+var campaign = (ObjectNode) admin.getJson("/v1/campaigns/sale");
+admin.editCampaign("PUT", "/v1/campaigns/sale", campaign.put("advertiser_id", advertiserId).toString()).expectStatus(200);
+}
+
+void recoverStream(List<RecoveredReceipt> receipts) {
         wallet.applyCommand(new LeaderCommand.FenceLease(LEASE_ID));
         wallet.applyCommand(new LeaderCommand.RecoverStream(
                 new BidderMessage.RecoveryReport(STREAM_ID, 1, gateway.syncedPosition, receipts)));
@@ -249,12 +252,12 @@ abstract class ReceiptApiFixture {
     }
 
     WalletBackup readBackup(byte[] bytes) throws IOException {
-        return WalletBackup.read(Files.write(root.resolve("wallet.backup"), bytes), root);
+        return WalletBackup.read(Files.write(root.resolve("wallet.backup"), bytes), Files.createTempDirectory(root, "backup"));
     }
 
     void restoreBackup(byte[] bytes) throws IOException {
         WalletBackup decoded = readBackup(bytes);
-        wallet.history = new LedgerHistory(root.resolve("restored"), Runnable::run, Assertions::fail);
+        wallet.history = new LedgerHistory(root.resolve("restored-" + restoreCount), Runnable::run, Assertions::fail);
         wallet.history.linkFiles(decoded.historyFiles());
         wallet.restoreSnapshot(
                 PendingRestore.prepareSnapshot(decoded.snapshot(), decoded.timeMillis(), ++restoreCount));
@@ -268,14 +271,18 @@ abstract class ReceiptApiFixture {
     }
 
     void writeOffLease() {
-        wallet.applyCommand(new LeaderCommand.FenceLease(LEASE_ID));
-        wallet.applyCommand(new LeaderCommand.MarkInDoubt(LEASE_ID));
-        wallet.applyCommand(new LeaderCommand.MarkExpired(LEASE_ID));
-        sendPost("/v1/leases/" + LEASE_ID + ":write-off", 200);
-        runLateReceiptRound();
-    }
+writeOffLease(LEASE_ID);
+runLateReceiptRound();
+}
 
-    TestNode startNode(String name) throws Exception {
+void writeOffLease(long leaseId) {
+wallet.applyCommand(new LeaderCommand.FenceLease(leaseId));
+wallet.applyCommand(new LeaderCommand.MarkInDoubt(leaseId));
+wallet.applyCommand(new LeaderCommand.MarkExpired(leaseId));
+sendPost("/v1/leases/" + leaseId + ":write-off", 200);
+}
+
+TestNode startNode(String name) throws Exception {
         var node = new TestNode(root, name, NodeInfo.Role.GATEWAY);
         wallet.applyCommand(new AdminCommand.RegisterNode(node.info));
         return node;

@@ -71,7 +71,7 @@ class ReceiptApiTest extends ReceiptApiFixture {
                 List.of(new RecoveredReceipt(Kind.PRESUMED, new Receipt(STREAM_ID, 10, 0, 1000, 0, "=1+1", "@x"))));
         assertThat(admin.sendGet("/v1/receipts?format=csv").getBody())
                 .contains(
-                        "\"bid-2-10\",\"sale\",\"'=1+1\",\"'@x\",\"0.001\",\"2027-01-15T08:00:00.500Z\",\"presumed\",\"\"\r\n");
+                        "\"bid-2-10\",\"sale\",\"'=1+1\",\"'@x\",\"0.001\",\"2027-01-15T08:00:00.500Z\",\"presumed\",\"\",\"acme\",\"2027-01-15\"\r\n");
     }
 
     @Test
@@ -130,7 +130,8 @@ class ReceiptApiTest extends ReceiptApiFixture {
                 .toList());
         assertThat(exportBids("")).contains(" adjustment").doesNotContain("bid-2-3 confirmed");
         assertReconciled(26_000, 4000);
-        sendPrune("before=" + getBidTime(1000), 200);
+wallet.advanceClock(1);
+sendPrune("before=" + getBidTime(1001), 200);
         assertThat(exportBids("")).isEmpty();
         assertReconciled(0, 30_000);
 
@@ -388,26 +389,4 @@ class ReceiptApiTest extends ReceiptApiFixture {
         assertThat(exportBids(query)).hasSize(11);
     }
 
-    @ParameterizedTest
-    @CsvSource({"-1, 0", "0, 0", "30, 1"})
-    void datesAdvertiserChangeByLeaderWithoutLease(int clockOffsetDays, int expectedOffsetDays) {
-        recoverStream(List.of());
-        wallet.advanceClock(Duration.ofDays(1).toMillis());
-        long leaderEpochDay = DailyRow.toEpochDay(wallet.epochMillis);
-        wallet.advanceClock(Duration.ofDays(clockOffsetDays).toMillis());
-        String path = "/v1/campaigns/sale";
-        admin.editCampaign("PUT", path, admin.getJson(path).toString().replace("\"acme\"", "\"globex\""))
-                .expectStatus(200);
-
-        assertThat(admin.sendGet("/v1/spend/daily?from=2020-01-01&to=2100-01-01")
-                        .getBody())
-                .contains("acme")
-                .doesNotContain("globex");
-        assertThat(wallet.readLedger(Ledger::getDailySpend)
-                        .join()
-                        .formerAdvertisers()
-                        .getFirst()
-                        .endEpochDay())
-                .isEqualTo(leaderEpochDay + expectedOffsetDays);
-    }
 }

@@ -238,13 +238,13 @@ class RestoreChangesTest extends RestoreFixture {
         openLease();
         admin.editCampaign("PUT", SALE, admin.getJson(SALE).toString().replace("globex", "initech"))
                 .expectStatus(200);
-        String target = "/v1/spend/daily?from=2020-01-01&to=2100-01-01";
-        String expectedRows = admin.sendGet(target).getBody();
+        
+        var expectedRows = DailySpendAssertions.fetchRows(admin, "");
 
         restartFromBackup(backupBytes);
         wallet.advanceClock(Duration.ofDays(3).toMillis());
         sendPost(FINISH_RESTORE, 200);
-        assertThat(admin.sendGet(target).getBody()).contains("globex").isEqualTo(expectedRows);
+        assertThat(DailySpendAssertions.fetchRows(admin, "")).containsOnlyKeys("2027-01-15 acme sale").isEqualTo(expectedRows);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package com.saltmarsh.admin;
 
+import com.saltmarsh.protocol.ledger.AdminCommand;
 import static com.saltmarsh.receipt.TestNode.createReceipt;
 import static com.saltmarsh.receipt.TestNode.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -76,8 +77,9 @@ class RestoreSettlementsTest extends ReceiptApiFixture {
     void keepsWriteOffAndConfirmsItsBidsFromLog() throws Exception {
         gateway.appendBids(STREAM_ID, 16, 18);
         writeOffLease();
-        finishRestoreWithBothGateways();
-        assertSpend(30_000, 12_000);
+finishRestoreWithBothGateways();
+runLateReceiptRound();
+assertSpend(30_000, 12_000);
     }
 
     @Test
@@ -97,20 +99,23 @@ class RestoreSettlementsTest extends ReceiptApiFixture {
     }
 
     @Test
-    @ExpectedToFail("Presumed spend that is reported while no gateway is reachable is only on the wallet's disks")
-    void keepsPresumedSpendThatNoGatewayCouldStore() throws Exception {
-        gateway.close();
-        backup.close();
-        recoverStream(List.of(recoverReceipt(Kind.PRESUMED, 16)));
-        admin.sendGet("/v1/spend").expectStatus(200);
-        restoreBackup(backupBytes);
-        restartGateway();
-        backup = startNode("backup");
-        sendPost(FINISH_RESTORE, 200);
-        assertSpend(17_000, 1000);
-    }
+    void marksReportStaleWhileNoGatewayHasItsPresumedSpend() throws Exception {
+gateway.close();
+backup.close();
+recoverStream(List.of(recoverReceipt(Kind.PRESUMED, 16)));
+assertThat(admin.sendGet("/v1/spend").getBody()).isEqualTo("{\"campaign_id\":\"sale\",\"stale\":true}\n");
+assertThat(admin.sendGet("/v1/campaigns/sale/spend").expectStatus(503).toString()).contains("presumed_micros=1000");
 
-    @Test
+backup = startNode("backup");
+waitUntil(() -> admin.sendGet("/v1/campaigns/sale/spend").getStatus() == 200);
+restoreBackup(backupBytes);
+restartGateway();
+wallet.applyCommand(new AdminCommand.RegisterNode(backup.info));
+sendPost(FINISH_RESTORE, 200);
+assertSpend(17_000, 1000);
+}
+
+@Test
     void keepsPresumedSpendThatWasPrunedAfterBackup() throws Exception {
         recoverStream(List.of(recoverReceipt(Kind.PRESUMED, 16)));
         sendPrune("before=" + getBidTime(1000), 200);
@@ -131,7 +136,8 @@ class RestoreSettlementsTest extends ReceiptApiFixture {
         gateway.appendBids(STREAM_ID, 16, 17);
         recoverStream(List.of(recoverReceipt(Kind.PRESUMED, 16), recoverReceipt(Kind.PRESUMED, 17)));
         assertSpend(18_000, 2000);
-        finishRestoreWithBothGateways();
+finishRestoreWithBothGateways();
+runLateReceiptRound();
         assertSpend(18_000, 1000);
     }
 

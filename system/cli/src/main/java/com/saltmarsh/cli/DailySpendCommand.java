@@ -1,5 +1,6 @@
 package com.saltmarsh.cli;
 
+import picocli.CommandLine.Mixin;
 import com.saltmarsh.admin.client.AdminClient;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +13,7 @@ import picocli.CommandLine.Parameters;
         name = "daily",
         description = {
             "Write each campaign's bids and spend per UTC day, including pruned days.",
-            "Invoice confirmed_micros (1,000,000 micros are 1 USD). presumed_micros is charged to budgets, and not invoiced."
+            "Invoice confirmed_micros (1,000,000 micros are 1 USD) of the rows that are final. presumed_micros is charged to budgets, and not invoiced."
         },
         footer = {
             "",
@@ -39,13 +40,16 @@ final class DailySpendCommand extends CampaignFileCommands.FileCommand {
 
     @Option(
             names = "--allow-incomplete",
-            description = "Omit the bids whose receipts are on no reachable node, instead of failing.")
+            description = "Omit the bids that are unreported, or whose receipts are on no reachable node, instead of failing.")
     private boolean allowIncomplete;
+
+@Mixin
+private RawCsvOption rawCsv;
 
     @Override
     void runCommand(AdminClient client) throws IOException {
         refuseWorkbookName(file);
-        String target = "/v1/spend/daily?format=" + selectExportFormat(file) + formatParameter("from", fromDate)
+        String target = "/v1/spend/daily?format=" + rawCsv.selectFormat(selectExportFormat(file)) + formatParameter("from", fromDate)
                 + formatParameter("to", toDate) + formatParameter("advertiser_id", advertiserId) + "&allow_incomplete="
                 + allowIncomplete;
         downloadResource(client, target, file);

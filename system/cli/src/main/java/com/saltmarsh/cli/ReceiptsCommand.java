@@ -1,5 +1,6 @@
 package com.saltmarsh.cli;
 
+import picocli.CommandLine.Mixin;
 import static com.saltmarsh.cli.CampaignText.formatDollars;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -62,13 +63,16 @@ final class ReceiptsCommand {
 
         @Option(
                 names = "--allow-incomplete",
-                description = "Skip receipts that are pruned or on no reachable node, instead of failing.")
+                description = "Skip receipts that are pruned, unreported or on no reachable node, instead of failing.")
         private boolean allowIncomplete;
+
+@Mixin
+private RawCsvOption rawCsv;
 
         @Override
         void runCommand(AdminClient client) throws IOException {
             refuseWorkbookName(file);
-            String target = "/v1/receipts?format=" + selectExportFormat(file)
+            String target = "/v1/receipts?format=" + rawCsv.selectFormat(selectExportFormat(file))
                     + formatParameter("from", fromTime) + formatParameter("to", toTime)
                     + formatParameter("campaign_id", campaignId) + "&allow_incomplete=" + allowIncomplete;
             downloadResource(client, target, file);
