@@ -37,11 +37,15 @@ final class DailySpendEndpoint {
     private final SpendRollup rollup;
 
     private final ReportWaiter reportWaiter;
-private final ReceiptScans scans;
+    private final ReceiptScans scans;
 
     DailySpendEndpoint(
-            LedgerClient ledgerClient, CompleteLedgerReader ledgerReader, SpendRollup rollup, ReportWaiter reportWaiter, ReceiptScans scans) {
-this.reportWaiter = reportWaiter;
+            LedgerClient ledgerClient,
+            CompleteLedgerReader ledgerReader,
+            SpendRollup rollup,
+            ReportWaiter reportWaiter,
+            ReceiptScans scans) {
+        this.reportWaiter = reportWaiter;
 
         this.ledgerClient = ledgerClient;
         this.ledgerReader = ledgerReader;
@@ -63,7 +67,7 @@ this.reportWaiter = reportWaiter;
         int fromDay = toEpochDay(fromDate);
         int toDay = toEpochDay(toDate);
         tryCloseDays(toDay);
-reportWaiter.awaitReports(toDay * DailyRow.DAY_MILLIS, allowIncomplete);
+        reportWaiter.awaitReports(toDay * DailyRow.DAY_MILLIS, allowIncomplete);
 
         Ledger ledger = ledgerReader.copyLedger();
         DailySpend spend = ledger.getDailySpend();

@@ -35,7 +35,7 @@ public final class ReceiptApi {
         recorder = new GatewayRecorder(ledgerClient, clientFactory, clock);
         rollup = new SpendRollup(ledgerClient, ledgerReader, recorder, clock);
         var reportWaiter = new ReportWaiter(ledgerClient, clock, timeouts.leaseTtl());
-receipts = new ReceiptEndpoints(ledgerClient, ledgerReader, scans, reportWaiter);
+        receipts = new ReceiptEndpoints(ledgerClient, ledgerReader, scans, reportWaiter);
         lateReceipts = new LateReceiptRecorder(ledgerClient);
         prune = new PruneEndpoint(ledgerClient, lateReceipts, rollup, scans, clock);
         dailySpend = new DailySpendEndpoint(ledgerClient, ledgerReader, rollup, reportWaiter, scans);

@@ -102,7 +102,8 @@ final class ReportWaiter {
     }
 
     private void awaitLedgerTime(long toMillis, boolean allowIncomplete) {
-        long deadlineNanos = clock.getNanos() + MAX_END_DELAY.plus(RECOVERY_TIMEOUT).toNanos();
+        long deadlineNanos =
+                clock.getNanos() + MAX_END_DELAY.plus(RECOVERY_TIMEOUT).toNanos();
         while (ledgerClient.readLedger(Ledger::getTimeMillis) < toMillis) {
             if (clock.getNanos() - deadlineNanos > 0) {
                 if (allowIncomplete) {

@@ -1,27 +1,20 @@
 package com.saltmarsh.admin;
 
-import java.util.stream.Collectors;
-import static com.saltmarsh.admin.InMemoryWallet.createAmounts;
 import static com.saltmarsh.receipt.TestNode.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.saltmarsh.admin.DailySpendAssertions.Totals;
 import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.LeaderCommand;
 import com.saltmarsh.protocol.ledger.Ledger;
-import com.saltmarsh.protocol.ledger.LedgerSnapshot;
 import com.saltmarsh.protocol.message.BidderMessage;
-import com.saltmarsh.protocol.message.CellMessage;
-import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.DailyRow;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;
 import java.time.Instant;
-import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -29,6 +22,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -41,7 +35,6 @@ class ClosedDayPropertyTest extends ReceiptApiFixture {
     private static final int STEP_COUNT = 60;
 
     private final Map<String, String> advertisersByBid = new HashMap<>();
-    
 
     private final List<Receipt> unreportedBids = new ArrayList<>();
     private Map<String, Totals> finalRows = Map.of();
@@ -51,7 +44,7 @@ class ClosedDayPropertyTest extends ReceiptApiFixture {
     private long leaseId = LEASE_ID;
     private long streamId = STREAM_ID;
     private long nextSequence = 10;
-    
+
     private byte[] backupBytes = {};
 
     static LongStream listSeeds() {
@@ -72,10 +65,10 @@ class ClosedDayPropertyTest extends ReceiptApiFixture {
             }
         }
         receiptApi.runLateReceiptRound();
-advanceTime(2 * DailyRow.DAY_MILLIS);
-assertInvariants();
-assertThat(finalRows).isNotEmpty();
-assertThat(exportConfirmedBids()).isEqualTo(advertisersByBid);
+        advanceTime(2 * DailyRow.DAY_MILLIS);
+        assertInvariants();
+        assertThat(finalRows).isNotEmpty();
+        assertThat(exportConfirmedBids()).isEqualTo(advertisersByBid);
 
         Map<String, Totals> rows = DailySpendAssertions.fetchRows(admin, "");
         sendPrune("before=" + Instant.ofEpochMilli(wallet.epochMillis), 200);
@@ -98,118 +91,124 @@ assertThat(exportConfirmedBids()).isEqualTo(advertisersByBid);
         }
     }
 
+    private void advanceTime(long millis) {
+        wallet.advanceClock(millis);
+        wallet.stampTime();
+    }
 
-private void advanceTime(long millis) {
-wallet.advanceClock(millis);
-wallet.stampTime();
-}
+    /** One bid in four is void. */
+    private void sendBids() {
+        long position = 0;
+        for (int count = random.nextInt(1, 5); count > 0; count--) {
+            advanceTime(1);
+            var receipt = new Receipt(streamId, nextSequence++, 0, random.nextInt(1, 20), wallet.epochMillis, "r", "1");
+            boolean isSent = random.nextInt(4) > 0;
+            gateway.log.appendReceipt(receipt);
+            position = gateway.log.appendOutcome(streamId, receipt.sequence(), isSent);
+            if (isSent) {
+                unreportedBids.add(receipt);
+                advertisersByBid.put(receipt.formatBidId(), advertiserId);
+            }
+        }
+        gateway.log.requestSync();
+        long lastPosition = position;
+        waitUntil(() -> gateway.syncedPosition == lastPosition);
+    }
 
-/** One bid in four is void. */
-private void sendBids() {
-long position = 0;
-for (int count = random.nextInt(1, 5); count > 0; count--) {
-advanceTime(1);
-var receipt = new Receipt(streamId, nextSequence++, 0, random.nextInt(1, 20), wallet.epochMillis, "r", "1");
-boolean isSent = random.nextInt(4) > 0;
-gateway.log.appendReceipt(receipt);
-position = gateway.log.appendOutcome(streamId, receipt.sequence(), isSent);
-if (isSent) {
-unreportedBids.add(receipt);
-advertisersByBid.put(receipt.formatBidId(), advertiserId);
-}
-}
-gateway.log.requestSync();
-long lastPosition = position;
-waitUntil(() -> gateway.syncedPosition == lastPosition);
-}
+    private void reportBids() {
+        long spentMicros =
+                unreportedBids.stream().mapToLong(Receipt::priceMicros).sum();
+        unreportedBids.clear();
+        reportRange(leaseId, streamId, nextSequence, spentMicros, 1000);
+    }
 
-private void reportBids() {
-long spentMicros = unreportedBids.stream().mapToLong(Receipt::priceMicros).sum();
-unreportedBids.clear();
-reportRange(leaseId, streamId, nextSequence, spentMicros, 1000);
-}
+    private void changeAdvertiser() {
+        advertiserId = List.of("acme", "globex", "initech").get(random.nextInt(3));
+        setAdvertiser(advertiserId);
+    }
 
-private void changeAdvertiser() {
-advertiserId = List.of("acme", "globex", "initech").get(random.nextInt(3));
-setAdvertiser(advertiserId);
-}
+    /** The bidder confirms the unreported bids, and has an offer in flight. */
+    private void recoverFromBidder() {
+        List<RecoveredReceipt> receipts = new ArrayList<>();
+        unreportedBids.forEach(receipt -> receipts.add(new RecoveredReceipt(Kind.CONFIRMED, receipt)));
+        receipts.add(new RecoveredReceipt(
+                Kind.PRESUMED, new Receipt(streamId, nextSequence, 0, 7, wallet.epochMillis, "r", "1")));
+        wallet.applyCommand(new LeaderCommand.FenceLease(leaseId));
+        wallet.applyCommand(new LeaderCommand.RecoverStream(
+                new BidderMessage.RecoveryReport(streamId, 1, gateway.syncedPosition, receipts)));
+    }
 
-/** The bidder confirms the unreported bids, and has an offer in flight. */
-private void recoverFromBidder() {
-List<RecoveredReceipt> receipts = new ArrayList<>();
-unreportedBids.forEach(receipt -> receipts.add(new RecoveredReceipt(Kind.CONFIRMED, receipt)));
-receipts.add(new RecoveredReceipt(Kind.PRESUMED, new Receipt(streamId, nextSequence, 0, 7, wallet.epochMillis, "r", "1")));
-wallet.applyCommand(new LeaderCommand.FenceLease(leaseId));
-wallet.applyCommand(new LeaderCommand.RecoverStream(new BidderMessage.RecoveryReport(streamId, 1, gateway.syncedPosition, receipts)));
-}
+    /** The unreported bids stay presumed until a late receipt round reads them from the log. */
+    private void writeOff() {
+        writeOffLease(leaseId);
+    }
 
-/** The unreported bids stay presumed until a late receipt round reads them from the log. */
-private void writeOff() {
-writeOffLease(leaseId);
-}
+    /** Returns to a time of up to two days earlier, whose days can be closed. Gateways then take new leases. */
+    private void correctTime() {
+        replaceLease(() -> {
+            recoverFromBidder();
+            wallet.advanceClock(-random.nextLong(1, 2 * DailyRow.DAY_MILLIS));
+            long correctionCount = wallet.readLedger(ledger -> ledger.getTime().correctionCount())
+                    .join();
+            assertThat(wallet.applyCommand(new AdminCommand.CorrectTime(correctionCount, wallet.epochMillis)))
+                    .isInstanceOf(CommandResult.Applied.class);
+        });
+    }
 
-/** Returns to a time of up to two days earlier, whose days can be closed. Gateways then take new leases. */
-private void correctTime() {
-replaceLease(() -> {
-recoverFromBidder();
-wallet.advanceClock(-random.nextLong(1, 2 * DailyRow.DAY_MILLIS));
-long correctionCount = wallet.readLedger(ledger -> ledger.getTime().correctionCount()).join();
-assertThat(wallet.applyCommand(new AdminCommand.CorrectTime(correctionCount, wallet.epochMillis))).isInstanceOf(CommandResult.Applied.class);
-});
-}
+    private void replaceLease(Runnable settlement) {
+        settlement.run();
+        startLease();
+    }
 
-private void replaceLease(Runnable settlement) {
-settlement.run();
-startLease();
-}
+    private void startLease() {
+        unreportedBids.clear();
+        leaseId = ((CommandResult.Opened) openLease()).id();
+        var bidder = new NodeInfo(NodeInfo.Role.BIDDER, "bidder", 1, "host", "", "", "");
+        streamId = ((CommandResult.Opened) wallet.applyCommand(new LeaderCommand.OpenStream(leaseId, bidder))).id();
+        publishMembership();
+        gateway.syncedPosition = 0;
+        gateway.backedUpPosition = 0;
+        gateway.log.openLog(leaseId);
+        waitUntil(() -> gateway.syncedPosition == 1);
+        nextSequence = 0;
+        reportedSequence = 0;
+        reportBids();
+    }
 
-private void startLease() {
-unreportedBids.clear();
-leaseId = ((CommandResult.Opened) openLease()).id();
-var bidder = new NodeInfo(NodeInfo.Role.BIDDER, "bidder", 1, "host", "", "", "");
-streamId = ((CommandResult.Opened) wallet.applyCommand(new LeaderCommand.OpenStream(leaseId, bidder))).id();
-publishMembership();
-gateway.syncedPosition = 0;
-gateway.backedUpPosition = 0;
-gateway.log.openLog(leaseId);
-waitUntil(() -> gateway.syncedPosition == 1);
-nextSequence = 0;
-reportedSequence = 0;
-reportBids();
-}
+    /** Loses the wallet at once, so the gateways have only what the API has made them store. */
+    private void restoreWallet() throws Exception {
+        long nowMillis = wallet.epochMillis;
+        restoreBackup(backupBytes);
+        wallet.restartLog();
+        wallet.epochMillis =
+                Math.max(nowMillis, wallet.readLedger(Ledger::getTimeMillis).join()) + 1;
+        restartGateway();
+        sendPost(FINISH_RESTORE, 200);
+        wallet.stampTime();
+        startLease();
+    }
 
-/** Loses the wallet at once, so the gateways have only what the API has made them store. */
-private void restoreWallet() throws Exception {
-long nowMillis = wallet.epochMillis;
-restoreBackup(backupBytes);
-wallet.restartLog();
-wallet.epochMillis = Math.max(nowMillis, wallet.readLedger(Ledger::getTimeMillis).join()) + 1;
-restartGateway();
-sendPost(FINISH_RESTORE, 200);
-wallet.stampTime();
-startLease();
-}
+    private void assertInvariants() {
+        reportBids();
+        ApiCaller.Reply reply = admin.sendGet(DailySpendAssertions.ALL_DAYS);
+        reply.expectStatus(200);
+        String nextFinalBeforeDate = reply.getHeader("X-Final-Before");
+        assertThat(nextFinalBeforeDate).isGreaterThanOrEqualTo(finalBeforeDate);
+        NavigableMap<String, Totals> rows = new TreeMap<>(DailySpendAssertions.fetchRows(admin, ""));
+        assertThat(rows.headMap(finalBeforeDate)).isEqualTo(finalRows);
+        finalBeforeDate = nextFinalBeforeDate;
+        finalRows = rows.headMap(finalBeforeDate);
 
-private void assertInvariants() {
-reportBids();
-ApiCaller.Reply reply = admin.sendGet(DailySpendAssertions.ALL_DAYS);
-reply.expectStatus(200);
-String nextFinalBeforeDate = reply.getHeader("X-Final-Before");
-assertThat(nextFinalBeforeDate).isGreaterThanOrEqualTo(finalBeforeDate);
-NavigableMap<String, Totals> rows = new TreeMap<>(DailySpendAssertions.fetchRows(admin, ""));
-assertThat(rows.headMap(finalBeforeDate)).isEqualTo(finalRows);
-finalBeforeDate = nextFinalBeforeDate;
-finalRows = rows.headMap(finalBeforeDate);
+        DailySpendAssertions.assertRowsEqualExport(admin, "");
+        assertThat(advertisersByBid).containsAllEntriesOf(exportConfirmedBids());
+    }
 
-DailySpendAssertions.assertRowsEqualExport(admin, "");
-assertThat(advertisersByBid).containsAllEntriesOf(exportConfirmedBids());
-}
-
-/** Returns the advertiser of each bid id. A repeated bid id fails. */
-private Map<String, String> exportConfirmedBids() {
-return DailySpendAssertions.fetchLines(admin, "/v1/receipts").stream()
-.filter(receipt -> receipt.required("status").asText().equals("confirmed"))
-.collect(Collectors.toMap(receipt -> receipt.required("bid_id").asText(), receipt -> receipt.required("advertiser_id").asText()));
-}
-
+    /** Returns the advertiser of each bid id. A repeated bid id fails. */
+    private Map<String, String> exportConfirmedBids() {
+        return DailySpendAssertions.fetchLines(admin, "/v1/receipts").stream()
+                .filter(receipt -> receipt.required("status").asText().equals("confirmed"))
+                .collect(Collectors.toMap(
+                        receipt -> receipt.required("bid_id").asText(),
+                        receipt -> receipt.required("advertiser_id").asText()));
+    }
 }

@@ -1,6 +1,5 @@
 package com.saltmarsh.admin;
 
-import com.saltmarsh.protocol.ledger.RetiredCommand;
 import static com.saltmarsh.admin.DailySpendAssertions.assertRowsEqualExport;
 import static com.saltmarsh.admin.DailySpendAssertions.fetchLines;
 import static com.saltmarsh.admin.DailySpendAssertions.fetchRows;
@@ -14,6 +13,7 @@ import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.DailySpend;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.ReceiptLoss;
+import com.saltmarsh.protocol.ledger.RetiredCommand;
 import com.saltmarsh.protocol.model.DailyRow;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;
@@ -56,7 +56,8 @@ class ClosedDayTest extends ReceiptApiFixture {
         assertThat(assertRowsEqualExport(admin, ""))
                 .isEqualTo(Map.of(FIRST_ROW, new Totals(10, 10_000, 20_000), SECOND_ROW, new Totals(2, 2000, -2000)));
         assertThat(fetchExport(""))
-                .containsPattern("\"bid-2-10\".*\"time\":\"2027-01-15T08:00:00.010Z\".*\"invoice_date\":\"2027-01-16\"");
+                .containsPattern(
+                        "\"bid-2-10\".*\"time\":\"2027-01-15T08:00:00.010Z\".*\"invoice_date\":\"2027-01-16\"");
         assertThat(fetchFinalFlags()).containsExactly(true, false);
     }
 
@@ -158,7 +159,15 @@ class ClosedDayTest extends ReceiptApiFixture {
 
     private CommandResult commitRollup(List<DailyRow> rows, List<DailySpend.DaySegment> segments) {
         return wallet.applyCommand(new AdminCommand.CommitRollup(
-                getRollup().revision(), 0, List.of(), List.of(), rows, segments, ReceiptLoss.NONE, List.of(), List.of()));
+                getRollup().revision(),
+                0,
+                List.of(),
+                List.of(),
+                rows,
+                segments,
+                ReceiptLoss.NONE,
+                List.of(),
+                List.of()));
     }
 
     /** The late receipt precedes the first rollup, and ledger time is still in the day that release 0.3.0 ended. */
@@ -166,8 +175,8 @@ class ClosedDayTest extends ReceiptApiFixture {
     void keepsDayThatPreviousReleaseShowedAsFinal() throws Exception {
         gateway.appendBids(STREAM_ID, 10, 11);
         recoverStream(List.of(new RecoveredReceipt(Kind.PRESUMED, createReceipt(STREAM_ID, 10))));
-        wallet.readLedger(ledger ->
-                        ledger.applyCommand(ledger.getAppliedIndex() + 1, 1, 3, new RetiredCommand.SetLeaderDay(FIRST_DAY + 1)))
+        wallet.readLedger(ledger -> ledger.applyCommand(
+                        ledger.getAppliedIndex() + 1, 1, 3, new RetiredCommand.SetLeaderDay(FIRST_DAY + 1)))
                 .join();
         runLateReceiptRound();
 
@@ -189,7 +198,8 @@ class ClosedDayTest extends ReceiptApiFixture {
         wallet.advanceClock(2000);
         reportRange(2001, 3000);
         assertThat(assertRowsEqualExport(admin, ""))
-                .isEqualTo(Map.of(FIRST_ROW, new Totals(12, 12_000, 0), "2027-01-15 globex sale", new Totals(1, 1000, 0)));
+                .isEqualTo(
+                        Map.of(FIRST_ROW, new Totals(12, 12_000, 0), "2027-01-15 globex sale", new Totals(1, 1000, 0)));
 
         setAdvertiser("acme");
         gateway.appendBids(STREAM_ID, 4000, 4001);
@@ -215,6 +225,7 @@ class ClosedDayTest extends ReceiptApiFixture {
 
         assertThat(admin.getJson(path).path("advertiser_id").asText()).isEqualTo("initech");
         assertThat(assertRowsEqualExport(admin, ""))
-                .isEqualTo(Map.of(FIRST_ROW, new Totals(10, 10_000, 0), "2027-01-15 globex sale", new Totals(1, 1000, 0)));
+                .isEqualTo(
+                        Map.of(FIRST_ROW, new Totals(10, 10_000, 0), "2027-01-15 globex sale", new Totals(1, 1000, 0)));
     }
 }

@@ -1,6 +1,5 @@
 package com.saltmarsh.admin;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.commons.io.function.Uncheck;
 
 /** Compares the daily spend of a running API with an independent sum of its receipt export. */
@@ -64,7 +64,9 @@ public final class DailySpendAssertions {
                 .readAll());
     }
 
-private static String formatKey(JsonNode line, String dateField) {
-return Stream.of(dateField, "advertiser_id", "campaign_id").map(field -> line.required(field).asText()).collect(Collectors.joining(" "));
-}
+    private static String formatKey(JsonNode line, String dateField) {
+        return Stream.of(dateField, "advertiser_id", "campaign_id")
+                .map(field -> line.required(field).asText())
+                .collect(Collectors.joining(" "));
+    }
 }

@@ -1,19 +1,18 @@
 package com.saltmarsh.admin;
 
-import com.saltmarsh.protocol.message.BidderMessage;
-import com.saltmarsh.protocol.ledger.LeaderCommand;
 import static com.saltmarsh.admin.DailySpendAssertions.assertRowsEqualExport;
 import static com.saltmarsh.admin.DailySpendAssertions.fetchRows;
 import static com.saltmarsh.receipt.TestNode.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.saltmarsh.admin.DailySpendAssertions.Totals;
 import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.DailySpend;
+import com.saltmarsh.protocol.ledger.LeaderCommand;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.ReceiptLoss;
+import com.saltmarsh.protocol.message.BidderMessage;
 import com.saltmarsh.protocol.model.DailyRow;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.Receipt;
@@ -64,26 +63,35 @@ class DailySpendTest extends ReceiptApiFixture {
     }
 
     @Test
-void escapesIdsForSpreadsheetsExceptInRawCsv() {
-recoverStream(List.of());
-setAdvertiser("jan-001");
-long leaseId = wallet.openCell(1000);
-wallet.applyCommand(new LeaderCommand.FenceLease(leaseId));
-wallet.applyCommand(new LeaderCommand.RecoverStream(new BidderMessage.RecoveryReport(leaseId + 1, 1, 0,
-List.of(new RecoveredReceipt(Kind.CONFIRMED, new Receipt(leaseId + 1, 1, 0, 700, wallet.epochMillis, "=1+1", "1"))))));
-String target = "/v1/spend/daily?from=2027-01-15&to=2027-01-16&advertiser_id=jan-001&format=";
-assertThat(admin.sendGet(target + "csv").getBody()).contains("\"'jan-001\"");
-assertThat(admin.sendGet(target + "raw-csv").getBody()).isEqualTo("date,advertiser_id,campaign_id,bid_count,confirmed_micros,presumed_micros,final\r\n2027-01-15,jan-001,sale,1,700,0,false\r\n");
+    void escapesIdsForSpreadsheetsExceptInRawCsv() {
+        recoverStream(List.of());
+        setAdvertiser("jan-001");
+        long leaseId = wallet.openCell(1000);
+        wallet.applyCommand(new LeaderCommand.FenceLease(leaseId));
+        wallet.applyCommand(new LeaderCommand.RecoverStream(new BidderMessage.RecoveryReport(
+                leaseId + 1,
+                1,
+                0,
+                List.of(new RecoveredReceipt(
+                        Kind.CONFIRMED, new Receipt(leaseId + 1, 1, 0, 700, wallet.epochMillis, "=1+1", "1"))))));
+        String target = "/v1/spend/daily?from=2027-01-15&to=2027-01-16&advertiser_id=jan-001&format=";
+        assertThat(admin.sendGet(target + "csv").getBody()).contains("\"'jan-001\"");
+        assertThat(admin.sendGet(target + "raw-csv").getBody())
+                .isEqualTo(
+                        "date,advertiser_id,campaign_id,bid_count,confirmed_micros,presumed_micros,final\r\n2027-01-15,jan-001,sale,1,700,0,false\r\n");
 
-assertThat(fetchExport("format=csv")).contains("\"'=1+1\"", "\"'jan-001\"");
-String rawExport = fetchExport("format=raw-csv");
-assertThat(rawExport).startsWith("bid_id,").contains(",=1+1,", ",jan-001,2027-01-15\r\n");
-wallet.advanceClock(1);
-assertThat(sendPrune("before=" + getBidTime(1001), 200, rawExport).path("pruned_count").asLong()).isEqualTo(11);
-}
+        assertThat(fetchExport("format=csv")).contains("\"'=1+1\"", "\"'jan-001\"");
+        String rawExport = fetchExport("format=raw-csv");
+        assertThat(rawExport).startsWith("bid_id,").contains(",=1+1,", ",jan-001,2027-01-15\r\n");
+        wallet.advanceClock(1);
+        assertThat(sendPrune("before=" + getBidTime(1001), 200, rawExport)
+                        .path("pruned_count")
+                        .asLong())
+                .isEqualTo(11);
+    }
 
-@ParameterizedTest
-@CsvSource(textBlock = """
+    @ParameterizedTest
+    @CsvSource(textBlock = """
             to=2027-01-02,                                    400, from is required
             from=2027-01-01&to=2027-01-02T00:00:00Z,          400, must be a UTC date
             from=2027-01-02&to=2027-01-02,                    400, which is excluded
@@ -127,8 +135,7 @@ assertThat(sendPrune("before=" + getBidTime(1001), 200, rawExport).path("pruned_
         Map<String, Totals> rows = assertRowsEqualExport(admin, "");
 
         for (long daysKept : List.of(3L, 1L, 0L)) {
-            sendPrune("before=" + Instant.ofEpochMilli(wallet.epochMillis - daysKept * DailyRow.DAY_MILLIS),
-                    200);
+            sendPrune("before=" + Instant.ofEpochMilli(wallet.epochMillis - daysKept * DailyRow.DAY_MILLIS), 200);
             assertThat(fetchRows(admin, "")).isEqualTo(rows);
         }
         assertThat(admin.sendGet("/v1/receipts").getBody()).isEmpty();
@@ -215,5 +222,4 @@ assertThat(sendPrune("before=" + getBidTime(1001), 200, rawExport).path("pruned_
                         .getBody())
                 .contains("\"status\":5");
     }
-
 }

@@ -1,15 +1,14 @@
 package com.saltmarsh.admin;
 
-import com.saltmarsh.protocol.ledger.CellLease;
-import com.saltmarsh.protocol.ledger.LedgerTime;
-import java.util.Objects;
 import com.saltmarsh.protocol.Clock;
 import com.saltmarsh.protocol.ledger.AdminCommand;
+import com.saltmarsh.protocol.ledger.CellLease;
 import com.saltmarsh.protocol.ledger.Command;
 import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.LeaderCommand;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.LedgerSnapshot;
+import com.saltmarsh.protocol.ledger.LedgerTime;
 import com.saltmarsh.protocol.message.CellMessage;
 import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.LeaseTerms;
@@ -18,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -33,10 +33,10 @@ final class InMemoryWallet implements WalletAccess, Clock {
     /** How far each call of {@link #getNanos} advances it. By default timeouts expire without waiting. */
     volatile Duration clockStep = Duration.ofSeconds(1);
     /** Whether each read barrier commits {@link #epochMillis} as ledger time. */
-volatile boolean stampsTime;
-/** Whether each open lease reports at each read barrier, as a cell without new bids does. */
-volatile boolean answersBarriers;
-/** Runs at each read barrier and after each admin command. */
+    volatile boolean stampsTime;
+    /** Whether each open lease reports at each read barrier, as a cell without new bids does. */
+    volatile boolean answersBarriers;
+    /** Runs at each read barrier and after each admin command. */
     volatile Consumer<Ledger> ledgerListener = _ -> {};
     /** Receives the result of each read of the ledger. */
     volatile Consumer<Object> readListener = _ -> {};
@@ -81,25 +81,47 @@ volatile boolean answersBarriers;
     }
 
     synchronized void stampTime() {
-applyCommand(new LeaderCommand.AdvanceTime(new LedgerTime(ledger.getTime().correctionCount(), epochMillis)));
-}
+        applyCommand(
+                new LeaderCommand.AdvanceTime(new LedgerTime(ledger.getTime().correctionCount(), epochMillis)));
+    }
 
-private synchronized void applyEmptyReports() {
-ledger.getLeaseTable().getLeases().stream().filter(lease -> lease.isOpen() && !lease.getStreams().isEmpty()).map(CellLease::getId).toList()
-.forEach(id -> applyEmptyReport(id, /* passesBarrier= */ true, epochMillis));
-}
+    private synchronized void applyEmptyReports() {
+        ledger.getLeaseTable().getLeases().stream()
+                .filter(lease -> lease.isOpen() && !lease.getStreams().isEmpty())
+                .map(CellLease::getId)
+                .toList()
+                .forEach(id -> applyEmptyReport(id, /* passesBarrier= */ true, epochMillis));
+    }
 
-/** Applies a report without spend, which can pass the barrier that followed the previous report. */
-synchronized void applyEmptyReport(long reportingLeaseId, boolean passesBarrier, long receiptsUntilMillis) {
-CellMessage.CellProgress previous = Objects.requireNonNull(ledger.getLeaseTable().findLease(reportingLeaseId)).getProgress();
-var progress = new CellMessage.CellProgress(
-previous.reportSequence() + 1, ledger.getTimeMillis(), previous.catalogVersion(), previous.logPosition(), previous.replayPosition(), previous.backupPosition(),
-receiptsUntilMillis, ledger.getTime().correctionCount(), passesBarrier ? previous.reportSequence() : previous.barrierSequence());
-var report = new CellMessage.CellReport(reportingLeaseId, progress, CellMessage.CellPhase.SERVING, List.of(), new Amounts(), new Amounts(), new Amounts(), 0, List.of());
-applyCommand(new LeaderCommand.ApplyReport(report, new Amounts()));
-}
+    /** Applies a report without spend, which can pass the barrier that followed the previous report. */
+    synchronized void applyEmptyReport(long reportingLeaseId, boolean passesBarrier, long receiptsUntilMillis) {
+        CellMessage.CellProgress previous = Objects.requireNonNull(
+                        ledger.getLeaseTable().findLease(reportingLeaseId))
+                .getProgress();
+        var progress = new CellMessage.CellProgress(
+                previous.reportSequence() + 1,
+                ledger.getTimeMillis(),
+                previous.catalogVersion(),
+                previous.logPosition(),
+                previous.replayPosition(),
+                previous.backupPosition(),
+                receiptsUntilMillis,
+                ledger.getTime().correctionCount(),
+                passesBarrier ? previous.reportSequence() : previous.barrierSequence());
+        var report = new CellMessage.CellReport(
+                reportingLeaseId,
+                progress,
+                CellMessage.CellPhase.SERVING,
+                List.of(),
+                new Amounts(),
+                new Amounts(),
+                new Amounts(),
+                0,
+                List.of());
+        applyCommand(new LeaderCommand.ApplyReport(report, new Amounts()));
+    }
 
-synchronized void restoreSnapshot(LedgerSnapshot snapshot) {
+    synchronized void restoreSnapshot(LedgerSnapshot snapshot) {
         ledger = new Ledger(snapshot);
     }
 
@@ -157,13 +179,13 @@ synchronized void restoreSnapshot(LedgerSnapshot snapshot) {
             return CompletableFuture.failedFuture(new IllegalStateException("no quorum"));
         }
         if (stampsTime) {
-stampTime();
-}
-if (answersBarriers) {
-applyEmptyReports();
-}
-ledgerListener.accept(ledger);
-lastQuorumMillis = epochMillis;
+            stampTime();
+        }
+        if (answersBarriers) {
+            applyEmptyReports();
+        }
+        ledgerListener.accept(ledger);
+        lastQuorumMillis = epochMillis;
         return CompletableFuture.completedFuture(null);
     }
 

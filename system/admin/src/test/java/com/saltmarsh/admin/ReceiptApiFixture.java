@@ -1,7 +1,5 @@
 package com.saltmarsh.admin;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.saltmarsh.protocol.ledger.CellLease;
 import static com.saltmarsh.admin.InMemoryWallet.createAmounts;
 import static com.saltmarsh.receipt.TestNode.createReceipt;
 import static com.saltmarsh.receipt.TestNode.waitUntil;
@@ -9,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.saltmarsh.admin.format.ReceiptReader;
 import com.saltmarsh.http.ApiJson;
 import com.saltmarsh.http.HttpBinding;
@@ -16,6 +15,7 @@ import com.saltmarsh.http.HttpServer;
 import com.saltmarsh.http.Router;
 import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.ledger.AdminCommand;
+import com.saltmarsh.protocol.ledger.CellLease;
 import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.LeaderCommand;
 import com.saltmarsh.protocol.ledger.Ledger;
@@ -72,7 +72,7 @@ abstract class ReceiptApiFixture {
     ApiCaller admin;
     ReceiptApi receiptApi;
     long reportedSequence;
-    
+
     private int restoreCount;
 
     @BeforeEach
@@ -106,9 +106,9 @@ abstract class ReceiptApiFixture {
         long position = gateway.appendBids(STREAM_ID, 0, 10);
         waitUntil(() -> gateway.backedUpPosition == position);
         reportRange(10, 10_000);
-publishMembership();
-wallet.stampsTime = true;
-wallet.answersBarriers = true;
+        publishMembership();
+        wallet.stampsTime = true;
+        wallet.answersBarriers = true;
     }
 
     @Nullable
@@ -140,30 +140,53 @@ wallet.answersBarriers = true;
     }
 
     void reportRange(long toSequence, long spentMicros) {
-reportRange(LEASE_ID, STREAM_ID, toSequence, spentMicros, 30_000);
-}
+        reportRange(LEASE_ID, STREAM_ID, toSequence, spentMicros, 30_000);
+    }
 
-void reportRange(long leaseId, long streamId, long toSequence, long spentMicros, long refillMicros) {
-var range = new CellMessage.StreamRange(streamId, reportedSequence, toSequence, createAmounts(spentMicros), new Amounts(), List.of(), false);
-if (wallet.stampsTime) {
-wallet.stampTime();
-}
-CellMessage.CellProgress progress = wallet.readLedger(ledger -> {
-CellLease lease = ledger.getLeaseTable().findLease(leaseId);
-return new CellMessage.CellProgress(
-lease == null ? 1 : lease.getProgress().reportSequence() + 1, wallet.epochMillis - 500, 1, gateway.syncedPosition, gateway.syncedPosition, gateway.backedUpPosition, 0, ledger.getTime().correctionCount(), 0);
-}).join();
-var report = new CellMessage.CellReport(leaseId, progress, CellMessage.CellPhase.SERVING, List.of(range), new Amounts(), new Amounts(), new Amounts(), 0, List.of());
-wallet.applyCommand(new LeaderCommand.ApplyReport(report, createAmounts(refillMicros)));
-reportedSequence = toSequence;
-}
+    void reportRange(long leaseId, long streamId, long toSequence, long spentMicros, long refillMicros) {
+        var range = new CellMessage.StreamRange(
+                streamId, reportedSequence, toSequence, createAmounts(spentMicros), new Amounts(), List.of(), false);
+        if (wallet.stampsTime) {
+            wallet.stampTime();
+        }
+        CellMessage.CellProgress progress = wallet.readLedger(ledger -> {
+                    CellLease lease = ledger.getLeaseTable().findLease(leaseId);
+                    return new CellMessage.CellProgress(
+                            lease == null ? 1 : lease.getProgress().reportSequence() + 1,
+                            wallet.epochMillis - 500,
+                            1,
+                            gateway.syncedPosition,
+                            gateway.syncedPosition,
+                            gateway.backedUpPosition,
+                            0,
+                            ledger.getTime().correctionCount(),
+                            0);
+                })
+                .join();
+        var report = new CellMessage.CellReport(
+                leaseId,
+                progress,
+                CellMessage.CellPhase.SERVING,
+                List.of(range),
+                new Amounts(),
+                new Amounts(),
+                new Amounts(),
+                0,
+                List.of());
+        wallet.applyCommand(new LeaderCommand.ApplyReport(report, createAmounts(refillMicros)));
+        reportedSequence = toSequence;
+    }
 
-void setAdvertiser(String advertiserId) {
-var campaign = (ObjectNode) admin.getJson("/v1/campaigns/sale");
-admin.editCampaign("PUT", "/v1/campaigns/sale", campaign.put("advertiser_id", advertiserId).toString()).expectStatus(200);
-}
+    void setAdvertiser(String advertiserId) {
+        var campaign = (ObjectNode) admin.getJson("/v1/campaigns/sale");
+        admin.editCampaign(
+                        "PUT",
+                        "/v1/campaigns/sale",
+                        campaign.put("advertiser_id", advertiserId).toString())
+                .expectStatus(200);
+    }
 
-void recoverStream(List<RecoveredReceipt> receipts) {
+    void recoverStream(List<RecoveredReceipt> receipts) {
         wallet.applyCommand(new LeaderCommand.FenceLease(LEASE_ID));
         wallet.applyCommand(new LeaderCommand.RecoverStream(
                 new BidderMessage.RecoveryReport(STREAM_ID, 1, gateway.syncedPosition, receipts)));
@@ -252,7 +275,8 @@ void recoverStream(List<RecoveredReceipt> receipts) {
     }
 
     WalletBackup readBackup(byte[] bytes) throws IOException {
-        return WalletBackup.read(Files.write(root.resolve("wallet.backup"), bytes), Files.createTempDirectory(root, "backup"));
+        return WalletBackup.read(
+                Files.write(root.resolve("wallet.backup"), bytes), Files.createTempDirectory(root, "backup"));
     }
 
     void restoreBackup(byte[] bytes) throws IOException {
@@ -271,18 +295,18 @@ void recoverStream(List<RecoveredReceipt> receipts) {
     }
 
     void writeOffLease() {
-writeOffLease(LEASE_ID);
-runLateReceiptRound();
-}
+        writeOffLease(LEASE_ID);
+        runLateReceiptRound();
+    }
 
-void writeOffLease(long leaseId) {
-wallet.applyCommand(new LeaderCommand.FenceLease(leaseId));
-wallet.applyCommand(new LeaderCommand.MarkInDoubt(leaseId));
-wallet.applyCommand(new LeaderCommand.MarkExpired(leaseId));
-sendPost("/v1/leases/" + leaseId + ":write-off", 200);
-}
+    void writeOffLease(long leaseId) {
+        wallet.applyCommand(new LeaderCommand.FenceLease(leaseId));
+        wallet.applyCommand(new LeaderCommand.MarkInDoubt(leaseId));
+        wallet.applyCommand(new LeaderCommand.MarkExpired(leaseId));
+        sendPost("/v1/leases/" + leaseId + ":write-off", 200);
+    }
 
-TestNode startNode(String name) throws Exception {
+    TestNode startNode(String name) throws Exception {
         var node = new TestNode(root, name, NodeInfo.Role.GATEWAY);
         wallet.applyCommand(new AdminCommand.RegisterNode(node.info));
         return node;

@@ -11,7 +11,6 @@ import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.LeaderCommand;
 import com.saltmarsh.protocol.ledger.Ledger;
-import com.saltmarsh.protocol.model.DailyRow;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
@@ -21,7 +20,6 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -29,8 +27,6 @@ import java.util.Optional;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class ReceiptApiTest extends ReceiptApiFixture {
     @Test
@@ -130,8 +126,8 @@ class ReceiptApiTest extends ReceiptApiFixture {
                 .toList());
         assertThat(exportBids("")).contains(" adjustment").doesNotContain("bid-2-3 confirmed");
         assertReconciled(26_000, 4000);
-wallet.advanceClock(1);
-sendPrune("before=" + getBidTime(1001), 200);
+        wallet.advanceClock(1);
+        sendPrune("before=" + getBidTime(1001), 200);
         assertThat(exportBids("")).isEmpty();
         assertReconciled(0, 30_000);
 
@@ -388,5 +384,4 @@ sendPrune("before=" + getBidTime(1001), 200);
         recoverStream(List.of(new RecoveredReceipt(Kind.CONFIRMED, createReceipt(STREAM_ID, 800))));
         assertThat(exportBids(query)).hasSize(11);
     }
-
 }

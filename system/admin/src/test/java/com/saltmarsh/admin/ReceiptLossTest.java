@@ -80,10 +80,10 @@ class ReceiptLossTest extends ReceiptApiFixture {
     void refusesInvoiceWhenLossExceedsAcceptedOne() {
         stopGatewayWithOnlyCopy();
         assertThat(acceptLoss("2000-01-01").path("uninvoiced_micros").asLong()).isEqualTo(1000);
-// The readable bids are in the rows now, so only a further bid can go missing.
-backup.close();
-admin.sendGet(DAILY).expectStatus(200);
-reportRange(13, 1000);
+        // The readable bids are in the rows now, so only a further bid can go missing.
+        backup.close();
+        admin.sendGet(DAILY).expectStatus(200);
+        reportRange(13, 1000);
         admin.sendGet(DAILY).expectStatus(503);
     }
 

@@ -238,13 +238,15 @@ class RestoreChangesTest extends RestoreFixture {
         openLease();
         admin.editCampaign("PUT", SALE, admin.getJson(SALE).toString().replace("globex", "initech"))
                 .expectStatus(200);
-        
+
         var expectedRows = DailySpendAssertions.fetchRows(admin, "");
 
         restartFromBackup(backupBytes);
         wallet.advanceClock(Duration.ofDays(3).toMillis());
         sendPost(FINISH_RESTORE, 200);
-        assertThat(DailySpendAssertions.fetchRows(admin, "")).containsOnlyKeys("2027-01-15 acme sale").isEqualTo(expectedRows);
+        assertThat(DailySpendAssertions.fetchRows(admin, ""))
+                .containsOnlyKeys("2027-01-15 acme sale")
+                .isEqualTo(expectedRows);
     }
 
     @Test

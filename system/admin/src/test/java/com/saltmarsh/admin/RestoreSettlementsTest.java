@@ -1,11 +1,11 @@
 package com.saltmarsh.admin;
 
-import com.saltmarsh.protocol.ledger.AdminCommand;
 import static com.saltmarsh.receipt.TestNode.createReceipt;
 import static com.saltmarsh.receipt.TestNode.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.LeaderCommand;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.Receipt;
@@ -77,9 +77,9 @@ class RestoreSettlementsTest extends ReceiptApiFixture {
     void keepsWriteOffAndConfirmsItsBidsFromLog() throws Exception {
         gateway.appendBids(STREAM_ID, 16, 18);
         writeOffLease();
-finishRestoreWithBothGateways();
-runLateReceiptRound();
-assertSpend(30_000, 12_000);
+        finishRestoreWithBothGateways();
+        runLateReceiptRound();
+        assertSpend(30_000, 12_000);
     }
 
     @Test
@@ -100,22 +100,23 @@ assertSpend(30_000, 12_000);
 
     @Test
     void marksReportStaleWhileNoGatewayHasItsPresumedSpend() throws Exception {
-gateway.close();
-backup.close();
-recoverStream(List.of(recoverReceipt(Kind.PRESUMED, 16)));
-assertThat(admin.sendGet("/v1/spend").getBody()).isEqualTo("{\"campaign_id\":\"sale\",\"stale\":true}\n");
-assertThat(admin.sendGet("/v1/campaigns/sale/spend").expectStatus(503).toString()).contains("presumed_micros=1000");
+        gateway.close();
+        backup.close();
+        recoverStream(List.of(recoverReceipt(Kind.PRESUMED, 16)));
+        assertThat(admin.sendGet("/v1/spend").getBody()).isEqualTo("{\"campaign_id\":\"sale\",\"stale\":true}\n");
+        assertThat(admin.sendGet("/v1/campaigns/sale/spend").expectStatus(503).toString())
+                .contains("presumed_micros=1000");
 
-backup = startNode("backup");
-waitUntil(() -> admin.sendGet("/v1/campaigns/sale/spend").getStatus() == 200);
-restoreBackup(backupBytes);
-restartGateway();
-wallet.applyCommand(new AdminCommand.RegisterNode(backup.info));
-sendPost(FINISH_RESTORE, 200);
-assertSpend(17_000, 1000);
-}
+        backup = startNode("backup");
+        waitUntil(() -> admin.sendGet("/v1/campaigns/sale/spend").getStatus() == 200);
+        restoreBackup(backupBytes);
+        restartGateway();
+        wallet.applyCommand(new AdminCommand.RegisterNode(backup.info));
+        sendPost(FINISH_RESTORE, 200);
+        assertSpend(17_000, 1000);
+    }
 
-@Test
+    @Test
     void keepsPresumedSpendThatWasPrunedAfterBackup() throws Exception {
         recoverStream(List.of(recoverReceipt(Kind.PRESUMED, 16)));
         sendPrune("before=" + getBidTime(1000), 200);
@@ -136,8 +137,8 @@ assertSpend(17_000, 1000);
         gateway.appendBids(STREAM_ID, 16, 17);
         recoverStream(List.of(recoverReceipt(Kind.PRESUMED, 16), recoverReceipt(Kind.PRESUMED, 17)));
         assertSpend(18_000, 2000);
-finishRestoreWithBothGateways();
-runLateReceiptRound();
+        finishRestoreWithBothGateways();
+        runLateReceiptRound();
         assertSpend(18_000, 1000);
     }
 

@@ -1,10 +1,10 @@
 package com.saltmarsh.cli;
 
-import picocli.CommandLine.Mixin;
 import com.saltmarsh.admin.client.AdminClient;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -40,16 +40,18 @@ final class DailySpendCommand extends CampaignFileCommands.FileCommand {
 
     @Option(
             names = "--allow-incomplete",
-            description = "Omit the bids that are unreported, or whose receipts are on no reachable node, instead of failing.")
+            description =
+                    "Omit the bids that are unreported, or whose receipts are on no reachable node, instead of failing.")
     private boolean allowIncomplete;
 
-@Mixin
-private RawCsvOption rawCsv;
+    @Mixin
+    private RawCsvOption rawCsv;
 
     @Override
     void runCommand(AdminClient client) throws IOException {
         refuseWorkbookName(file);
-        String target = "/v1/spend/daily?format=" + rawCsv.selectFormat(selectExportFormat(file)) + formatParameter("from", fromDate)
+        String target = "/v1/spend/daily?format=" + rawCsv.selectFormat(selectExportFormat(file))
+                + formatParameter("from", fromDate)
                 + formatParameter("to", toDate) + formatParameter("advertiser_id", advertiserId) + "&allow_incomplete="
                 + allowIncomplete;
         downloadResource(client, target, file);

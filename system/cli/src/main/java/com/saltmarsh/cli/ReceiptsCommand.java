@@ -1,6 +1,5 @@
 package com.saltmarsh.cli;
 
-import picocli.CommandLine.Mixin;
 import static com.saltmarsh.cli.CampaignText.formatDollars;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -8,6 +7,7 @@ import com.saltmarsh.admin.client.AdminClient;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -66,8 +66,8 @@ final class ReceiptsCommand {
                 description = "Skip receipts that are pruned, unreported or on no reachable node, instead of failing.")
         private boolean allowIncomplete;
 
-@Mixin
-private RawCsvOption rawCsv;
+        @Mixin
+        private RawCsvOption rawCsv;
 
         @Override
         void runCommand(AdminClient client) throws IOException {

@@ -160,9 +160,6 @@ public sealed interface AdminCommand extends Command {
             @Since(3) List<PrunedReceipts.WriteOffTotal> writeOffs)
             implements AdminCommand {}
 
-    /** Only release 0.3.0 proposed it: the UTC day on its leader's clock. */
-    record SetLeaderDay(long epochDay) implements AdminCommand {}
-
     /** Has every replica store {@code rows} in a file, and returns the file's id. They count once a rollup names it. */
     record StoreDaySegment(List<DailyRow> rows) implements AdminCommand {}
 

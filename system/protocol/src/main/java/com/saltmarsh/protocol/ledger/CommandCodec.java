@@ -40,7 +40,7 @@ public final class CommandCodec {
             AdminCommand.AdmitGateways.class,
             RetiredCommand.StartExport.class,
             RetiredCommand.FinishExport.class,
-            AdminCommand.SetLeaderDay.class,
+            RetiredCommand.SetLeaderDay.class,
             RetiredCommand.RecordWrite.class,
             RetiredCommand.OpenWrites.class,
             RetiredCommand.DropWrite.class,

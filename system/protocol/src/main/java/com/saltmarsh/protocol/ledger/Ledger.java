@@ -183,7 +183,7 @@ public final class Ledger {
                         : campaigns.putCampaigns(put, !getPendingRestore().isPending(), formatVersion);
             case AdminCommand.PruneReceipts prune ->
                 formatVersion >= 2 ? pruneReceipts(prune, formatVersion) : pruneRules.pruneReceipts(prune, _ -> {});
-            case AdminCommand.SetLeaderDay(long epochDay) -> {
+            case RetiredCommand.SetLeaderDay(long epochDay) -> {
                 legacyTimeRules.raiseMaxAsOf(epochDay * DailyRow.DAY_MILLIS);
                 yield dailySpendRules.setLeaderEpochDay(epochDay);
             }

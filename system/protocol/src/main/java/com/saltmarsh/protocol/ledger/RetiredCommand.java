@@ -60,4 +60,7 @@ public sealed interface RetiredCommand extends Command {
 
     /** Forgets an open write, and its staged changes. */
     record DropWrite(long writeId) implements RetiredCommand {}
+
+    /** The UTC day on the leader's clock, which dated changes of advertiser, and limited the days that were shown as final. */
+    record SetLeaderDay(long epochDay) implements RetiredCommand {}
 }
