@@ -278,7 +278,16 @@ paths:
           description: "The `write_off_micros` that `/v1/cluster` showed. Any other charge is refused with 409."
           schema: {type: integer, minimum: 0}
       responses:
-        "200": {$ref: "#/components/responses/Cluster"}
+        "200":
+          description: The charge, and the current nodes and leases
+          content:
+            application/json:
+              schema:
+                allOf:
+                  - $ref: "#/components/schemas/Cluster"
+                  - required: [charged_micros]
+                    properties:
+                      charged_micros: {$ref: "#/components/schemas/Micros", description: What the write-off added to the spend of all campaigns}
         default: {$ref: "#/components/responses/Problem"}
   /v1/leases/{id}:confirm-log:
     post:

@@ -17,6 +17,8 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -32,6 +34,8 @@ final class WriteOff {
 
     private final TestCluster cluster;
     private final AdminClient client;
+    private long writtenOffLeaseId;
+    private long chargedMicros;
 
     private WriteOff(TestCluster cluster, AdminClient client) {
         this.cluster = cluster;
@@ -67,6 +71,7 @@ final class WriteOff {
                     0);
         }
         injector.restartNodes(nodes);
+        requireMicros("the sum of the write-off's adjustments", sumWriteOffAdjustments(), chargedMicros);
     }
 
     /** The budget is 200 prices. */
@@ -108,11 +113,12 @@ final class WriteOff {
 
     /** The wallet refuses while the lease can still bid, and if the other cells' spend has changed the amount. */
     private boolean tryWriteOff() throws IOException {
-        long previousMicros = sumPresumedMicros();
+
         JsonNode lease = findLeaseInDoubt().orElseThrow();
         long shownMicros = lease.required("write_off_micros").asLong();
+        JsonNode result;
         try {
-            client.sendJson(
+            result = client.sendJson(
                     "POST",
                     "/v1/leases/%s:write-off?expected_micros=%d".formatted(lease.required("id"), shownMicros),
                     Map.of());
@@ -122,18 +128,36 @@ final class WriteOff {
             }
             throw exception;
         }
-        requireMicros("the write-off's charge", sumPresumedMicros() - previousMicros, shownMicros);
+        writtenOffLeaseId = lease.required("id").asLong();
+        chargedMicros = result.required("charged_micros").asLong();
+        requireMicros("charged_micros", chargedMicros, shownMicros);
         return true;
     }
 
-    private long sumPresumedMicros() throws IOException {
-        try (MappingIterator<JsonNode> reports = new ObjectMapper()
+    /**
+     * Measures the charge independently of the response. Presumed spend cannot do that, because it falls as soon as a copy of
+     * the log confirms a bid. The write-off's adjustments are the lease's first ones, and each receipt that is found later starts
+     * with a negative one. The final reconciliation compares all of them with the campaigns' presumed spend.
+     */
+    private long sumWriteOffAdjustments() throws IOException {
+        String prefix = "adjustment-%d-".formatted(writtenOffLeaseId);
+        SortedMap<Long, Long> microsByNumber = new TreeMap<>();
+        try (MappingIterator<JsonNode> rows = new ObjectMapper()
                 .readerFor(JsonNode.class)
-                .readValues(client.openStream("/v1/spend?allow_stale=true"))) {
-            return reports.readAll().stream()
-                    .mapToLong(report -> report.required("presumed_micros").asLong())
-                    .sum();
+                .readValues(client.openStream("/v1/receipts?allow_incomplete=true"))) {
+            rows.forEachRemaining(row -> {
+                String id = row.path("adjustment_id").asText();
+                if (id.startsWith(prefix)) {
+                    microsByNumber.put(
+                            Long.valueOf(id.substring(prefix.length())),
+                            row.required("price_micros").asLong());
+                }
+            });
         }
+        return microsByNumber.values().stream()
+                .mapToLong(Long::longValue)
+                .takeWhile(micros -> micros > 0)
+                .sum();
     }
 
     private static void requireMicros(String name, long micros, long expectedMicros) {

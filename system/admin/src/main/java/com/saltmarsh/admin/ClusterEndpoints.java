@@ -8,6 +8,7 @@ import com.saltmarsh.http.HttpProblem;
 import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.CellLease;
+import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.model.NodeInfo;
 import java.time.Instant;
@@ -36,6 +37,10 @@ final class ClusterEndpoints {
     }
 
     void getCluster(HttpExchange exchange) {
+        Exchanges.sendJson(exchange, 200, describeCluster());
+    }
+
+    private ObjectNode describeCluster() {
         Ledger ledger = ledgerClient.copyLedger();
         ObjectNode body = JsonNodeFactory.instance
                 .objectNode()
@@ -62,7 +67,7 @@ final class ClusterEndpoints {
                         .put("zone", node.zone())
                         .put("http_url", node.httpUrl()));
         TopologyJson.writeTopology(ledger, body);
-        Exchanges.sendJson(exchange, 200, body);
+        return body;
     }
 
     void writeOffLease(HttpExchange exchange) throws InterruptedException {
@@ -74,7 +79,9 @@ final class ClusterEndpoints {
                     CellLease lease = ledger.getLeaseTable().findLease(leaseId);
                     return lease == null ? 0L : ledger.computeWriteOffMicros(lease);
                 });
-        applyCommand(exchange, new AdminCommand.WriteOffLease(leaseId, expectedMicros));
+        var result = (CommandResult.WrittenOff)
+                commitCommand(exchange, new AdminCommand.WriteOffLease(leaseId, expectedMicros));
+        Exchanges.sendJson(exchange, 200, describeCluster().put("charged_micros", result.chargedMicros()));
     }
 
     void confirmLog(HttpExchange exchange) throws InterruptedException {
@@ -121,10 +128,15 @@ final class ClusterEndpoints {
     }
 
     private void applyCommand(HttpExchange exchange, AdminCommand command) throws InterruptedException {
-        ledgerClient.commitCommand(command);
+        var _ = commitCommand(exchange, command);
+        getCluster(exchange);
+    }
+
+    private CommandResult commitCommand(HttpExchange exchange, AdminCommand command) throws InterruptedException {
+        CommandResult result = ledgerClient.commitCommand(command);
         LOG.warn("Applied operator command={} token_name={}", command, exchange.getTokenName());
         recorder.recordLeases();
-        getCluster(exchange);
+        return result;
     }
 
     private static void describeLease(CellLease lease, Ledger ledger, ObjectNode description) {

@@ -1,6 +1,7 @@
 package com.saltmarsh.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.saltmarsh.admin.client.AdminClient;
 import java.io.IOException;
 import java.util.Map;
@@ -65,7 +66,7 @@ final class LeaseCommand {
                 names = "--expected-micros",
                 paramLabel = "MICROS",
                 description =
-                        "Refuse unless the charge is exactly this amount. Default: the amount that this command prints.")
+                        "Refuse unless the charge is exactly this amount. Default: the amount that it has when the command starts.")
         private @Nullable Long expectedMicros;
 
         @Override
@@ -84,12 +85,21 @@ final class LeaseCommand {
                 throw new IllegalArgumentException("%s, and cannot be undone; add --yes --expected-micros %d to confirm"
                         .formatted(summary, charge.asLong()));
             }
-            if (!isJson) {
-                output.println(summary);
-            }
             long chargeMicros = expectedMicros != null ? expectedMicros : charge.asLong();
-            printLeases(client.sendJson(
-                    "POST", "/v1/leases/" + leaseId + ":write-off?expected_micros=" + chargeMicros, Map.of()));
+            JsonNode result = client.sendJson(
+                    "POST", "/v1/leases/" + leaseId + ":write-off?expected_micros=" + chargeMicros, Map.of());
+            JsonNode chargedMicros = result.required("charged_micros");
+            if (isJson) {
+                output.println(JsonNodeFactory.instance
+                        .objectNode()
+                        .put("lease_id", leaseId)
+                        .set("charged_micros", chargedMicros));
+                return;
+            }
+            output.printf(
+                    "Wrote off lease %d, and charged %s (%d micros) as presumed spend.%n",
+                    leaseId, CampaignText.formatDollars(chargedMicros), chargedMicros.asLong());
+            printLeases(result);
         }
     }
 
