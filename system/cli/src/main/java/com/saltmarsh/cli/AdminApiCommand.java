@@ -47,7 +47,7 @@ abstract class AdminApiCommand implements Callable<Integer> {
         return false;
     }
 
-    /** Returns false if {@link #downloadResource} must write binary data unchanged to standard output. */
+    /** Returns false if {@link #downloadResource} must write binary data unchanged, neither escaped nor compressed. */
     boolean isDownloadText() {
         return true;
     }
@@ -96,7 +96,8 @@ abstract class AdminApiCommand implements Callable<Integer> {
                         input, isDownloadText() ? new EscapingOutputStream(standardOutput) : standardOutput);
                 return;
             }
-            long byteCount = FileDownload.saveStream(input, Path.of(file));
+            long byteCount =
+                    FileDownload.saveStream(input, Path.of(file), isDownloadText() && FileFormats.isGzip(file));
             output.println(
                     isJson
                             ? JsonNodeFactory.instance

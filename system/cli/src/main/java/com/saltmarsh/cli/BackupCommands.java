@@ -31,6 +31,8 @@ final class BackupCommands {
 
         @Override
         void runCommand(AdminClient client) throws IOException {
+            // A backup is a gzip stream, so a name that ends in .gz is right as well.
+            FileFormats.requireName(file, "backup");
             downloadResource(client, "/v1/wallet:backup", file);
         }
 

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.saltmarsh.admin.client.AdminApiException;
 import com.saltmarsh.admin.client.AdminClient;
 import com.saltmarsh.admin.format.CampaignBatch;
-import com.saltmarsh.process.UsageException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -37,15 +36,9 @@ final class CampaignFileCommands {
                 description = "csv or ndjson. Default: ndjson for .ndjson, .jsonl and .json files, otherwise csv.")
         private @Nullable Format format;
 
-        static void refuseWorkbookName(String file) {
-            if (file.toLowerCase(Locale.ROOT).matches(".*\\.(xls[xmb]?|ods|numbers)")) {
-                throw new UsageException(
-                        "cannot write the workbook %s; export to a .csv file, which spreadsheets open".formatted(file));
-            }
-        }
-
-        /** {@code --json} selects the format only on standard output, and without {@code --format}. */
+        /** {@code --json} selects the format only on standard output, and without {@code --format}. Refuses a name of another format. */
         String selectExportFormat(String file) {
+            FileFormats.requireName(file, isCsv(file) ? "csv" : "ndjson");
             return isCsv(file) && !(format == null && isJson && file.equals(STANDARD_STREAM)) ? "csv" : "ndjson";
         }
 
@@ -168,7 +161,10 @@ final class CampaignFileCommands {
             description = "Write campaigns in the form that 'campaign import' reads.",
             footer = {"", "Example:", "  saltmarsh campaign export acme.csv --advertiser acme"})
     static final class Export extends FileCommand {
-        @Parameters(paramLabel = "FILE", arity = "0..1", description = "The file to write. Default: standard output.")
+        @Parameters(
+                paramLabel = "FILE",
+                arity = "0..1",
+                description = "The file to write, which is gzipped if its name ends in .gz. Default: standard output.")
         private String file = STANDARD_STREAM;
 
         @Mixin
@@ -176,7 +172,6 @@ final class CampaignFileCommands {
 
         @Override
         void runCommand(AdminClient client) throws IOException {
-            refuseWorkbookName(file);
             downloadResource(
                     client,
                     "/v1/campaigns:export?format=" + selectExportFormat(file) + filter.formatParameters(),

@@ -22,7 +22,10 @@ import picocli.CommandLine.Parameters;
             "  saltmarsh receipts daily --from 2027-01-01 --to 2027-02-01 --advertiser acme"
         })
 final class DailySpendCommand extends CampaignFileCommands.FileCommand {
-    @Parameters(paramLabel = "FILE", arity = "0..1", description = "The file to write. Default: standard output.")
+    @Parameters(
+            paramLabel = "FILE",
+            arity = "0..1",
+            description = "The file to write, which is gzipped if its name ends in .gz. Default: standard output.")
     private String file = STANDARD_STREAM;
 
     @Option(
@@ -49,7 +52,6 @@ final class DailySpendCommand extends CampaignFileCommands.FileCommand {
 
     @Override
     void runCommand(AdminClient client) throws IOException {
-        refuseWorkbookName(file);
         String target = "/v1/spend/daily?format=" + rawCsv.selectFormat(selectExportFormat(file))
                 + formatParameter("from", fromDate)
                 + formatParameter("to", toDate) + formatParameter("advertiser_id", advertiserId) + "&allow_incomplete="

@@ -10,17 +10,22 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.zip.GZIPOutputStream;
 import org.apache.commons.io.function.Uncheck;
+import org.apache.commons.io.output.CloseShieldOutputStream;
+import org.apache.commons.io.output.CountingOutputStream;
 
 /** Saves a response body of any size. The target is replaced only by a complete and synced file. */
 final class FileDownload {
+    private static final int GZIP_BUFFER_BYTES = 64 << 10;
+
     private FileDownload() {}
 
     /** Returns the number of bytes written. Only its owner can read the file, unless {@code file} names a descriptor. */
-    static long saveStream(InputStream input, Path file) throws IOException {
+    static long saveStream(InputStream input, Path file, boolean compresses) throws IOException {
         if (OutputPaths.isDescriptor(file)) {
             try (OutputStream output = OutputPaths.openStream(file)) {
-                return copyStream(input, output);
+                return writeContent(input, output, compresses);
             }
         }
         boolean isPresent = Files.exists(file);
@@ -33,7 +38,7 @@ final class FileDownload {
         // SIGINT and SIGTERM run no finally block.
         Runtime.getRuntime().addShutdownHook(new Thread(() -> Uncheck.accept(Files::deleteIfExists, temporaryFile)));
         try (FileChannel channel = FileChannel.open(temporaryFile, StandardOpenOption.WRITE)) {
-            long byteCount = copyStream(input, Channels.newOutputStream(channel));
+            long byteCount = writeContent(input, Channels.newOutputStream(channel), compresses);
             channel.force(true);
             Files.move(temporaryFile, target, StandardCopyOption.ATOMIC_MOVE);
             PrivateFiles.syncDirectory(directory);
@@ -43,9 +48,18 @@ final class FileDownload {
         }
     }
 
-    static long copyStream(InputStream input, OutputStream output) throws IOException {
+    /** Leaves {@code output} open, and returns the number of bytes written to it. */
+    private static long writeContent(InputStream input, OutputStream output, boolean compresses) throws IOException {
+        var counter = new CountingOutputStream(CloseShieldOutputStream.wrap(output));
+        try (OutputStream content = compresses ? new GZIPOutputStream(counter, GZIP_BUFFER_BYTES) : counter) {
+            copyStream(input, content);
+        }
+        return counter.getByteCount();
+    }
+
+    static void copyStream(InputStream input, OutputStream output) throws IOException {
         try {
-            return input.transferTo(output);
+            input.transferTo(output);
         } catch (IOException exception) {
             throw new IOException("the download is incomplete, so repeat it: " + exception.getMessage(), exception);
         }

@@ -1,18 +1,14 @@
 package com.saltmarsh.cli;
 
 import com.saltmarsh.process.UsageException;
-import java.io.IOException;
-import java.io.OutputStream;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.zip.GZIPOutputStream;
 import org.apache.commons.io.FilenameUtils;
 
 /** Keeps a file's content consistent with its name. A name whose extension is no known format permits any content. */
 final class FileFormats {
     private static final String GZIP_SUFFIX = ".gz";
-    private static final int BUFFER_BYTES = 64 << 10;
 
     private static final Map<String, String> FORMATS_BY_EXTENSION =
             Map.of("csv", "csv", "ndjson", "ndjson", "jsonl", "ndjson", "json", "ndjson");
@@ -28,11 +24,6 @@ final class FileFormats {
 
     static boolean isGzip(String file) {
         return file.toLowerCase(Locale.ROOT).endsWith(GZIP_SUFFIX);
-    }
-
-    /** Returns a stream that compresses if {@code file} has the name of a gzip file. Closing it closes {@code output}. */
-    static OutputStream wrapOutput(OutputStream output, String file) throws IOException {
-        return isGzip(file) ? new GZIPOutputStream(output, BUFFER_BYTES) : output;
     }
 
     /**
@@ -54,5 +45,14 @@ final class FileFormats {
             throw new UsageException("cannot write %s: the output has format=%s, not %s; end the name in .%s"
                     .formatted(file, format, extension, format));
         }
+    }
+
+    /** Like {@link #requireName}, for a format that is never compressed. */
+    static void requireUncompressedName(String file, String format) {
+        if (isGzip(file)) {
+            throw new UsageException(
+                    "cannot write %s: the output is not compressed; end the name in .%s".formatted(file, format));
+        }
+        requireName(file, format);
     }
 }

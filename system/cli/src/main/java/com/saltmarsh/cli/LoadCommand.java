@@ -126,6 +126,9 @@ final class LoadCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        if (recordFile != null) {
+            FileFormats.requireUncompressedName(recordFile.toString(), "record");
+        }
         LoadTarget target = targetOptions.createTarget();
         LoadOptions options = new LoadOptions(
                 generatorIndex,

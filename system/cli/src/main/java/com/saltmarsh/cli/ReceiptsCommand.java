@@ -43,7 +43,10 @@ final class ReceiptsCommand {
                 "  saltmarsh receipts export --campaign spring-sale bids.ndjson.gz"
             })
     static final class Export extends CampaignFileCommands.FileCommand {
-        @Parameters(paramLabel = "FILE", arity = "0..1", description = "The file to write. Default: standard output.")
+        @Parameters(
+                paramLabel = "FILE",
+                arity = "0..1",
+                description = "The file to write, which is gzipped if its name ends in .gz. Default: standard output.")
         private String file = STANDARD_STREAM;
 
         @Option(
@@ -71,7 +74,6 @@ final class ReceiptsCommand {
 
         @Override
         void runCommand(AdminClient client) throws IOException {
-            refuseWorkbookName(file);
             String target = "/v1/receipts?format=" + rawCsv.selectFormat(selectExportFormat(file))
                     + formatParameter("from", fromTime) + formatParameter("to", toTime)
                     + formatParameter("campaign_id", campaignId) + "&allow_incomplete=" + allowIncomplete;

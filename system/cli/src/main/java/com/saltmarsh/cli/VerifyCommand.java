@@ -7,13 +7,17 @@ import com.saltmarsh.verify.Verifier;
 import com.saltmarsh.verify.VerifyOptions;
 import java.io.BufferedWriter;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.OutputStreamWriter;
 import java.io.Writer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -97,6 +101,9 @@ final class VerifyCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        Stream.of(failuresFile, timelineFile)
+                .filter(Objects::nonNull)
+                .forEach(file -> FileFormats.requireName(file.toString(), "csv"));
         VerifyOptions options = new VerifyOptions(
                 eventsFile == null ? List.of() : FaultEvent.readFile(eventsFile),
                 receiptsFile,
@@ -120,6 +127,8 @@ final class VerifyCommand implements Callable<Integer> {
     }
 
     private static Writer openWriter(Path file) throws IOException {
-        return new BufferedWriter(new OutputStreamWriter(OutputPaths.openStream(file), StandardCharsets.UTF_8));
+        OutputStream output = OutputPaths.openStream(file);
+        return new BufferedWriter(new OutputStreamWriter(
+                FileFormats.isGzip(file.toString()) ? new GZIPOutputStream(output) : output, StandardCharsets.UTF_8));
     }
 }

@@ -14,7 +14,7 @@ class FileDownloadTest {
     void keepsFileThroughPowerLoss(@TempDir Path directory, @TempDir Path image) throws IOException {
         var disk = new PowerLossFileSystem(directory);
         FileDownload.saveStream(
-                new ByteArrayInputStream(new byte[] {1}), disk.getRoot().resolve("receipts.csv"));
+                new ByteArrayInputStream(new byte[] {1}), disk.getRoot().resolve("receipts.csv"), false);
         disk.writeImage(image, false);
         assertThat(image.resolve("receipts.csv")).hasBinaryContent(new byte[] {1});
     }
@@ -44,7 +44,7 @@ class FileDownloadTest {
         private ChildProcess() {}
 
         static void main(String[] arguments) throws IOException {
-            FileDownload.saveStream(System.in, Path.of(arguments[0]));
+            FileDownload.saveStream(System.in, Path.of(arguments[0]), false);
         }
     }
 }

@@ -79,7 +79,16 @@ class ReceiptsIT {
                 .hasSize(1 + assertEachBidExportedOnce().size());
 
         var dailyRows = DailySpendAssertions.assertRowsEqualExport(wallet, "");
-        runCommand("receipts prune --before", Instant.now()).expectSuccess();
+        Instant cutoff = Instant.now();
+        Path gzipFile = directory.resolve("bids.ndjson.gz");
+        runCommand("receipts export", gzipFile).expectSuccess();
+        Path partialFile = Files.write(
+                directory.resolve("partial.csv"), Files.readAllLines(file).subList(0, 11));
+        assertThat(runCommand("receipts prune --before", cutoff).errors()).contains("nothing was pruned");
+        assertThat(runCommand("receipts prune --before", cutoff, partialFile).errors())
+                .contains("The files lack", "export_count=10");
+        runCommand("receipts prune --dry-run --before", cutoff, file).expectSuccess();
+        runCommand("receipts prune --before", cutoff, partialFile, gzipFile).expectSuccess();
         assertThat(runCommand("receipts export --json").expectSuccess()).isEmpty();
         assertThat(runCommand("receipts reconcile").expectSuccess())
                 .contains("in 0 receipts", "Every campaign reconciles");
@@ -117,6 +126,10 @@ class ReceiptsIT {
                     .isPresent());
         }
         waitUntil(() -> listLeasesInDoubt().isEmpty());
+        waitUntil(() -> {
+            String export = wallet.sendGet("/v1/receipts?allow_incomplete=true").getBody();
+            return intactBidIds.stream().allMatch(id -> export.contains('"' + id + '"'));
+        });
         List<JsonNode> receipts = JSON.readerFor(JsonNode.class)
                 .<JsonNode>readValues(
                         runCommand("receipts export --json --allow-incomplete").expectSuccess())

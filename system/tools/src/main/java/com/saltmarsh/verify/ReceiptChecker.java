@@ -16,10 +16,13 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.HexFormat;
+import java.util.Locale;
+import java.util.zip.GZIPInputStream;
 
 /** Checks that each received bid has one receipt, and that no other request that was answered has a confirmed one. */
 final class ReceiptChecker {
@@ -47,7 +50,10 @@ final class ReceiptChecker {
     /** Reads the NDJSON of {@code saltmarsh receipts export}, and skips the campaigns of other workloads. */
     void readExport(Path file) throws IOException {
         hasExport = true;
-        try (MappingIterator<ReceiptJson> receipts = RECEIPT_READER.readValues(Files.newInputStream(file))) {
+        boolean isGzip = file.toString().toLowerCase(Locale.ROOT).endsWith(".gz");
+        try (InputStream input = Files.newInputStream(file);
+                MappingIterator<ReceiptJson> receipts =
+                        RECEIPT_READER.readValues(isGzip ? new GZIPInputStream(input) : input)) {
             while (receipts.hasNextValue()) {
                 addReceipt(receipts.nextValue());
             }
