@@ -1,3 +1,5 @@
+Superseded by [the advertiser of spend](advertiser-cutoff.md).
+
 # A new advertiser took over final invoice rows
 
 **Found** as a documented limit that contradicts "a day is final", and shown by a unit test.

@@ -1,3 +1,5 @@
+Superseded by [the export barrier](export-barrier.md).
+
 # An export from a replica with a slow clock lacked its last bids
 
 **Found by** an independent test of the core, by a model.

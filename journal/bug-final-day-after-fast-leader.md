@@ -1,3 +1,5 @@
+Superseded by [closed days](closed-days.md).
+
 # A final day changed after a leader's clock had been ahead
 
 **Found by** an independent test of the clock fixes, by a model.

@@ -1,3 +1,5 @@
+Superseded by [closed days](closed-days.md).
+
 # Bids were added to a final day
 
 **Found** by an independent test of receipts, by a model. With a gateway 1 s behind the leader, 1,604 bids were added to a day that `as_of` had passed.

@@ -1,3 +1,5 @@
+Superseded by [closed days](closed-days.md).
+
 # Three paths still added rows to a final day
 
 **Found by** a code review of [the first fix](bug-final-day-after-fast-leader.md), by a model. Each was reproduced in a test, not on processes.

@@ -1,3 +1,5 @@
+Superseded by [the export barrier](export-barrier.md).
+
 # A prune deleted bids that an export without `--to` lacked on a slow replica
 
 **Found by** a code review of [an earlier fix](bug-export-counted-too-much.md), by a model.

@@ -1,3 +1,5 @@
+Superseded by [the export barrier](export-barrier.md).
+
 # Under a slow leader, a prune deleted bids that were in flight at the start of an export
 
 **Found by** an independent test of [an earlier fix](bug-export-passes-offer-in-flight.md), by a model.

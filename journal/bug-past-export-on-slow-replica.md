@@ -1,3 +1,5 @@
+Superseded by [the export barrier](export-barrier.md).
+
 # A slow replica answered an export of a past period without the bids of a silent cell
 
 **Found by** an independent test of [an earlier fix](bug-open-export-on-slow-clock.md), by a model.

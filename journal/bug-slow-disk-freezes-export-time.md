@@ -1,3 +1,5 @@
+Superseded by [the export barrier](export-barrier.md).
+
 # A slow disk made exports of fully reported periods fail
 
 **Found by** an independent test of [the fix that caused it](bug-export-passes-offer-in-flight.md), by a model.
