@@ -1,3 +1,5 @@
+Superseded by [token-lease.md](token-lease.md).
+
 # A cut-off bidder accepted a token after its revocation got 200
 
 **Found by** an independent test of the admin API, by a model.

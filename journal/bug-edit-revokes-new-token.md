@@ -1,3 +1,5 @@
+Superseded by [token-lease.md](token-lease.md).
+
 # An unrelated edit of the token file revokes a token that the API has just created
 
 **Found by** an independent test of the token file, by a model. **Open:** no fix was tried.

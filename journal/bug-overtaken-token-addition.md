@@ -1,3 +1,5 @@
+Superseded by [token-lease.md](token-lease.md).
+
 Superseded by [write preconditions](write-preconditions.md).
 
 # The loser of a race for a token's name got 503

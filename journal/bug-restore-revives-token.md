@@ -1,3 +1,5 @@
+Superseded by [token-lease.md](token-lease.md).
+
 # A restore revived a revoked token
 
 **Found by** a review of the manual's promises, by a model.

@@ -1,3 +1,5 @@
+Superseded by [token-lease.md](token-lease.md).
+
 # A removed replica accepted a revoked token
 
 **Found by** an independent test of the wallet, by a model.

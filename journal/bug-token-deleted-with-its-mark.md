@@ -1,3 +1,5 @@
+Superseded by [token-lease.md](token-lease.md).
+
 # A token that was deleted with its comment stayed valid
 
 **Found by** an independent test of the admin API, by a model.

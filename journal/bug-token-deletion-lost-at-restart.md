@@ -1,3 +1,5 @@
+Superseded by [token-lease.md](token-lease.md).
+
 # A token that was deleted by hand was valid again after a restart
 
 **Found by** an independent test of the admin API, by a model.

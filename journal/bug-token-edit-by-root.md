@@ -1,3 +1,5 @@
+Superseded by [token-lease.md](token-lease.md).
+
 # A revocation by root revoked nothing, and stopped the next start
 
 **Found by** an independent test of the admin API, by a model.

@@ -1,3 +1,5 @@
+Superseded by [token-lease.md](token-lease.md).
+
 # A paused process blocked the token API of other replicas
 
 **Found by** a rerun of an independent test of tokens, by a model, in which one revocation got no response in 30 s. That run left no thread dump.

@@ -1,3 +1,5 @@
+Superseded by [token-lease.md](token-lease.md).
+
 # A replica overwrote a hand revocation in the token file
 
 **Found by** an independent test of tokens, by a model.

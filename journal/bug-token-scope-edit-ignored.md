@@ -1,3 +1,5 @@
+Superseded by [token-lease.md](token-lease.md).
+
 # A lower scope in the token file was ignored
 
 **Found by** an independent test of the admin API, by a model.

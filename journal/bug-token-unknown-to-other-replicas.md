@@ -1,3 +1,5 @@
+Superseded by [token-lease.md](token-lease.md).
+
 # Without a quorum, only the replica that created a token could revoke it
 
 **Found by** an independent test of the admin API, by a model.

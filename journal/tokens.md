@@ -1,3 +1,5 @@
+Superseded by [token-lease.md](token-lease.md).
+
 # Tokens in the wallet
 
 Each node trusted its own token file, so a revoked token worked on any node that started from the original secrets

@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class TokenMigration {
     /** The first ledger format whose release keeps tokens only in the ledger. */
-    public static final int FIRST_FORMAT_WITHOUT_FILE = 4;
+    private static final int FIRST_FORMAT_WITHOUT_FILE = 4;
 
     private static final Logger LOG = LoggerFactory.getLogger(TokenMigration.class);
 
@@ -68,6 +68,16 @@ public final class TokenMigration {
     /** Records that the ledger in {@code dataDirectory} needs no token from a file. */
     public static void markComplete(Path dataDirectory) throws IOException {
         PrivateFiles.writeFile(dataDirectory, MARKER_FILE_NAME, "");
+    }
+
+    /** The directory may have a marker from a start without a cluster, which an older backup makes untrue. */
+    public static void recordRestore(Path dataDirectory, int backupFormatVersion) throws IOException {
+        if (backupFormatVersion >= FIRST_FORMAT_WITHOUT_FILE) {
+            markComplete(dataDirectory);
+        } else {
+            Files.deleteIfExists(dataDirectory.resolve(MARKER_FILE_NAME));
+            PrivateFiles.syncDirectory(dataDirectory);
+        }
     }
 
     /** Returns the revocations that a replica or a gateway of release 0.3.0 stored in {@code dataDirectory}. */

@@ -23,6 +23,8 @@ public final class TokenService implements ConnectionListener {
     private static final Codec<Report> CODEC = Codecs.deriveCodec(Report.class);
 
     /**
+     * A node's answer.
+     *
      * @param tokens the tokens that the node applies
      * @param storedTokens a gateway's {@link TokenCopy}, or a replica's ledger
      * @param storageError empty unless a gateway has failed to write its copy

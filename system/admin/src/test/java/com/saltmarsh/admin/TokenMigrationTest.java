@@ -113,6 +113,17 @@ class TokenMigrationTest {
         assertThat(listTokens()).isEmpty();
     }
 
+    @Test
+    void readsTheFileAfterOldBackupIsRestoredIntoUsedDirectory() throws IOException {
+        new TokenFile(secretsDirectory).writeTokens(List.of(admin));
+        TokenMigration.markComplete(dataDirectory);
+
+        TokenMigration.recordRestore(dataDirectory, 1);
+        startReplica();
+
+        assertThat(listTokens()).containsExactly("admin admin");
+    }
+
     private void initializeLedger(Token... tokens) {
         wallet.applyCommand(new AdminCommand.InitializeTokens(NodeTokens.createTable(List.of(tokens))));
     }

@@ -140,6 +140,11 @@ class TokenIT {
                 .content()
                 .contains(manifest.bidToken())
                 .doesNotContain(manifest.adminToken());
+
+        Files.delete(directory.resolve("secrets/tokens"));
+        runCommand("cluster up");
+        assertThat(runCommand("token list")).contains("admin-3");
+        assertThat(sendBidRequest(ClusterManifest.read(directory).bidToken())).isEqualTo("204 test");
     }
 
     @Test

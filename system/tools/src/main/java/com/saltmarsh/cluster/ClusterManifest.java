@@ -10,7 +10,6 @@ import com.saltmarsh.http.ApiJson;
 import com.saltmarsh.security.PrivateFiles;
 import com.saltmarsh.security.Scope;
 import com.saltmarsh.security.Token;
-import com.saltmarsh.security.TokenFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -90,7 +89,7 @@ public record ClusterManifest(
 
     /** Takes the tokens from the token file, which a rotation changes without {@code cluster.json}. */
     ClusterManifest withCurrentTokens(Path clusterDirectory) throws IOException {
-        List<Token> tokens = new TokenFile(clusterDirectory.resolve(SECRETS_DIRECTORY_NAME)).readTokens();
+        List<Token> tokens = new LocalTokens(clusterDirectory).readTokens();
         return new ClusterManifest(
                 version,
                 Token.findSecret(tokens, Scope.ADMIN).orElse(""),

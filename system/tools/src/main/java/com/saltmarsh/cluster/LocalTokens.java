@@ -31,15 +31,20 @@ public final class LocalTokens {
                         .strip());
     }
 
+    /** A deleted file means that the secrets are lost, which {@link #repairTokens} remedies. */
+    List<Token> readTokens() throws IOException {
+        return Files.exists(file.getPath()) ? file.readTokens() : List.of();
+    }
+
     public void storeToken(Token token) throws IOException {
-        List<Token> tokens = new ArrayList<>(file.readTokens());
+        List<Token> tokens = new ArrayList<>(readTokens());
         tokens.removeIf(other -> other.name().equals(token.name()));
         tokens.add(token);
         file.writeTokens(tokens);
     }
 
     public void removeToken(String name) throws IOException {
-        file.writeTokens(file.readTokens().stream()
+        file.writeTokens(readTokens().stream()
                 .filter(token -> !token.name().equals(name))
                 .toList());
     }
@@ -48,7 +53,7 @@ public final class LocalTokens {
     void repairTokens(ClusterNode replica, Consumer<String> progress) throws IOException {
         try (AdminClient client = createRecoveryClient(replica)) {
             JsonNode list = client.getJson("/v1/tokens");
-            List<Token> storedTokens = file.readTokens();
+            List<Token> storedTokens = readTokens();
             List<Token> validTokens =
                     storedTokens.stream().filter(token -> isListed(token, list)).toList();
             if (!validTokens.equals(storedTokens)) {

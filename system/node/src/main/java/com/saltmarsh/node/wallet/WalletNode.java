@@ -222,9 +222,7 @@ public final class WalletNode {
                     replicas,
                     output -> StorageFormat.SNAPSHOT_CODEC.write(snapshot, output),
                     backup.historyFiles());
-            if (backup.formatVersion() >= TokenMigration.FIRST_FORMAT_WITHOUT_FILE) {
-                TokenMigration.markComplete(dataDirectory);
-            }
+            TokenMigration.recordRestore(dataDirectory, backup.formatVersion());
             return backup.timeMillis();
         } finally {
             PathUtils.deleteDirectory(historyDirectory);
