@@ -22,9 +22,14 @@ final class FloorFaults {
         List<Node> witnesses = excludeNodes(cluster.getNodes(NodeRole.BIDDER), hostNodes);
         injector.pauseNodes(witnesses);
         Thread.sleep(STALL_DURATION);
+        double blockedCount = 0;
         for (Node gateway : cluster.getNodes(NodeRole.GATEWAY)) {
             requireGauge(cluster, gateway, "saltmarsh_gateway_ready", 0);
-            requireGauge(cluster, gateway, "saltmarsh_gateway_blocked_bidders", 1);
+            blockedCount += cluster.readGauge(gateway, "saltmarsh_gateway_blocked_bidders");
+        }
+        int expectedCount = cluster.getNodes(NodeRole.BIDDER).size() - witnesses.size();
+        if (blockedCount != expectedCount) {
+            throw new IllegalStateException("blockedCount=%s, expected %d".formatted(blockedCount, expectedCount));
         }
         injector.destroyNodes(hostNodes);
         injector.resumeNodes(witnesses);
