@@ -282,12 +282,7 @@ paths:
           description: The charge, and the current nodes and leases
           content:
             application/json:
-              schema:
-                allOf:
-                  - $ref: "#/components/schemas/Cluster"
-                  - required: [charged_micros]
-                    properties:
-                      charged_micros: {$ref: "#/components/schemas/Micros", description: What the write-off added to the spend of all campaigns}
+              schema: {$ref: "#/components/schemas/Cluster", required: [charged_micros]}
         default: {$ref: "#/components/responses/Problem"}
   /v1/leases/{id}:confirm-log:
     post:
@@ -907,6 +902,7 @@ components:
       type: object
       required: [leader, lease_ttl_ms, campaign_count, catalog_version, nodes, leases, floor, topology_version, hosts]
       properties:
+        charged_micros: {$ref: "#/components/schemas/Micros", description: "Only after a write-off, what it added to the spend of all campaigns"}
         floor:
           type: object
           description: How many hosts and zones must have a bid before it is sent, and its receipt before its bidder drops it

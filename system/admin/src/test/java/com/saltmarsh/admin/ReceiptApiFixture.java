@@ -228,7 +228,7 @@ abstract class ReceiptApiFixture {
 
     String fetchExport(String query) {
         ApiCaller.Reply reply = admin.sendGet("/v1/receipts?" + query);
-        reply.expectStatus(200);
+        assertThat(reply.getStatus()).as(reply.getBody()).isEqualTo(200);
         return reply.getBody();
     }
 

@@ -211,7 +211,7 @@ class UpgradeIT {
 
     private void assertDataIsComplete() throws IOException {
         assertResponse("/v1/campaigns:export", "campaigns", "version");
-        assertResponse("/v1/receipts", "receipts");
+        assertResponse("/v1/receipts", "receipts", "adjustment_id", "advertiser_id", "invoice_date");
         assertResponse("/v1/spend?allow_stale=true", "spend", "leased_micros", "available_micros", "as_of", "stale");
         assertThat(wallet.getJson("/v1/receipts:reconcile").path("reconciled").asBoolean())
                 .isTrue();
@@ -219,7 +219,7 @@ class UpgradeIT {
             assertHistoryOfFirstRelease();
             return;
         }
-        assertResponse("/v1/spend/daily?from=2020-01-01&to=2100-01-01", "daily");
+        assertResponse("/v1/spend/daily?from=2020-01-01&to=2100-01-01", "daily", "final");
         for (String id : List.of("c0", "c1", "c2", "c199", "sale", "refused-in-snapshot", "refused-in-log")) {
             assertResponse("/v1/audit?campaign_id=" + id, "audit-" + id);
         }
