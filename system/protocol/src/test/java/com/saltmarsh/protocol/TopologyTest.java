@@ -66,6 +66,15 @@ class TopologyTest {
     }
 
     @Test
+    void bidderThatIsRestartedInAnotherZoneKeepsTheFloor() {
+        registerNodes("w0a w1b w2c g3a b4a b5b b6c");
+
+        registerNode(new NodeInfo(Role.BIDDER, "b6c", 2, "5", "b", "", ""));
+
+        assertThat(ledger.getTopology().getBidFloor()).isEqualTo(CopyFloor.TWO_ZONES);
+    }
+
+    @Test
     void crashedBiddersAreBoundedAndKeepTheirZone() {
         registerNodes("w0a w1b w2c g3a b5b b6c");
 

@@ -22,8 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The registered nodes, from whose hosts and zones the {@link CopyFloor}s follow. A node registers with the entry that opens its
- * lease or stream, and stays registered until it drains or an operator removes it. The key is its name, so a node that returns
- * with another host id, as after a reboot, replaces its registration.
+ * lease or stream, and stays registered until it drains or an operator removes it. A node that returns under its name with another host id,
+ * as after a reboot, replaces its registration. A bidder does so only within its zone, because a scheduler that restarts the
+ * bidders of a failed zone elsewhere must not lower the floor.
  */
 public final class Topology {
     /** With fewer zones, the loss of one would leave no second zone to bid with, or no quorum. */
@@ -112,8 +113,8 @@ public final class Topology {
         return members;
     }
 
-    public boolean hasBidder(String name) {
-        return getMembers(Role.BIDDER).containsKey(name);
+    public boolean hasBidder(NodeInfo bidder) {
+        return getMembers(Role.BIDDER).containsKey(formatKey(bidder));
     }
 
     /** Follows the commands that add or remove a node as a side effect. */
@@ -143,12 +144,12 @@ public final class Topology {
 
     /** Keeps the newest bidder without a stream on each of three hosts per zone, so no floor changes. */
     private void discardAbsentBidders() {
-        Set<String> presentNames = leases.getLeases().stream()
+        Set<String> presentKeys = leases.getLeases().stream()
                 .flatMap(lease -> lease.getStreams().stream())
-                .map(stream -> stream.getBidder().name())
+                .map(stream -> formatKey(stream.getBidder()))
                 .collect(Collectors.toSet());
         List<Member> absentBidders = getMembers(Role.BIDDER).values().stream()
-                .filter(member -> !presentNames.contains(member.node().name()))
+                .filter(member -> !presentKeys.contains(formatKey(member.node())))
                 .sorted(Comparator.comparingLong(Member::version).reversed())
                 .toList();
         Map<String, Set<String>> keptHostsByZone = new HashMap<>();
@@ -161,16 +162,16 @@ public final class Topology {
                     && keptHosts.add(member.node().hostId())) {
                 keptCount++;
             } else {
-                removeMember(Role.BIDDER, member.node().name());
+                removeMember(Role.BIDDER, formatKey(member.node()));
             }
         }
     }
 
     /** A successor of the same name on another host stays registered. */
     CommandResult deregisterBidder(NodeInfo bidder) {
-        Member member = getMembers(Role.BIDDER).get(bidder.name());
+        Member member = getMembers(Role.BIDDER).get(formatKey(bidder));
         if (member != null && member.node().hostId().equals(bidder.hostId())) {
-            removeMember(Role.BIDDER, bidder.name());
+            removeMember(Role.BIDDER, formatKey(bidder));
         }
         return new Applied();
     }
@@ -209,8 +210,7 @@ public final class Topology {
                                 .formatted(lease.getTerms().gateway().name(), location, lease.getId()));
             }
         }
-        members.forEach(
-                member -> removeMember(member.node().role(), member.node().name()));
+        members.forEach(member -> removeMember(member.node().role(), formatKey(member.node())));
         return new Applied();
     }
 
@@ -219,13 +219,17 @@ public final class Topology {
     }
 
     private void putMember(Member member) {
-        removeMember(member.node().role(), member.node().name());
-        getMembers(member.node().role()).put(member.node().name(), member);
+        removeMember(member.node().role(), formatKey(member.node()));
+        getMembers(member.node().role()).put(formatKey(member.node()), member);
         addCount(member.node(), 1);
     }
 
-    private void removeMember(Role role, String name) {
-        Member member = getMembers(role).remove(name);
+    private static String formatKey(NodeInfo node) {
+        return node.role() == Role.BIDDER ? node.name() + "/" + node.zone() : node.name();
+    }
+
+    private void removeMember(Role role, String key) {
+        Member member = getMembers(role).remove(key);
         if (member != null) {
             addCount(member.node(), -1);
         }

@@ -125,8 +125,7 @@ final class BidderService {
                 session.isDeregistered = true;
                 pipeline.appendCommand(new LeaderCommand.DeregisterBidder(session.getNode()), _ -> {});
             }
-        } else if (session.status.activeStreamId() != 0
-                && !topology.hasBidder(session.getNode().name())) {
+        } else if (session.status.activeStreamId() != 0 && !topology.hasBidder(session.getNode())) {
             pipeline.appendCommand(new LeaderCommand.RegisterBidder(session.getNode()), _ -> {});
         }
     }
