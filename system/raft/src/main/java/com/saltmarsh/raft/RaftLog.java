@@ -166,11 +166,9 @@ public final class RaftLog implements AutoCloseable {
                 .toList();
     }
 
-    /**
-     * Returns the Raft address of each member, or none before this replica has joined. During a change it has the old and the new members. Waits for JRaft's lock.
-     */
+    /** Returns the Raft address of each member as of the last probe, or none before this replica has joined. */
     public List<String> listMemberAddresses() {
-        return getClusterId() == 0 ? List.of() : replica.awaitNode().readState().members();
+        return replica.getMemberAddresses();
     }
 
     /** Returns what {@link StateMachine#answerQuery} returns on the member at {@code address}. */

@@ -59,6 +59,7 @@ final class Replica {
     private final Map<String, ReplicaStatus> lastStatusByAddress = new ConcurrentHashMap<>();
     private volatile List<ReplicaStatus> reachableReplicas = List.of();
     private volatile @Nullable Member member;
+    private volatile List<String> memberAddresses = List.of();
     /** Guarded by {@code memberChangeLock}. */
     private @Nullable MemberChange lastChange;
 
@@ -275,6 +276,11 @@ final class Replica {
         };
     }
 
+    /** Returns the members as of the last probe or member change. */
+    List<String> getMemberAddresses() {
+        return memberAddresses;
+    }
+
     /** Returns 0 until the replica has an identity. */
     long getClusterId() {
         Member current = member;
@@ -405,7 +411,8 @@ final class Replica {
         synchronized (memberChangeLock) {
             // A replica stops joining only after it has become a member, so the members are read second.
             List<String> joining = List.copyOf(joiningAddresses);
-            List<String> addresses = Stream.concat(joining.stream(), readStatus().members().stream())
+            memberAddresses = readStatus().members();
+            List<String> addresses = Stream.concat(joining.stream(), memberAddresses.stream())
                     .flatMap(address -> Stream.ofNullable(lastStatusByAddress.get(address)))
                     .map(ReplicaStatus::serviceAddress)
                     .distinct()
