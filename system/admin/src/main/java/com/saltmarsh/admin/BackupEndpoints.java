@@ -157,8 +157,7 @@ final class BackupEndpoints {
                 command.removedGateways(),
                 command.history(),
                 command.settledReceipts(),
-                command.formerAdvertisers(),
-                command.maxAsOfMillis());
+                command.formerAdvertisers());
     }
 
     private static boolean isConfirmed(HttpExchange exchange, Set<String> gatewayNames) {

@@ -34,12 +34,16 @@ abstract class AdminApiFixture {
         var tokenFile = new TokenFile(directory);
         String token = tokenFile.addToken("ad-operations", Scope.ADMIN).secret();
         var router = new Router();
-        api.addRoutes(router);
+        addRoutes(router);
         var binding = new HttpBinding(new Address("127.0.0.1", 0), null);
         int port = HttpServer.start(group, binding, router, new TokenStore(tokenFile.readTokens()))
                 .getPort();
         admin = new ApiCaller("http://127.0.0.1:" + port, token);
         putBudget(BUDGET_MICROS).expectStatus(201);
+    }
+
+    void addRoutes(Router router) {
+        api.addRoutes(router);
     }
 
     @AfterEach

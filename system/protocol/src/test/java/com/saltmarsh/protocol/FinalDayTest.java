@@ -3,12 +3,14 @@ package com.saltmarsh.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.saltmarsh.protocol.ledger.CellLease;
+import com.saltmarsh.protocol.ledger.Command;
 import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.CommandResult.Opened;
 import com.saltmarsh.protocol.ledger.LeaderCommand;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.LedgerSnapshot;
 import com.saltmarsh.protocol.ledger.LedgerStream;
+import com.saltmarsh.protocol.ledger.RetiredCommand;
 import com.saltmarsh.protocol.message.BidderMessage;
 import com.saltmarsh.protocol.model.DailyRow;
 import com.saltmarsh.protocol.model.LeaseTerms;
@@ -108,7 +110,7 @@ class FinalDayTest {
         if (isNewLease) {
             leaseId = ((Opened) applyVersion3(ledger, new LeaderCommand.OpenLease(terms, nowMillis))).id();
         } else {
-            applyVersion3(ledger, new LeaderCommand.LowerAsOf(leaseId, nowMillis));
+            applyVersion3(ledger, new RetiredCommand.LowerAsOf(leaseId, nowMillis));
         }
         var bidder = new NodeInfo(NodeInfo.Role.BIDDER, "bidder", 1, "host", "", "", "");
         long streamId = ((Opened) applyVersion3(ledger, new LeaderCommand.OpenStream(leaseId, bidder))).id();
@@ -126,7 +128,7 @@ class FinalDayTest {
                 .containsExactly(expectedAgeMillis, expectedAgeMillis);
     }
 
-    private static CommandResult applyVersion3(Ledger ledger, LeaderCommand command) {
+    private static CommandResult applyVersion3(Ledger ledger, Command command) {
         return ledger.applyCommand(ledger.getAppliedIndex() + 1, 1, 3, command);
     }
 

@@ -51,8 +51,7 @@ class NodeRestartTest {
                 List.of(),
                 ClusterHistory.EMPTY,
                 List.of(),
-                List.of(),
-                0));
+                List.of()));
         // It gets the index and the revision of the lost campaign.
         cluster.putCampaign("new", 1000, BUDGET);
         cluster.connectGateway();

@@ -241,7 +241,6 @@ public sealed interface AdminCommand extends Command {
      * @param campaigns those that were edited or created after the backup, in the order of their indexes
      * @param undecidedReceipts receipts without an outcome, which are presumed
      * @param settledReceipts those that the wallet recovered after the backup. The confirmed ones are part of {@code confirmedSpend}
-     * @param maxAsOfMillis the latest time that the lost ledger is known to have reached
      */
     record FinishRestore(
             long lastId,
@@ -252,8 +251,7 @@ public sealed interface AdminCommand extends Command {
             @Since(3) List<String> removedGateways,
             @Since(3) ClusterHistory history,
             @Since(3) List<RecoveredReceipt> settledReceipts,
-            @Since(3) List<DailySpend.FormerAdvertiser> formerAdvertisers,
-            @Since(4) long maxAsOfMillis)
+            @Since(3) List<DailySpend.FormerAdvertiser> formerAdvertisers)
             implements AdminCommand {}
 
     /** Lowers ledger time to {@code timeMillis}. It changes no account and no day. */

@@ -61,12 +61,6 @@ public sealed interface LeaderCommand extends Command {
     /** States that a fenced lease can no longer bid, which permits its write-off. */
     record MarkExpired(long leaseId) implements LeaderCommand {}
 
-    /** Retired in format version 4. See {@link LegacyTimeRules}. */
-    record LowerAsOf(long leaseId, long asOfMillis) implements LeaderCommand {}
-
-    /** Retired in format version 4. It has no effect on the state that remains. */
-    record MarkAsOfUnproven(long leaseId) implements LeaderCommand {}
-
     /** Changes nothing. A leader that applies it has applied every entry that was committed before its append. */
     record ReadBarrier() implements LeaderCommand {}
 

@@ -144,9 +144,9 @@ public final class Ledger {
                 campaigns.getAccounts().setAllowances(allowances);
             case LeaderCommand.MarkExpired(long leaseId) ->
                 applyToLease(leaseId, RECOVERING, recoveryRules::markExpired);
-            case LeaderCommand.LowerAsOf(long leaseId, long asOfMillis) ->
+            case RetiredCommand.LowerAsOf(long leaseId, long asOfMillis) ->
                 applyToLease(leaseId, ANY_STATE, lease -> legacyTimeRules.lowerAsOf(lease, asOfMillis));
-            case LeaderCommand.MarkAsOfUnproven _ -> new Applied();
+            case RetiredCommand.MarkAsOfUnproven _ -> new Applied();
             case LeaderCommand.OpenStream(long leaseId, var bidder) ->
                 applyToLease(leaseId, OPEN, lease -> new Opened(leases.openStream(lease, bidder)));
             case LeaderCommand.FenceLease(long leaseId) ->
@@ -204,12 +204,7 @@ public final class Ledger {
             }
             case AdminCommand.UpdateArchive update -> updateArchive(update, formatVersion);
             case AdminCommand.RestoreCampaigns restore -> restoreRules.applyRecordedCampaigns(restore, formatVersion);
-            case AdminCommand.FinishRestore finish -> {
-                if (getPendingRestore().isPending()) {
-                    timeRules.advanceTime(new LedgerTime(getTime().correctionCount(), finish.maxAsOfMillis()));
-                }
-                yield restoreRules.finishRestore(finish, formatVersion);
-            }
+            case AdminCommand.FinishRestore finish -> restoreRules.finishRestore(finish, formatVersion);
             case AdminCommand.WriteOffLease(long leaseId, long expectedMicros) ->
                 applyToLease(
                         leaseId,

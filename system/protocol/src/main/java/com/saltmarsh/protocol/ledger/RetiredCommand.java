@@ -20,7 +20,7 @@ public sealed interface RetiredCommand extends Command {
             List<RetiredExports.Gap> gaps)
             implements RetiredCommand {}
 
-    /** Raises the ledger's latest time to {@code maxAsOfMillis}. */
+    /** Raises the time of {@link LegacyTimeRules} to {@code maxAsOfMillis}. */
     record RestoreExports(RetiredExports recorded, long maxAsOfMillis) implements RetiredCommand {}
 
     /**
@@ -63,4 +63,10 @@ public sealed interface RetiredCommand extends Command {
 
     /** The UTC day on the leader's clock, which dated changes of advertiser, and limited the days that were shown as final. */
     record SetLeaderDay(long epochDay) implements RetiredCommand {}
+
+    /** Lowers the time until which a lease has reported. See {@link LegacyTimeRules}. */
+    record LowerAsOf(long leaseId, long asOfMillis) implements RetiredCommand {}
+
+    /** Has no effect. */
+    record MarkAsOfUnproven(long leaseId) implements RetiredCommand {}
 }

@@ -56,17 +56,13 @@ public final class RecordedSettlements {
             List<RecoveredReceipt> receipts,
             List<LogBound> logEnds,
             RetiredExports retiredExports,
-            long maxAsOfMillis) {
-        private static final State EMPTY = createEmpty(0);
-
-        private static State createEmpty(long maxAsOfMillis) {
-            return new State(0, 0, List.of(), List.of(), List.of(), RetiredExports.EMPTY, maxAsOfMillis);
-        }
+            long retiredMillis) {
+        private static final State EMPTY = new State(0, 0, List.of(), List.of(), List.of(), RetiredExports.EMPTY, 0);
     }
 
     private final Map<Long, ClosedStream> streamsById = new TreeMap<>();
     private final Map<Long, Long> logEnds;
-    private final long maxAsOfMillis;
+
     private final boolean isUsable;
     private final Set<OfferId> recoveredOffers = new HashSet<>();
     private final List<RecoveredReceipt> newReceipts = new ArrayList<>();
@@ -78,7 +74,7 @@ public final class RecordedSettlements {
     /** {@code ledger} has a pending restore, and has charged each stream up to its {@code chargedSequences}. */
     RecordedSettlements(Ledger ledger, Map<Long, Long> chargedSequences, RestoreTable.Copy copy) {
         State state = decodeState(copy);
-        maxAsOfMillis = state.maxAsOfMillis();
+
         PendingRestore restore = ledger.getPendingRestore();
         // A prune removes recovered receipts, so what it leaves would charge too little.
         if (state.pruneCount() != ledger.getPrunedReceipts().pruneCount()
@@ -166,8 +162,8 @@ public final class RecordedSettlements {
                 ledger.getRecoveredReceipts(),
                 logEnds,
                 RetiredExports.EMPTY,
-                ledger.getTimeMillis());
-        byte[] bytes = Stream.of(wholeState, State.createEmpty(ledger.getTimeMillis()))
+                /* retiredMillis= */ 0);
+        byte[] bytes = Stream.of(wholeState, State.EMPTY)
                 .map(CODEC::encode)
                 .filter(encoded -> encoded.length <= MAX_PART_COUNT * ChangeFile.PAGE_BYTES)
                 .findFirst()
@@ -219,10 +215,6 @@ public final class RecordedSettlements {
     /** Returns false if no settlement was recorded, or the record was too large or followed a prune. */
     boolean isUsable() {
         return isUsable;
-    }
-
-    long getMaxAsOfMillis() {
-        return maxAsOfMillis;
     }
 
     Collection<ClosedStream> getStreams() {

@@ -253,8 +253,7 @@ public final class RestorePlanner {
                 evidence.createHistory(campaigns.getSharedCount(), lastId),
                 Stream.concat(settlements.listNewReceipts().stream(), createAdjustments(lastId, nowMillis).stream())
                         .toList(),
-                campaigns.listFormerAdvertisers(),
-                settlements.getMaxAsOfMillis());
+                campaigns.listFormerAdvertisers());
     }
 
     private void addLateReceipts(List<RecoveredReceipt> receipts) {
