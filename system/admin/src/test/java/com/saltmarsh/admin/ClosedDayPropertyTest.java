@@ -180,11 +180,13 @@ class ClosedDayPropertyTest extends ReceiptApiFixture {
         long nowMillis = wallet.epochMillis;
         restoreBackup(backupBytes);
         wallet.restartLog();
-        wallet.epochMillis =
-                Math.max(nowMillis, wallet.readLedger(Ledger::getTimeMillis).join()) + 1;
-        restartGateway();
+        wallet.epochMillis = nowMillis + 1;
+restartGateway();
         sendPost(FINISH_RESTORE, 200);
-        wallet.stampTime();
+// A restore undoes a correction that followed its backup.
+wallet.epochMillis = Math.max(wallet.epochMillis, wallet.readLedger(Ledger::getTimeMillis).join());
+wallet.stampTime();
+receiptApi.getRestoreRecorder().recordCampaigns();
         startLease();
     }
 
