@@ -47,6 +47,8 @@ closed them. The first entry of format 4 therefore stores that day and the numbe
 - The readable bids of a log with an accepted loss were never covered, because a stream's bound would hide the missing ones. They would have moved
   to the first open day at every close, and never been final. They are now listed one by one, and covered as ranges.
 - A stream's bound cannot cover bids that are found after a write-off, because copies of its log appear in any order. They use ranges too.
+- A restore read the days only from the lost ledger and its ancestors, as it does for other tables. The property test restored one backup three times, and lost
+  the day that the first restored ledger had closed, because the second had made no copy yet. It now takes the most days of any ledger of the cluster.
 
 ## Costs
 

@@ -55,9 +55,9 @@ class ClosedDayPropertyTest extends ReceiptApiFixture {
     @MethodSource("listSeeds")
     void keepsFinalRowsAndInvoicesEachBidOnce(long seed) throws Exception {
         random = new Random(seed);
-// TestNode does not tell the backup positions of successive leases apart.
-gateway.assignBackups(List.of());
-gateway.backedUpPosition = 0;
+        // TestNode does not tell the backup positions of successive leases apart.
+        gateway.assignBackups(List.of());
+        gateway.backedUpPosition = 0;
         LongStream.range(0, 10).forEach(sequence -> advertisersByBid.put("bid-2-" + sequence, advertiserId));
         admin.putCampaign("sale", "news.example", 1_000_000_000, 1000).expectStatus(200);
         backupBytes = createBackup();
@@ -147,12 +147,12 @@ gateway.backedUpPosition = 0;
     }
 
     /** The leader copies the settlements whenever they change. */
-private void confirmLateBids() throws InterruptedException {
-runLateReceiptRound();
-receiptApi.getRestoreRecorder().recordLeases();
-}
+    private void confirmLateBids() throws InterruptedException {
+        runLateReceiptRound();
+        receiptApi.getRestoreRecorder().recordLeases();
+    }
 
-/** Returns to a time of up to two days earlier, whose days can be closed. Gateways then take new leases. */
+    /** Returns to a time of up to two days earlier, whose days can be closed. Gateways then take new leases. */
     private void correctTime() {
         replaceLease(() -> {
             recoverFromBidder();
@@ -176,7 +176,7 @@ receiptApi.getRestoreRecorder().recordLeases();
         streamId = ((CommandResult.Opened) wallet.applyCommand(new LeaderCommand.OpenStream(leaseId, bidder))).id();
         publishMembership();
         gateway.syncedPosition = 0;
-        
+
         gateway.log.openLog(leaseId);
         waitUntil(() -> gateway.syncedPosition == 1);
         nextSequence = 0;
@@ -190,12 +190,13 @@ receiptApi.getRestoreRecorder().recordLeases();
         restoreBackup(backupBytes);
         wallet.restartLog();
         wallet.epochMillis = nowMillis + 1;
-restartGateway();
+        restartGateway();
         sendPost(FINISH_RESTORE, 200);
-// A restore undoes a correction that followed its backup.
-wallet.epochMillis = Math.max(wallet.epochMillis, wallet.readLedger(Ledger::getTimeMillis).join());
-wallet.stampTime();
-receiptApi.getRestoreRecorder().recordCampaigns();
+        // A restore undoes a correction that followed its backup.
+        wallet.epochMillis = Math.max(
+                wallet.epochMillis, wallet.readLedger(Ledger::getTimeMillis).join());
+        wallet.stampTime();
+        receiptApi.getRestoreRecorder().recordLeases();
         startLease();
     }
 

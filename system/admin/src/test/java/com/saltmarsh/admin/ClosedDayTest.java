@@ -128,6 +128,22 @@ class ClosedDayTest extends ReceiptApiFixture {
                 .isEqualTo(Map.of(FIRST_ROW, new Totals(10, 10_000, 0), SECOND_ROW, new Totals(1, 1000, 0)));
     }
 
+    /** The first restored ledger closes the day, and the second is lost before it has copied anything but its membership. */
+    @Test
+    void restoresDayThatLedgerOfEarlierRestoreHasClosed() throws Exception {
+        byte[] backupBytes = createBackup();
+        for (int restoreCount = 1; restoreCount <= 3; restoreCount++) {
+            restoreBackup(backupBytes);
+            restartGateway();
+            sendPost(FINISH_RESTORE, 200);
+            publishMembership();
+            if (restoreCount == 1) {
+                closeFirstDay();
+            }
+            assertThat(getRollup().closedDays().finalBeforeDay()).isEqualTo(FIRST_DAY + 1);
+        }
+    }
+
     @Test
     void keepsDayOpenUntilEveryLeaseHasPassedIt() throws Exception {
         wallet.answersBarriers = false;

@@ -7,12 +7,15 @@ import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.LedgerSnapshot;
 import com.saltmarsh.protocol.model.DailyRow;
 import com.saltmarsh.protocol.model.DailyTotals;
+import com.saltmarsh.protocol.model.NodeInfo;
+import com.saltmarsh.receipt.replication.StoreClients;
 import com.saltmarsh.receipt.storage.ChangeFile;
 import com.saltmarsh.wire.Codec;
 import com.saltmarsh.wire.Codecs;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -50,16 +53,38 @@ public final class RecordedDays {
     private final NavigableMap<Integer, List<ChangeFile.Entry>> entriesByDay = new TreeMap<>();
     private final @Nullable DailySpend rollup;
 
-    /** {@code ledger} has a pending restore, and {@code copy} has entries only if {@link #isNewer} holds. */
-    RecordedDays(Ledger ledger, RestoreTable.Copy copy) {
+    /**
+     * Reads the copy with the most closed days, unless {@code ledger}, which has a pending restore, has them all. A restored
+     * ledger can be lost before it has made its own copy, so the ledgers of all earlier restores count.
+     */
+    static RecordedDays readDays(
+            Ledger ledger, RestoreEvidence evidence, Collection<NodeInfo> stores, StoreClients clients)
+            throws StoreUnavailableException {
         int backupOpenDay = ledger.getDailySpend().closedDays().firstOpenDay();
+        long maxGroup = 2L * backupOpenDay;
+        List<Long> sourceIds = List.of();
+        for (long restoreId : evidence.listAllRestoreIds()) {
+            long group = getGroup(RestoreTable.readFirstCopy(
+                            TABLE_NAME, List.of(restoreId), evidence, stores, clients, (_, _) -> false)
+                    .version());
+            if (group > maxGroup) {
+                maxGroup = group;
+                sourceIds = List.of(restoreId);
+            }
+        }
+        return new RecordedDays(
+                backupOpenDay,
+                RestoreTable.readFirstCopy(TABLE_NAME, sourceIds, evidence, stores, clients, (_, _) -> true));
+    }
+
+    private RecordedDays(int backupOpenDay, RestoreTable.Copy copy) {
         if (copy.entries().isEmpty()) {
             rollup = null;
             return;
         }
         var rollupBytes = new ByteArrayOutputStream();
         for (ChangeFile.Entry entry : copy.entries()) {
-            long group = entry.version() >> (REVISION_BITS + PART_BITS);
+            long group = getGroup(entry.version());
             if (entry.version() >> PART_BITS == copy.version() >> PART_BITS) {
                 rollupBytes.writeBytes(entry.bytes());
             } else if (group % 2 == 1 && group / 2 >= backupOpenDay) {
@@ -71,10 +96,8 @@ public final class RecordedDays {
         rollup = ROLLUP_CODEC.decode(rollupBytes.toByteArray());
     }
 
-    /** Returns whether the table at {@code version} has a closed day that {@code ledger} lacks. */
-    static boolean isNewer(long version, Ledger ledger) {
-        return version
-                >= computeVersion(2L * (ledger.getDailySpend().closedDays().firstOpenDay() + 1), 0, 0);
+    private static long getGroup(long version) {
+        return version >> (REVISION_BITS + PART_BITS);
     }
 
     /** Returns the table of {@code ledger}, a private copy with a closed day. {@code segmentReader} returns the rows of a segment id. */

@@ -199,6 +199,15 @@ final class RestoreEvidence {
                 .toList();
     }
 
+    /** Returns the restore ids of all known ledgers of the cluster, newest first. */
+    List<Long> listAllRestoreIds() {
+        return Stream.concat(
+                        restoresByLastId.descendingMap().values().stream().map(Restore::restoreId),
+                        Stream.of(ledger.getPendingRestore().backupRestoreId(), 0L))
+                .distinct()
+                .toList();
+    }
+
     private Set<Long> listBackupAncestorIds() {
         return listAncestorIds(ledger.getPendingRestore().backupRestoreId());
     }

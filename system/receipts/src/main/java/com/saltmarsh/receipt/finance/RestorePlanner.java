@@ -131,14 +131,7 @@ public final class RestorePlanner {
         recordedSequences =
                 StreamBound.mapSequences(evidence.getLatestMembership().openStreams());
         recordedPresumedSpend = new RecordedPresumedSpend(readTable(RecordedPresumedSpend.TABLE_NAME));
-        days = new RecordedDays(
-                ledger,
-                RestoreTable.readLatestCopy(
-                        RecordedDays.TABLE_NAME,
-                        evidence,
-                        logsByStore.keySet(),
-                        context.clients(),
-                        (_, version) -> RecordedDays.isNewer(version, ledger)));
+        days = RecordedDays.readDays(ledger, evidence, logsByStore.keySet(), context.clients());
         parts = inventory.listParts(ledger).stream()
                 .filter(part -> part.extent().lastPosition()
                         > replayPositions.getOrDefault(part.extent().leaseId(), Long.MAX_VALUE))

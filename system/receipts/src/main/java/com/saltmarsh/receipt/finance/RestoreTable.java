@@ -73,7 +73,19 @@ public record RestoreTable(String fileName, long version, LongFunction<Iterator<
             StoreClients clients,
             BiPredicate<Long, Long> isNeeded)
             throws StoreUnavailableException {
-        for (long restoreId : evidence.listLatestAncestorIds()) {
+        return readFirstCopy(tableName, evidence.listLatestAncestorIds(), evidence, stores, clients, isNeeded);
+    }
+
+    /** Like {@link #readLatestCopy}, from the first of the ledgers of {@code restoreIds} that has one. */
+    static Copy readFirstCopy(
+            String tableName,
+            List<Long> restoreIds,
+            RestoreEvidence evidence,
+            Collection<NodeInfo> stores,
+            StoreClients clients,
+            BiPredicate<Long, Long> isNeeded)
+            throws StoreUnavailableException {
+        for (long restoreId : restoreIds) {
             String fileName = formatFileName(
                     tableName, evidence.getLatestMembership().history().clusterId(), restoreId);
             Map<NodeInfo, StoreMessage.ChangesStored> replies = clients.sendRequests(
