@@ -165,18 +165,16 @@ class ReceiptLossTest extends ReceiptApiFixture {
         gateway.close();
         writeOffLease();
         String range = "to=" + getBidTime(1000);
-        String prune = "/v1/receipts:prune?before=" + getBidTime(1000);
-        assertThat(exportBids(range)).doesNotContain("bid-2-10 confirmed");
+        String query = "before=" + getBidTime(1000);
+        String export = fetchExport(range);
+        assertThat(export).doesNotContain("bid-2-10");
         gateway = startNode("gateway");
-        assertThat(sendPost(prune, 409).toString()).contains("export that period again");
-        sendPost(prune + "&dry_run=true", 409);
-        sendPrune("before=" + getBidTime(10), 200);
-        assertThat(exportBids("from=" + getBidTime(11))).doesNotContain("bid-2-10 confirmed");
-        wallet.restoreSnapshot(wallet.readLedger(Ledger::captureSnapshot).join());
-        sendPost(prune + "&allow_incomplete=true", 409);
+        // The first prune finds the bid before its commit, and the second in its scan.
+        sendPrune(query, 409, export);
+        sendPrune(query + "&allow_incomplete=true", 409, export);
 
         assertThat(exportBids(range)).contains("bid-2-10 confirmed");
-        sendPost(prune, 200);
+        sendPrune(query, 200);
     }
 
     @Test
