@@ -1,3 +1,5 @@
+Superseded by [prune-digest.md](prune-digest.md).
+
 # A prune deleted receipts after an export that had not returned them
 
 **Found by** an independent test of the [export fixes](bug-prune-after-incomplete-export.md), by a model. The aborted response was found by a code review, by a model.

@@ -1,3 +1,5 @@
+Superseded by [prune-digest.md](prune-digest.md).
+
 # A prune deleted the receipts that an incomplete export lacked
 
 **Found by** a code review, by a model.

@@ -1,3 +1,5 @@
+Superseded by [prune-digest.md](prune-digest.md).
+
 # A prune deleted the receipts that a written-off gateway brought back after the export
 
 **Found by.** It was a known issue, with a test that was expected to fail.

@@ -1,3 +1,5 @@
+Superseded by [prune-digest.md](prune-digest.md).
+
 # The manual's export and prune lost receipts
 
 **Found** by an independent test of storage, by a model. `export --to T` ran while a lease was in doubt, and `prune --before T` after it settled. 100 of 300 bids

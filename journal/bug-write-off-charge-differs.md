@@ -1,3 +1,5 @@
+Superseded by [presumed-confirmation.md](presumed-confirmation.md).
+
 # Presumed spend grew by less than a write-off's confirmed amount
 
 **Found by** the fault scenario `write-off` with `--safety-only`, once, at a load average of about 100. **Open:** the cause is not confirmed, and no fix was tried.
