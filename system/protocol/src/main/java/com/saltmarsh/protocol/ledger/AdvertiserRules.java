@@ -67,7 +67,9 @@ final class AdvertiserRules {
         // The write's time is more recent than the committed one. The upper limit excludes a time from before a
         // correction.
         long ledgerMillis = ledger.getTimeMillis();
-        long changeMillis = Math.clamp(writeMillis, ledgerMillis, ledgerMillis + SpendReport.MAX_AGE_MILLIS);
+        long changeMillis = ledger.getTime().isKnown()
+                ? Math.clamp(writeMillis, ledgerMillis, ledgerMillis + SpendReport.MAX_AGE_MILLIS)
+                : writeMillis;
         // Within a stream, no cutoff may precede an earlier one.
         long endMillis = formerAdvertisers.stream()
                 .map(FormerAdvertiser::cutoff)
