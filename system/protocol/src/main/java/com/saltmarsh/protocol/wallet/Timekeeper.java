@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a replica's {@link LedgerClock}, and is the only reader of wall clocks in the protocol. The leader steers its
@@ -32,7 +33,13 @@ public final class Timekeeper {
     private int memberCount = 1;
     private long highestTerm;
     private volatile long leaderTerm;
-    private long leaderStartNanos;
+
+    /**
+     * When this process first had the readings of a majority; null until then. It outlasts a term, because cells ask another
+     * replica to replace a leader that does not serve, sooner than {@link #AGREEMENT_TIMEOUT}.
+     */
+    private @Nullable Long firstMajorityNanos;
+
     private long correctionCount;
 
     /** A probe that was sent earlier can have read a clock that the operator has set since. */
@@ -75,6 +82,9 @@ public final class Timekeeper {
             return;
         }
         samplesByAddress.put(address, new Sample(reading.wallMillis(), requestNanos, nowNanos));
+        if (firstMajorityNanos == null && measureOffsets().findReachedOffset().isPresent()) {
+            firstMajorityNanos = nowNanos;
+        }
         boolean isFromLeader = leaderTerm == 0 && reading.leaderTerm() != 0 && reading.leaderTerm() >= highestTerm;
         highestTerm = Math.max(highestTerm, reading.leaderTerm());
         if (reading.ledgerTime().isKnown()
@@ -98,7 +108,6 @@ public final class Timekeeper {
     void onLeaderStart(long term) {
         leaderTerm = term;
         highestTerm = Math.max(highestTerm, term);
-        leaderStartNanos = localClock.getNanos();
     }
 
     void onLeaderStop() {
@@ -112,7 +121,9 @@ public final class Timekeeper {
         LedgerTime time = offsets.time();
         OptionalLong step = offsets.findAgreedOffset();
         if (!synchronization.isDone()) {
-            if (step.isEmpty() && localClock.getNanos() - leaderStartNanos >= AGREEMENT_TIMEOUT.toNanos()) {
+            if (step.isEmpty()
+                    && firstMajorityNanos != null
+                    && localClock.getNanos() - firstMajorityNanos >= AGREEMENT_TIMEOUT.toNanos()) {
                 step = offsets.findReachedOffset();
             }
             if (step.isEmpty()) {

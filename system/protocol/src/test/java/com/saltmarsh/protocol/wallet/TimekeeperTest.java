@@ -111,6 +111,18 @@ class TimekeeperTest implements Clock {
     }
 
     @Test
+    void doesNotRestartTheWaitInEachTerm() {
+        timekeeper.setMemberCount(3);
+        for (int term = 1; term <= 4; term++) {
+            timekeeper.onLeaderStart(term);
+            runLeader(Duration.ofSeconds(1), 60_000);
+            timekeeper.onLeaderStop();
+        }
+
+        assertThat(timekeeper.getSynchronization()).isDone();
+    }
+
+    @Test
     void continuesThePreviousLeadersTimeWithoutAnyRightWallClock() {
         ownOffsetMillis = -HOUR_MILLIS;
         timekeeper.setMemberCount(3);
