@@ -24,12 +24,11 @@ class ReportAgeTest extends AdminApiFixture {
     private static final String REPORT_PATH = "/v1/campaigns/sale/spend";
 
     private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor();
-    private long leaseId;
 
     @BeforeEach
     void openCell() {
         wallet.clockStep = Duration.ZERO;
-        leaseId = wallet.openCell(40_000);
+        var _ = wallet.openCell(40_000);
     }
 
     @AfterEach
