@@ -91,7 +91,7 @@ final class ValueGenerator {
                 var content = (DeltaContent) createValue(DeltaContent.class, seed);
                 yield new CatalogDelta(content.entries(), content.ledgerVersion());
             }
-            case "AdminCommand" -> createRecord(AdminCommand.ConfirmLog.class, seed);
+            case "Command" -> createRecord(AdminCommand.ConfirmLog.class, seed);
             case "AuditLog" ->
                 new AuditLog(createColumn(random), createLong(random), List.of((AuditEntry)
                         createValue(AuditEntry.class, seed)));
