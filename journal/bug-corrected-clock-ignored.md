@@ -1,3 +1,5 @@
+Superseded by [ledger time](ledger-time.md).
+
 # Nodes ignored a correction of the wall clock
 
 **Found by** two independent tests, of receipts and of the money protocol, by models.

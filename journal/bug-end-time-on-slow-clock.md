@@ -1,3 +1,5 @@
+Superseded by [ledger time](ledger-time.md).
+
 # An end time of now got 200 without binding
 
 **Found by** an independent test with clock offsets, by a model.

@@ -1,3 +1,5 @@
+Superseded by [ledger time](ledger-time.md).
+
 # A new leader lowered a future `as_of` too little
 
 **Found by** two independent tests with clock offsets, by models.

@@ -1,3 +1,5 @@
+Superseded by [ledger time](ledger-time.md).
+
 # Presumed rows were on the bidder's clock
 
 **Found** by an independent test of receipts, by a model. With the bidders two days behind, a gateway's crash added four rows to a final day.

@@ -1,3 +1,5 @@
+Superseded by [ledger time](ledger-time.md).
+
 # A stale report passed as current after a clock correction
 
 **Found by** an independent test of the clock fixes, by a model.
