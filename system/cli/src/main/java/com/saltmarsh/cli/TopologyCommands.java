@@ -85,7 +85,7 @@ final class TopologyCommands {
         }
 
         @ArgGroup(multiplicity = "1")
-        private Location location;
+        private Location location = new Location();
 
         @Option(
                 names = "--expected-version",
