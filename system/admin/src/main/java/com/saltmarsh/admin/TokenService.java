@@ -17,7 +17,7 @@ import java.util.function.Supplier;
 /** Tells the admin API which tokens a node applies. Each connection carries one reply. */
 public final class TokenService implements ConnectionListener {
     /** The service to offer on the peer port of wallet replicas and gateways. */
-    public static final Service SERVICE = new Service("tokens", 3);
+    public static final Service SERVICE = new Service("tokens", 4);
 
     private static final int TIMEOUT_SECONDS = 5;
     private static final Codec<Report> CODEC = Codecs.deriveCodec(Report.class);

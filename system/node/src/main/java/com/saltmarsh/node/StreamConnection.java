@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Either end of the connection between a bidder and its gateway or a witness. A frame is one message. */
 public final class StreamConnection implements Connection, ConnectionListener {
-    public static final Service SERVICE = new Service("stream", 3, 32 << 20);
+    public static final Service SERVICE = new Service("stream", 4, 32 << 20);
 
     private final ProtocolDriver driver;
     private final WireWriter frame = new WireWriter();

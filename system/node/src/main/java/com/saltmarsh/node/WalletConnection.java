@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
  * replica with many connections has the idle ones pinged less often, so that their packets do not grow with the fleet.
  */
 public final class WalletConnection implements Connection, ConnectionListener {
-    public static final Service SERVICE = new Service("wallet", 6);
+    public static final Service SERVICE = new Service("wallet", 7);
     private static final Logger LOG = LoggerFactory.getLogger(WalletConnection.class);
     private static final byte[] PING = new byte[0];
     private static final long CHECK_INTERVAL_MILLIS = 250;
