@@ -106,7 +106,8 @@ public final class FloorChecker implements ClusterObserver {
                 }
             }
             case StreamRelease(long streamId)
-            when chainsByStreamId.get(streamId) instanceof Chain chain -> {
+            when chainsByStreamId.containsKey(streamId) -> {
+                Chain chain = Objects.requireNonNull(chainsByStreamId.get(streamId));
                 List<SentBid> bids = chain.retainedBids().stream()
                         .filter(bid -> bid.receipt().streamId() == streamId)
                         .toList();

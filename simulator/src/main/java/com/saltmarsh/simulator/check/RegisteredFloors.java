@@ -64,7 +64,9 @@ final class RegisteredFloors implements ClusterObserver {
             case LeaderCommand.RegisterBidder register -> addNode(register.bidder());
             case LeaderCommand.DeregisterBidder deregister ->
                 removeDrainedNode(deregister.bidder().name());
-            case LeaderCommand.DeregisterGateway deregister -> removeDrainedNode(deregister.name());
+            // The next process of that name can open a lease while the drain is being confirmed.
+            case LeaderCommand.DeregisterGateway deregister
+            when !hasLease(deregister.name()) -> removeDrainedNode(deregister.name());
             case AdminCommand.RemoveNode remove -> nodesByName.remove(remove.name());
             case AdminCommand.ForgetLocation forget ->
                 nodesByName.values().removeIf(node -> node.role() != Role.WALLET && forget.containsNode(node));
@@ -73,6 +75,11 @@ final class RegisteredFloors implements ClusterObserver {
             }
         }
         floorsByLogIndex.put(cluster.getLedger().getAppliedIndex(), computeFloors());
+    }
+
+    private boolean hasLease(String gatewayName) {
+        return cluster.getLedger().getLeaseTable().getLeases().stream()
+                .anyMatch(lease -> lease.getTerms().gateway().name().equals(gatewayName));
     }
 
     private void addNode(NodeInfo node) {

@@ -16,7 +16,7 @@ import picocli.CommandLine.Option;
 final class TopologyCommands {
     private TopologyCommands() {}
 
-    /** {@code floors} is the {@code floor} of {@code GET /v1/cluster}. */
+    /** {@code floors} is the member "floor" of {@code GET /v1/cluster}. */
     static String formatFloors(JsonNode floors) {
         return "Floor: %s for a bid, %s for a stored receipt\n"
                 .formatted(formatFloor(floors.path("bids")), formatFloor(floors.path("receipts")));
