@@ -114,7 +114,7 @@ final class ClockFaults {
         }
         workload.sendBurst(Duration.ofMillis(5));
         scheduler.runUntil("the fault has ended", RECOVERY_TIMEOUT, injector::haveFaultsEnded);
-        scheduler.runFor(Duration.ofMillis(1000));
+        scheduler.runFor(Duration.ofSeconds(1));
     }
 
     private void injectNodeFault(SimulatedNode node) {
