@@ -48,6 +48,8 @@ zones, and such a gateway normally reaches no bidder there either. One that does
   The simulator requires as many ready gateways as a maximum matching allows.
 - **The slow-witness detector without the timer.** A witness that was replaced during each stall was sampled only by heartbeats, and took over 3 s to count as slow.
   It is now probed from its first missed deadline.
+- **Deregistering a draining bidder by its name and host.** In one seed, the status of a bidder that was killed during its drain arrived after its
+  successor had joined, and removed that. A drain now removes nothing while another incarnation has a stream.
 
 ## Cost
 

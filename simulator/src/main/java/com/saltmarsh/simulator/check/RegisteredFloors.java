@@ -62,7 +62,8 @@ final class RegisteredFloors implements ClusterObserver {
             case LeaderCommand.OpenLease open -> addNode(open.terms().gateway());
             case LeaderCommand.OpenStream open -> addNode(open.bidder());
             case LeaderCommand.RegisterBidder register -> addNode(register.bidder());
-            case LeaderCommand.DeregisterBidder deregister ->
+            case LeaderCommand.DeregisterBidder deregister
+            when !hasOtherIncarnation(deregister.bidder()) ->
                 removeDrainedNode(deregister.bidder().name());
             // The next process of that name can open a lease while the drain is being confirmed.
             case LeaderCommand.DeregisterGateway deregister
@@ -80,6 +81,13 @@ final class RegisteredFloors implements ClusterObserver {
     private boolean hasLease(String gatewayName) {
         return cluster.getLedger().getLeaseTable().getLeases().stream()
                 .anyMatch(lease -> lease.getTerms().gateway().name().equals(gatewayName));
+    }
+
+    private boolean hasOtherIncarnation(NodeInfo bidder) {
+        return cluster.getLedger().getLeaseTable().getLeases().stream()
+                .flatMap(lease -> lease.getStreams().stream())
+                .anyMatch(stream -> stream.getBidder().name().equals(bidder.name())
+                        && stream.getBidder().incarnation() != bidder.incarnation());
     }
 
     private void addNode(NodeInfo node) {

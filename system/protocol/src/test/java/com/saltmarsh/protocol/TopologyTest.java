@@ -99,6 +99,17 @@ class TopologyTest {
     }
 
     @Test
+    void delayedDrainKeepsARunningSuccessorOnTheSameHost() {
+        registerNodes("w0 g0");
+        long leaseId = ledger.getLeaseTable().getLastId();
+        applyCommand(new LeaderCommand.OpenStream(leaseId, new NodeInfo(Role.BIDDER, "b1", 2, "1", "", "", "")));
+
+        applyCommand(new LeaderCommand.DeregisterBidder(parseNode("b1")));
+
+        assertThat(ledger.getTopology().getBidFloor()).isEqualTo(CopyFloor.TWO_HOSTS);
+    }
+
+    @Test
     void delayedRemovalOfAZoneThatHasReturnedIsRefused() {
         registerNodes("w0a w1b w2c g3a b4a b5b b6c");
         long version = ledger.getAppliedIndex();

@@ -167,13 +167,20 @@ public final class Topology {
         }
     }
 
-    /** A successor of the same name on another host stays registered. */
+    /** A successor of the same name stays registered if it is on another host or has a stream, because a drain can be reported late. */
     CommandResult deregisterBidder(NodeInfo bidder) {
         Member member = getMembers(Role.BIDDER).get(formatKey(bidder));
-        if (member != null && member.node().hostId().equals(bidder.hostId())) {
+        if (member != null && member.node().hostId().equals(bidder.hostId()) && !hasOtherIncarnation(bidder)) {
             removeMember(Role.BIDDER, formatKey(bidder));
         }
         return new Applied();
+    }
+
+    private boolean hasOtherIncarnation(NodeInfo bidder) {
+        return leases.getLeases().stream()
+                .flatMap(lease -> lease.getStreams().stream())
+                .map(LedgerStream::getBidder)
+                .anyMatch(other -> other.name().equals(bidder.name()) && other.incarnation() != bidder.incarnation());
     }
 
     /** A lease of that name belongs to another process, which stays registered. */
