@@ -8,7 +8,6 @@ import com.saltmarsh.protocol.model.DailyRow;
 import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -51,7 +50,7 @@ public final class InvoiceDays {
     }
 
     private final ClosedDays closedDays;
-    private final Long2LongOpenHashMap coveredSequences;
+    private final List<StreamBound> coveredStreams;
     private final CoveredRanges coveredRanges;
     private final Map<AmountKey, Queue<CoveredAmount>> unmatchedAmounts;
 
@@ -83,7 +82,7 @@ public final class InvoiceDays {
     /** For a state that a rollup of this release has produced. */
     InvoiceDays(DailySpend rollup) {
         closedDays = rollup.closedDays();
-        coveredSequences = new Long2LongOpenHashMap(StreamBound.mapSequences(rollup.streams()));
+        coveredStreams = rollup.streams();
         coveredRanges = new CoveredRanges(rollup.coveredRanges());
         unmatchedAmounts = groupAmounts(rollup.coveredAmounts());
     }
@@ -116,7 +115,7 @@ public final class InvoiceDays {
         if (range != null) {
             return new Assignment(Math.max(receiptDay, range.minEpochDay()), true);
         }
-        if (receipt.sequence() < coveredSequences.get(receipt.streamId())) {
+        if (StreamBound.coversReceipt(coveredStreams, receipt)) {
             return new Assignment(receiptDay, true);
         }
         return assignOpenDay(receipt, !bidsSinceUpgrade.isEmpty() && bidsSinceUpgrade.contains(new BidId(receipt)));
