@@ -6,7 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.saltmarsh.http.Router;
 import com.saltmarsh.protocol.ledger.LeaderCommand;
 import com.saltmarsh.protocol.ledger.Ledger;
-import com.saltmarsh.protocol.ledger.LedgerTime;
+import com.saltmarsh.protocol.model.LedgerTime;
 import com.saltmarsh.protocol.wallet.ClockOffsets;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

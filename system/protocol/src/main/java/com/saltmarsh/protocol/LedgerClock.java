@@ -1,6 +1,6 @@
 package com.saltmarsh.protocol;
 
-import com.saltmarsh.protocol.ledger.LedgerTime;
+import com.saltmarsh.protocol.model.LedgerTime;
 
 /**
  * A node's estimate of ledger time: the last stamp plus the monotonic time since. It never reads a wall clock. One thread

@@ -205,7 +205,7 @@ class AllowanceTest {
         assertThat(reloaded.computeWriteOffMicros(reloaded.getLeaseTable().findLease(lost.lease.getId())))
                 .isEqualTo(6 * PRICE);
         assertThat(wallet.applyCommand(new AdminCommand.WriteOffLease(lost.lease.getId(), 6 * PRICE)))
-                .isInstanceOf(CommandResult.Applied.class);
+                .isEqualTo(new CommandResult.WrittenOff(6 * PRICE));
         assertThat(wallet.getSpend().spentMicros()).isEqualTo(6 * PRICE);
     }
 

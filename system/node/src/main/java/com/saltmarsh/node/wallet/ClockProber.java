@@ -3,6 +3,8 @@ package com.saltmarsh.node.wallet;
 import com.saltmarsh.protocol.wallet.ClockReading;
 import com.saltmarsh.protocol.wallet.Timekeeper;
 import com.saltmarsh.raft.RaftLog;
+import com.saltmarsh.wire.Codec;
+import com.saltmarsh.wire.Codecs;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -10,6 +12,8 @@ import java.util.concurrent.locks.LockSupport;
 
 /** Reads the clocks of the other members. It uses the Raft port, so a leader with a quorum gets a majority of readings. */
 final class ClockProber {
+    static final Codec<ClockReading> READING_CODEC = Codecs.deriveCodec(ClockReading.class);
+
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
     /** A replica that has just started serves nothing until it knows ledger time. */
@@ -33,15 +37,14 @@ final class ClockProber {
             List<String> members = log.listMemberAddresses();
             replicaExecutor.execute(() -> timekeeper.setMemberCount(members.size()));
             members.stream().filter(address -> !address.equals(ownAddress)).forEach(this::sendProbe);
-            LockSupport.parkNanos(
-                    (timekeeper.getSynchronization().isDone() ? ClockReading.INTERVAL : START_INTERVAL).toNanos());
+            LockSupport.parkNanos((timekeeper.isSynchronized() ? ClockReading.INTERVAL : START_INTERVAL).toNanos());
         }
     }
 
     private void sendProbe(String address) {
         long requestNanos = timekeeper.getLedgerClock().getNanos();
         var _ = log.queryMember(address, TIMEOUT)
-                .thenApply(ClockReading.CODEC::decode)
+                .thenApply(READING_CODEC::decode)
                 .thenAcceptAsync(reading -> timekeeper.onReading(address, reading, requestNanos), replicaExecutor);
     }
 }

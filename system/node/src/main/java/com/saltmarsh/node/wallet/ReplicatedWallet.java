@@ -19,7 +19,6 @@ import com.saltmarsh.protocol.message.Message;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.TokenTable;
 import com.saltmarsh.protocol.wallet.ClockOffsets;
-import com.saltmarsh.protocol.wallet.ClockReading;
 import com.saltmarsh.protocol.wallet.ReplicatedLog;
 import com.saltmarsh.protocol.wallet.Timekeeper;
 import com.saltmarsh.protocol.wallet.WalletReplica;
@@ -71,6 +70,7 @@ final class ReplicatedWallet implements WalletAccess {
     private final LedgerHistory history;
     private final WalletReplica replica;
     private final Timekeeper timekeeper;
+    private final CompletableFuture<Void> timeSynchronization = new CompletableFuture<>();
     private final RaftLog log;
     private final AppendBatcher appendBatcher;
     private final ProtocolDriver driver;
@@ -93,6 +93,7 @@ final class ReplicatedWallet implements WalletAccess {
         events = new EventRecorder(registry);
         replica = new WalletReplica(timeouts, systemClock, new CommandLog(), events);
         timekeeper = replica.getTimekeeper();
+        timekeeper.setSynchronizationListener(() -> timeSynchronization.complete(null));
         timekeeper.setMemberCount(0);
         clock = timekeeper.getLedgerClock();
 
@@ -193,9 +194,8 @@ final class ReplicatedWallet implements WalletAccess {
 
     @Override
     public CompletableFuture<Void> requestReadBarrier(Duration timeout) {
-        if (!timekeeper.getSynchronization().isDone()) {
-            return timekeeper
-                    .getSynchronization()
+        if (!timeSynchronization.isDone()) {
+            return timeSynchronization
                     .copy()
                     .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS)
                     .thenCompose(_ -> requestReadBarrier(timeout));
@@ -358,7 +358,7 @@ final class ReplicatedWallet implements WalletAccess {
 
         @Override
         public byte[] answerQuery() {
-            return ClockReading.CODEC.encode(timekeeper.readClock());
+            return ClockProber.READING_CODEC.encode(timekeeper.readClock());
         }
 
         @Override

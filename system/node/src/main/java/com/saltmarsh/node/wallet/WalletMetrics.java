@@ -89,7 +89,7 @@ final class WalletMetrics {
     /** Runs on the wallet's event loop. */
     void sampleLedger(Ledger ledger, Timekeeper timekeeper) {
         long nowMillis = timekeeper.getLedgerClock().getEpochMillis();
-        if (timekeeper.getSynchronization().isDone()) {
+        if (timekeeper.isSynchronized()) {
             clockOffsetSeconds.set(timekeeper.measureOffsets().ownMillis() / 1e3);
         }
         long cpuNanos = threads.getCurrentThreadCpuTime();

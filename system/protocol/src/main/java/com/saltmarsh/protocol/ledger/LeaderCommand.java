@@ -6,6 +6,7 @@ import com.saltmarsh.protocol.message.WitnessMessage;
 import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.Grant;
 import com.saltmarsh.protocol.model.LeaseTerms;
+import com.saltmarsh.protocol.model.LedgerTime;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.wire.Since;

@@ -9,6 +9,7 @@ import com.saltmarsh.protocol.ledger.CommandResult.Refused;
 import com.saltmarsh.protocol.model.DailyRow;
 import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.protocol.model.LeaseState;
+import com.saltmarsh.protocol.model.LedgerTime;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.PagedList;
 import com.saltmarsh.protocol.model.RecoveredReceipt;

@@ -6,6 +6,7 @@ import com.saltmarsh.protocol.model.Catalog;
 import com.saltmarsh.protocol.model.Grant;
 import com.saltmarsh.protocol.model.LeaseState;
 import com.saltmarsh.protocol.model.LeaseTerms;
+import com.saltmarsh.protocol.model.LedgerTime;
 import com.saltmarsh.protocol.model.LongColumn;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.Receipt;

@@ -4,6 +4,7 @@ import com.saltmarsh.protocol.ledger.CommandResult.Applied;
 import com.saltmarsh.protocol.ledger.CommandResult.Reason;
 import com.saltmarsh.protocol.ledger.CommandResult.Refused;
 import com.saltmarsh.protocol.message.CellMessage.CellProgress;
+import com.saltmarsh.protocol.model.LedgerTime;
 import java.time.Instant;
 import java.util.function.Supplier;
 

@@ -1,11 +1,11 @@
 package com.saltmarsh.protocol.message;
 
-import com.saltmarsh.protocol.ledger.LedgerTime;
 import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.CopyFloor;
 import com.saltmarsh.protocol.model.Grant;
 import com.saltmarsh.protocol.model.LeaseState;
 import com.saltmarsh.protocol.model.LeaseTerms;
+import com.saltmarsh.protocol.model.LedgerTime;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.OfferId;
 import com.saltmarsh.protocol.model.Receipt;

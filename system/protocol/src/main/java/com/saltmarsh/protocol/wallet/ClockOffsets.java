@@ -1,6 +1,6 @@
 package com.saltmarsh.protocol.wallet;
 
-import com.saltmarsh.protocol.ledger.LedgerTime;
+import com.saltmarsh.protocol.model.LedgerTime;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;

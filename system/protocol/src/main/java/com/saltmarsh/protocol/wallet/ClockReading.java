@@ -1,8 +1,6 @@
 package com.saltmarsh.protocol.wallet;
 
-import com.saltmarsh.protocol.ledger.LedgerTime;
-import com.saltmarsh.wire.Codec;
-import com.saltmarsh.wire.Codecs;
+import com.saltmarsh.protocol.model.LedgerTime;
 import java.time.Duration;
 
 /**
@@ -13,5 +11,4 @@ import java.time.Duration;
  */
 public record ClockReading(long wallMillis, LedgerTime ledgerTime, long leaderTerm) {
     public static final Duration INTERVAL = Duration.ofMillis(250);
-    public static final Codec<ClockReading> CODEC = Codecs.deriveCodec(ClockReading.class);
 }

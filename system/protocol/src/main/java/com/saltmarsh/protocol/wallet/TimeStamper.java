@@ -2,7 +2,7 @@ package com.saltmarsh.protocol.wallet;
 
 import com.saltmarsh.protocol.LedgerClock;
 import com.saltmarsh.protocol.ledger.LeaderCommand;
-import com.saltmarsh.protocol.ledger.LedgerTime;
+import com.saltmarsh.protocol.model.LedgerTime;
 
 /** Commits the leader's ledger time. */
 final class TimeStamper {

@@ -2,12 +2,11 @@ package com.saltmarsh.protocol.wallet;
 
 import com.saltmarsh.protocol.Clock;
 import com.saltmarsh.protocol.LedgerClock;
-import com.saltmarsh.protocol.ledger.LedgerTime;
+import com.saltmarsh.protocol.model.LedgerTime;
 import java.time.Duration;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,11 +27,12 @@ public final class Timekeeper {
 
     private final Clock localClock;
     private final LedgerClock ledgerClock;
-    private final CompletableFuture<Void> synchronization = new CompletableFuture<>();
     private final Map<String, Sample> samplesByAddress = new TreeMap<>();
     private int memberCount = 1;
     private long highestTerm;
     private volatile long leaderTerm;
+    private volatile boolean isSynchronized;
+    private Runnable synchronizationListener = () -> {};
 
     /**
      * When this process first had the readings of a majority; null until then. It outlasts a term, because cells ask another
@@ -51,23 +51,33 @@ public final class Timekeeper {
         minRequestNanos = localClock.getNanos();
     }
 
-    /** Returns this replica's estimate. Until {@link #getSynchronization} completes, it is only a lower bound. Thread-safe. */
+    /** Returns this replica's estimate. Until {@link #isSynchronized}, it is only a lower bound. Thread-safe. */
     public LedgerClock getLedgerClock() {
         return ledgerClock;
     }
 
-    /** Returns a future that completes once this process knows the current ledger time. Thread-safe. */
-    public CompletableFuture<Void> getSynchronization() {
-        return synchronization;
+    /** Returns whether this process knows the current ledger time. Thread-safe. */
+    public boolean isSynchronized() {
+        return isSynchronized;
+    }
+
+    /** Sets the action that runs when {@link #isSynchronized} becomes true. Call it before the replica starts. */
+    public void setSynchronizationListener(Runnable listener) {
+        synchronizationListener = listener;
+    }
+
+    private void markSynchronized() {
+        if (!isSynchronized) {
+            isSynchronized = true;
+            synchronizationListener.run();
+        }
     }
 
     /** Answers another replica's probe. Thread-safe. */
     public ClockReading readClock() {
         long term = leaderTerm;
         return new ClockReading(
-                localClock.getEpochMillis(),
-                synchronization.isDone() ? ledgerClock.getTime() : LedgerTime.UNKNOWN,
-                term);
+                localClock.getEpochMillis(), isSynchronized ? ledgerClock.getTime() : LedgerTime.UNKNOWN, term);
     }
 
     /** Sets the size of the Raft group, or 0 while that is unknown. The default is 1. */
@@ -89,9 +99,9 @@ public final class Timekeeper {
         highestTerm = Math.max(highestTerm, reading.leaderTerm());
         if (reading.ledgerTime().isKnown()
                 && reading.ledgerTime().correctionCount() >= correctionCount
-                && (isFromLeader || !synchronization.isDone())) {
+                && (isFromLeader || !isSynchronized)) {
             ledgerClock.synchronize(reading.ledgerTime(), nowNanos - requestNanos);
-            synchronization.complete(null);
+            markSynchronized();
         }
     }
 
@@ -120,7 +130,7 @@ public final class Timekeeper {
         ClockOffsets offsets = measureOffsets();
         LedgerTime time = offsets.time();
         OptionalLong step = offsets.findAgreedOffset();
-        if (!synchronization.isDone()) {
+        if (!isSynchronized) {
             if (step.isEmpty()
                     && firstMajorityNanos != null
                     && localClock.getNanos() - firstMajorityNanos >= AGREEMENT_TIMEOUT.toNanos()) {
@@ -134,7 +144,7 @@ public final class Timekeeper {
             return true;
         }
         ledgerClock.advanceTo(new LedgerTime(time.correctionCount(), time.millis() + step.getAsLong()));
-        synchronization.complete(null);
+        markSynchronized();
         return true;
     }
 

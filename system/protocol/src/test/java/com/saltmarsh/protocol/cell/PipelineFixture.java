@@ -1,6 +1,5 @@
 package com.saltmarsh.protocol.cell;
 
-import com.saltmarsh.protocol.ledger.LedgerTime;
 import com.saltmarsh.protocol.message.AuctionReply.Offers;
 import com.saltmarsh.protocol.message.CellMessage.CellPhase;
 import com.saltmarsh.protocol.message.CellMessage.ReportReply;
@@ -8,6 +7,7 @@ import com.saltmarsh.protocol.message.StreamMessage.ReplyBatch;
 import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.CopyFloor;
 import com.saltmarsh.protocol.model.LeaseState;
+import com.saltmarsh.protocol.model.LedgerTime;
 import com.saltmarsh.protocol.model.NoBidReason;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -3,7 +3,7 @@ package com.saltmarsh.protocol.wallet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.saltmarsh.protocol.Clock;
-import com.saltmarsh.protocol.ledger.LedgerTime;
+import com.saltmarsh.protocol.model.LedgerTime;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -90,10 +90,10 @@ class TimekeeperTest implements Clock {
         timekeeper.onLeaderStart(1);
 
         runLeader(Timekeeper.AGREEMENT_TIMEOUT.minusMillis(100), peerMillis);
-        assertThat(timekeeper.getSynchronization()).isNotDone();
+        assertThat(timekeeper.isSynchronized()).isFalse();
 
         runLeader(Duration.ofMillis(10), peerMillis, 0);
-        assertThat(timekeeper.getSynchronization()).isDone();
+        assertThat(timekeeper.isSynchronized()).isTrue();
         assertThat(getErrorMillis()).isZero();
     }
 
@@ -106,7 +106,7 @@ class TimekeeperTest implements Clock {
 
         runLeader(Timekeeper.AGREEMENT_TIMEOUT.plusMillis(10), peerMillis);
 
-        assertThat(timekeeper.getSynchronization()).isDone();
+        assertThat(timekeeper.isSynchronized()).isTrue();
         assertThat(getErrorMillis()).isEqualTo(expectedMillis);
     }
 
@@ -119,7 +119,7 @@ class TimekeeperTest implements Clock {
             timekeeper.onLeaderStop();
         }
 
-        assertThat(timekeeper.getSynchronization()).isDone();
+        assertThat(timekeeper.isSynchronized()).isTrue();
     }
 
     @Test

@@ -1,4 +1,4 @@
-package com.saltmarsh.protocol.ledger;
+package com.saltmarsh.protocol.model;
 
 /**
  * A value of the cluster's own time. Two values are comparable only if their correction counts are equal.
