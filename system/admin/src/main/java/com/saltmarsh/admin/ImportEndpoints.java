@@ -75,9 +75,14 @@ final class ImportEndpoints {
         CampaignsPut result = writer.applyChanges(exchange, () -> {
             CampaignTable campaigns = ledgerClient.copyLedger().getCampaigns();
             ImportFile file = readFile(exchange, campaigns, parsePreconditions(exchange, campaigns));
-            lastFile.set(file);
+            boolean isRetry = lastFile.getAndSet(file) != null;
             // Unchanged campaigns are written too, which defeats delayed edits of them.
-            return file.changes().stream().map(campaigns::compactChange).toList();
+            // A compacted change expects the stored definition, so a retry leaves an unconditional change whole.
+            return file.changes().stream()
+                    .map(change -> isRetry && change.expectedVersion() == CampaignChange.ANY_VERSION
+                            ? change
+                            : campaigns.compactChange(change))
+                    .toList();
         });
         long createdCount = result.changes().stream()
                 .filter(entry -> entry.previousVersion() == 0)

@@ -5,6 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.saltmarsh.admin.ApiCaller.Reply;
+import com.saltmarsh.protocol.ledger.AdminCommand;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -44,6 +49,34 @@ class PreconditionApiTest extends AdminApiFixture {
                 .expectStatus(200);
 
         assertThat(getStoredNumber("budget_micros")).isEqualTo(11_000_000);
+    }
+
+    @Test
+    void overwritesBudgetsAlthoughAPausePrecedesEveryAttemptToCommit() {
+        List<String> ids = IntStream.range(0, 20).mapToObj(index -> "c" + index).toList();
+        importFile("", formatCampaigns(ids, BUDGET_MICROS)).expectStatus(200);
+        Iterator<String> activeIds = ids.iterator();
+        wallet.beforeProposal = command -> {
+            if (command instanceof AdminCommand.PutCampaigns put && put.changes().size() == ids.size()) {
+                admin.sendRequest("POST", "/v1/campaigns/" + activeIds.next() + ":pause", "")
+                        .expectStatus(200);
+            }
+        };
+
+        JsonNode summary = importFile("?overwrite=true", formatCampaigns(ids, 9_000_000)).expectStatus(200);
+
+        assertThat(summary.required("updated").asInt()).isEqualTo(ids.size());
+        for (String id : ids) {
+            JsonNode campaign = admin.getJson("/v1/campaigns/" + id);
+            assertThat(campaign.required("budget_micros").asLong()).isEqualTo(9_000_000);
+            assertThat(campaign.required("status").asText()).isEqualTo("active");
+        }
+    }
+
+    private static String formatCampaigns(List<String> ids, long budgetMicros) {
+        return ids.stream()
+                .map(id -> formatCampaign(id, DOMAIN, budgetMicros, PRICE_MICROS))
+                .collect(Collectors.joining());
     }
 
     @Test
