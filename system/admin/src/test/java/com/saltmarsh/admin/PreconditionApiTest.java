@@ -57,13 +57,15 @@ class PreconditionApiTest extends AdminApiFixture {
         importFile("", formatCampaigns(ids, BUDGET_MICROS)).expectStatus(200);
         Iterator<String> activeIds = ids.iterator();
         wallet.beforeProposal = command -> {
-            if (command instanceof AdminCommand.PutCampaigns put && put.changes().size() == ids.size()) {
+            if (command instanceof AdminCommand.PutCampaigns put
+                    && put.changes().size() == ids.size()) {
                 admin.sendRequest("POST", "/v1/campaigns/" + activeIds.next() + ":pause", "")
                         .expectStatus(200);
             }
         };
 
-        JsonNode summary = importFile("?overwrite=true", formatCampaigns(ids, 9_000_000)).expectStatus(200);
+        JsonNode summary =
+                importFile("?overwrite=true", formatCampaigns(ids, 9_000_000)).expectStatus(200);
 
         assertThat(summary.required("updated").asInt()).isEqualTo(ids.size());
         for (String id : ids) {
