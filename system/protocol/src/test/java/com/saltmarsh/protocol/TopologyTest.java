@@ -10,18 +10,25 @@ import com.saltmarsh.protocol.ledger.CommandResult.Reason;
 import com.saltmarsh.protocol.ledger.LeaderCommand;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.LedgerSnapshot;
+import com.saltmarsh.protocol.message.CellMessage.CellPhase;
+import com.saltmarsh.protocol.message.CellMessage.CellProgress;
+import com.saltmarsh.protocol.message.CellMessage.CellReport;
+import com.saltmarsh.protocol.message.CellMessage.StreamRange;
+import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.CopyFloor;
 import com.saltmarsh.protocol.model.LeaseTerms;
 import com.saltmarsh.protocol.model.LeaseTerms.Durability;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.NodeInfo.Role;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node's name is its role ({@code w}, {@code g} or {@code b}), its host (a digit) and optionally its zone (a letter). */
 class TopologyTest {
-    private final Ledger ledger = new Ledger(LedgerSnapshot.createEmpty());
+    private Ledger ledger = new Ledger(LedgerSnapshot.createEmpty());
 
     @ParameterizedTest
     @CsvSource({
@@ -56,13 +63,73 @@ class TopologyTest {
     void nodesThatReturnAfterARebootReplaceTheirHost() {
         registerNodes("w0 g0 b0");
 
-        for (String name : "w0 g0 b0".split(" ", -1)) {
-            NodeInfo node = parseNode(name);
-            registerNode(new NodeInfo(node.role(), name, 2, "next-boot", "", node.peerAddress(), ""));
-        }
+        restartNodes("w0 g0 b0", "next-boot");
 
         assertThat(ledger.getTopology().getBidFloor()).isEqualTo(CopyFloor.ONE_HOST);
         assertThat(ledger.getTopology().getStoreFloor()).isEqualTo(CopyFloor.ONE_HOST);
+    }
+
+    /** The leader can give a bidder of the next boot a stream of the previous boot's lease, which then has no offers. */
+    @ParameterizedTest
+    @ValueSource(strings = {"b0 g0", "g0 b0"})
+    void rebootOfOneHostThatHasBidKeepsAFloorOfOne(String restartOrder) {
+        registerNodes("w0 g0");
+        long leaseId = ledger.getLeaseTable().getLastId();
+        reportOffers(leaseId, parseNode("b0"), 1);
+
+        reportOffers(leaseId, moveNode("b0", "next-boot"), 0);
+        restartNodes(restartOrder, "next-boot");
+
+        assertThat(ledger.getTopology().getBidFloor()).isEqualTo(CopyFloor.ONE_HOST);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"b1, 0", "g0, 1", "g0 b1, next-boot", "b1 g0, next-boot"})
+    void restartOfTwoHostsNodesOnOneKeepsTheFloor(String restartOrder, String hostId) {
+        startCellOnTwoHosts();
+
+        for (int restartCount = 0; restartCount < 2; restartCount++) {
+            ledger = new Ledger(LedgerSnapshot.CODEC.decode(LedgerSnapshot.CODEC.encode(ledger.captureSnapshot())));
+            restartNodes(restartOrder, hostId);
+        }
+
+        assertThat(ledger.getTopology().getBidFloor()).isEqualTo(CopyFloor.TWO_HOSTS);
+    }
+
+    @Test
+    void rebootOfTwoHostsReplacesBoth() {
+        startCellOnTwoHosts();
+
+        restartNodes("b1", "0");
+        restartNodes("b1", "3");
+        restartNodes("g0 w0", "2");
+
+        assertThat(listRegistrations()).containsExactlyInAnyOrder("w0@2", "g0@2", "b1@3");
+    }
+
+    @Test
+    void operatorForgetsTheHostOfAGatewayThatHasMoved() {
+        startCellOnTwoHosts();
+        applyCommand(new LeaderCommand.FenceLease(
+                ledger.getLeaseTable().getLeases().iterator().next().getId()));
+        restartNodes("g0", "1");
+
+        assertThat(applyCommand(new ForgetLocation(false, "0", ledger.getAppliedIndex())))
+                .isInstanceOf(CommandResult.Applied.class);
+
+        assertThat(ledger.getTopology().getBidFloor()).isEqualTo(CopyFloor.ONE_HOST);
+        assertThat(listRegistrations()).containsExactlyInAnyOrder("w0@0", "g0@1", "b1@1");
+    }
+
+    @Test
+    void rebootAfterTheDrainOfTheSecondHostKeepsAFloorOfOne() {
+        startCellOnTwoHosts();
+        registerNodes("b0");
+        applyCommand(new LeaderCommand.DeregisterBidder(parseNode("b1")));
+
+        restartNodes("g0 b0", "next-boot");
+
+        assertThat(ledger.getTopology().getBidFloor()).isEqualTo(CopyFloor.ONE_HOST);
     }
 
     @Test
@@ -135,6 +202,47 @@ class TopologyTest {
         ledger.applyCommand(1, 1, 3, new AdminCommand.RegisterNode(parseNode("w0")));
 
         assertThat(ledger.getTopology().listMembers()).isEmpty();
+    }
+
+    private void startCellOnTwoHosts() {
+        registerNodes("w0 g0");
+        reportOffers(ledger.getLeaseTable().getLastId(), parseNode("b1"), 1);
+    }
+
+    /** Opens a stream for {@code bidder}, and reports its first {@code offerCount} offers. */
+    private void reportOffers(long leaseId, NodeInfo bidder, int offerCount) {
+        applyCommand(new LeaderCommand.OpenStream(leaseId, bidder));
+        var range = new StreamRange(
+                ledger.getLeaseTable().getLastId(), 0, offerCount, new Amounts(), new Amounts(), List.of(), false);
+        var report = new CellReport(
+                leaseId,
+                new CellProgress(ledger.getAppliedIndex(), 0, 0, 0, 0, 0, 0),
+                CellPhase.SERVING,
+                List.of(range),
+                new Amounts(),
+                new Amounts(),
+                new Amounts(),
+                0,
+                List.of());
+        assertThat(applyCommand(new LeaderCommand.ApplyReport(report, new Amounts())))
+                .isInstanceOf(CommandResult.Refilled.class);
+    }
+
+    private void restartNodes(String names, String hostId) {
+        for (String name : names.split(" ", -1)) {
+            registerNode(moveNode(name, hostId));
+        }
+    }
+
+    private static NodeInfo moveNode(String name, String hostId) {
+        NodeInfo node = parseNode(name);
+        return new NodeInfo(node.role(), name, 2, hostId, node.zone(), node.peerAddress(), "");
+    }
+
+    private List<String> listRegistrations() {
+        return ledger.getTopology().listMembers().stream()
+                .map(member -> member.node().name() + "@" + member.node().hostId())
+                .toList();
     }
 
     private void assertRefused(Command command, Reason reason) {

@@ -541,7 +541,7 @@ public final class Ledger {
                 dailySpendRules.getLeaderEpochDay(),
                 legacyTimeRules.getMaxAsOfMillis(),
                 adjustmentIds.getNextId(),
-                topology.listMembers(),
+                topology.captureSnapshot(),
                 getTime());
     }
 }

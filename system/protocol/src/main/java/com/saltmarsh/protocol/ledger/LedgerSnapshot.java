@@ -35,7 +35,7 @@ public record LedgerSnapshot(
         @Since(3) long leaderEpochDay,
         @Since(3) long maxAsOfMillis,
         @Since(4) long nextAdjustmentId,
-        @Since(4) List<Topology.Member> topology,
+        @Since(4) Topology.Snapshot topology,
         @Since(4) LedgerTime time) {
     /** The version of the stored forms of the ledger: its snapshots, commands and backups. */
     public static final int FORMAT_VERSION = 4;
@@ -138,7 +138,7 @@ public record LedgerSnapshot(
                 0,
                 0,
                 0,
-                List.of(),
+                Topology.Snapshot.EMPTY,
                 LedgerTime.UNKNOWN);
     }
 }

@@ -87,7 +87,7 @@ public record PendingRestore(
                 backup.leaderEpochDay(),
                 backup.maxAsOfMillis(),
                 backup.nextAdjustmentId(),
-                /* topology= */ List.of(),
+                Topology.Snapshot.EMPTY,
                 backup.time());
     }
 

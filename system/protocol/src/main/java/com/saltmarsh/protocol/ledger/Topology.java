@@ -3,6 +3,8 @@ package com.saltmarsh.protocol.ledger;
 import com.saltmarsh.protocol.ledger.CommandResult.Applied;
 import com.saltmarsh.protocol.ledger.CommandResult.Reason;
 import com.saltmarsh.protocol.ledger.CommandResult.Refused;
+import com.saltmarsh.protocol.message.CellMessage.CellReport;
+import com.saltmarsh.protocol.message.CellMessage.StreamRange;
 import com.saltmarsh.protocol.model.CopyFloor;
 import com.saltmarsh.protocol.model.LeaseTerms;
 import com.saltmarsh.protocol.model.NodeInfo;
@@ -24,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * The registered nodes, from whose hosts and zones the {@link CopyFloor}s follow. A node registers with the entry that opens its
  * lease or stream, and stays registered until it drains or an operator removes it. A node that returns under its name with another host id,
  * as after a reboot, replaces its registration. A bidder does so only within its zone, because a scheduler that restarts the
- * bidders of a failed zone elsewhere must not lower the floor.
+ * bidders of a failed zone elsewhere must not lower the floor. For the same reason, a cluster that has bid across
+ * two hosts keeps that floor when its last node on the second host returns on the first.
  */
 public final class Topology {
     /** With fewer zones, the loss of one would leave no second zone to bid with, or no quorum. */
@@ -37,6 +40,11 @@ public final class Topology {
 
     /** {@code version} is the log index of the node's latest registration. */
     public record Member(NodeInfo node, long version) {}
+
+    /** The state of a {@link Topology}, whose fields of the same names describe the components. */
+    public record Snapshot(List<Member> members, boolean hasSpannedHosts, List<Member> vacatedMembers) {
+        static final Snapshot EMPTY = new Snapshot(List.of(), false, List.of());
+    }
 
     /** The number of registered nodes on each host and in each zone. */
     private static final class LocationCounts {
@@ -67,16 +75,34 @@ public final class Topology {
     private final LocationCounts biddersAndGateways = new LocationCounts();
     private final LocationCounts stores = new LocationCounts();
 
-    Topology(List<Member> members, LeaseTable leases) {
+    /**
+     * Whether a gateway has reported offers of a bidder on another host since the bid floor was last one host. Two registered host ids
+     * alone do not prove two machines, because a reboot also has two until its last node has returned.
+     */
+    private boolean hasSpannedHosts;
+
+    /** The replaced registration that holds the bid floor at two hosts while all gateways and bidders are on one. At most one. */
+    private final List<Member> vacatedMembers;
+
+    Topology(Snapshot snapshot, LeaseTable leases) {
         this.leases = leases;
         for (Role role : Role.values()) {
             membersByRole.put(role, new TreeMap<>());
         }
-        members.forEach(this::putMember);
+        snapshot.members().forEach(this::putMember);
+        hasSpannedHosts = snapshot.hasSpannedHosts();
+        vacatedMembers = new ArrayList<>(snapshot.vacatedMembers());
+    }
+
+    Snapshot captureSnapshot() {
+        return new Snapshot(listCurrentMembers(), hasSpannedHosts, List.copyOf(vacatedMembers));
     }
 
     /** Returns the floor of a bid's copies when it is sent. */
     public CopyFloor getBidFloor() {
+        if (!vacatedMembers.isEmpty()) {
+            return CopyFloor.TWO_HOSTS;
+        }
         return selectFloor(biddersAndGateways, bidders.spansEnoughZones() && replicas.spansEnoughZones());
     }
 
@@ -107,7 +133,14 @@ public final class Topology {
         return holders.byHost.size() > 1 ? CopyFloor.TWO_HOSTS : CopyFloor.ONE_HOST;
     }
 
+    /** Returns every registration that a floor counts. */
     public List<Member> listMembers() {
+        List<Member> members = listCurrentMembers();
+        members.addAll(vacatedMembers);
+        return members;
+    }
+
+    private List<Member> listCurrentMembers() {
         List<Member> members = new ArrayList<>();
         membersByRole.values().forEach(byName -> members.addAll(byName.values()));
         return members;
@@ -132,10 +165,33 @@ public final class Topology {
             }
             default -> {}
         }
+        if (getBidFloor() == CopyFloor.ONE_HOST) {
+            hasSpannedHosts = false;
+        } else if (!hasSpannedHosts && command instanceof LeaderCommand.ApplyReport apply) {
+            hasSpannedHosts = hasRemoteOffers(apply.report());
+        }
+    }
+
+    private boolean hasRemoteOffers(CellReport report) {
+        for (StreamRange range : report.ranges()) {
+            LedgerStream stream = leases.findOpenStream(range.streamId());
+            if (stream != null
+                    && range.toSequence() > range.fromSequence()
+                    && CopyFloor.TWO_HOSTS.isMetBy(stream.getLease().getTerms().gateway(), stream.getBidder())) {
+                return true;
+            }
+        }
+        return false;
     }
 
     CommandResult registerNode(NodeInfo node, long logIndex) {
+        Member previous = getMembers(node.role()).get(formatKey(node));
         putMember(new Member(node, logIndex));
+        if (biddersAndGateways.byHost.size() > 1) {
+            vacatedMembers.clear();
+        } else if (hasSpannedHosts && previous != null && vacatedMembers.isEmpty()) {
+            vacatedMembers.add(previous);
+        }
         if (getMembers(Role.BIDDER).size() > 2L * leases.getOpenStreamCount() + MAX_EXCESS_BIDDER_COUNT) {
             discardAbsentBidders();
         }
@@ -217,7 +273,12 @@ public final class Topology {
                                 .formatted(lease.getTerms().gateway().name(), location, lease.getId()));
             }
         }
-        members.forEach(member -> removeMember(member.node().role(), formatKey(member.node())));
+        for (Member member : members) {
+            // The name of a vacated registration is also registered on its new host, where it must stay.
+            if (!vacatedMembers.remove(member)) {
+                removeMember(member.node().role(), formatKey(member.node()));
+            }
+        }
         return new Applied();
     }
 
