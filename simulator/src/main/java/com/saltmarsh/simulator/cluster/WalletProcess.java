@@ -8,6 +8,7 @@ import com.saltmarsh.protocol.wallet.ReplicatedLog;
 import com.saltmarsh.protocol.wallet.WalletReplica;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Runs the production {@link WalletReplica}, from the snapshot on its disk if there is one. */
 public final class WalletProcess extends SimulatedProcess {
@@ -24,7 +25,11 @@ public final class WalletProcess extends SimulatedProcess {
         super(cluster, node);
         consensus = cluster.getConsensus();
         replica = new WalletReplica(cluster.getConfig().timeouts(), clock, new ConsensusLog(), this::publishEvent);
-        replica.getTimekeeper().setMemberCount(cluster.getConfig().walletCount());
+        // The first replica starts before the cluster has added the others.
+        List<String> memberNames = IntStream.range(0, cluster.getConfig().walletCount())
+                .mapToObj(index -> "wallet-" + index)
+                .toList();
+        replica.getTimekeeper().setMembers(memberNames, node.getName());
         byte[] snapshot = node.getDisk().ledgerSnapshot;
         if (snapshot != null) {
             replica.restoreSnapshot(LedgerSnapshot.CODEC.decode(snapshot));

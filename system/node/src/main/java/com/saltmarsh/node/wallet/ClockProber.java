@@ -35,7 +35,7 @@ final class ClockProber {
     void runProbes() {
         while (!Thread.currentThread().isInterrupted()) {
             List<String> members = log.listMemberAddresses();
-            replicaExecutor.execute(() -> timekeeper.setMemberCount(members.size()));
+            replicaExecutor.execute(() -> timekeeper.setMembers(members, ownAddress));
             members.stream().filter(address -> !address.equals(ownAddress)).forEach(this::sendProbe);
             LockSupport.parkNanos((timekeeper.isSynchronized() ? ClockReading.INTERVAL : START_INTERVAL).toNanos());
         }

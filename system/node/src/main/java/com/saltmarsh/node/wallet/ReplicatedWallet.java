@@ -94,7 +94,7 @@ final class ReplicatedWallet implements WalletAccess {
         replica = new WalletReplica(timeouts, systemClock, new CommandLog(), events);
         timekeeper = replica.getTimekeeper();
         timekeeper.setSynchronizationListener(() -> timeSynchronization.complete(null));
-        timekeeper.setMemberCount(0);
+        timekeeper.setMembers(List.of(), config.address());
         clock = timekeeper.getLedgerClock();
 
         driver = new ProtocolDriver(loop, replica);

@@ -4,6 +4,7 @@ import com.saltmarsh.protocol.Clock;
 import com.saltmarsh.protocol.LedgerClock;
 import com.saltmarsh.protocol.model.LedgerTime;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
@@ -28,6 +29,7 @@ public final class Timekeeper {
     private final Clock localClock;
     private final LedgerClock ledgerClock;
     private final Map<String, Sample> samplesByAddress = new TreeMap<>();
+    private List<String> memberAddresses = List.of();
     private int memberCount = 1;
     private long highestTerm;
     private volatile long leaderTerm;
@@ -80,9 +82,13 @@ public final class Timekeeper {
                 localClock.getEpochMillis(), isSynchronized ? ledgerClock.getTime() : LedgerTime.UNKNOWN, term);
     }
 
-    /** Sets the size of the Raft group, or 0 while that is unknown. The default is 1. */
-    public void setMemberCount(int memberCount) {
-        this.memberCount = memberCount;
+    /**
+     * Sets the members of the Raft group, whose clocks alone count. A list without {@code ownAddress} is empty or outdated, or this
+     * replica was removed, so it yields no majority. By default, this replica is the only member.
+     */
+    public void setMembers(List<String> memberAddresses, String ownAddress) {
+        this.memberAddresses = memberAddresses;
+        memberCount = memberAddresses.contains(ownAddress) ? memberAddresses.size() : 0;
     }
 
     /** Records the answer to a probe that was sent to another member at {@code requestNanos}. */
@@ -154,6 +160,7 @@ public final class Timekeeper {
         long nowNanos = localClock.getNanos();
         LedgerTime time = ledgerClock.getTime();
         long nowMillis = time.millis();
+        samplesByAddress.keySet().retainAll(memberAddresses);
         samplesByAddress.values().removeIf(sample -> nowNanos - sample.requestNanos() > SAMPLE_TTL.toNanos());
         Map<String, ClockOffsets.Range> peers = new TreeMap<>();
         samplesByAddress.forEach((address, sample) -> peers.put(

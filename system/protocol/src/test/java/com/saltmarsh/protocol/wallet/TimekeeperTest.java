@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.saltmarsh.protocol.Clock;
 import com.saltmarsh.protocol.model.LedgerTime;
 import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -86,7 +88,7 @@ class TimekeeperTest implements Clock {
     @ValueSource(longs = {-60_000, 60_000})
     void waitsAfterAnOutageForAMajorityThatAgrees(long peerMillis) {
         timekeeper.onCommittedTime(new LedgerTime(0, START_MILLIS - HOUR_MILLIS));
-        timekeeper.setMemberCount(3);
+        setMemberCount(3);
         timekeeper.onLeaderStart(1);
 
         runLeader(Timekeeper.AGREEMENT_TIMEOUT.minusMillis(100), peerMillis);
@@ -101,7 +103,7 @@ class TimekeeperTest implements Clock {
     @CsvSource({"60000, 0", "-60000, -60000", "-7200000, -3600000"})
     void thenTakesTheEarlierOfTwoClocksButNotLessThanTheCommittedTime(long peerMillis, long expectedMillis) {
         timekeeper.onCommittedTime(new LedgerTime(0, START_MILLIS - HOUR_MILLIS));
-        timekeeper.setMemberCount(3);
+        setMemberCount(3);
         timekeeper.onLeaderStart(1);
 
         runLeader(Timekeeper.AGREEMENT_TIMEOUT.plusMillis(10), peerMillis);
@@ -112,7 +114,7 @@ class TimekeeperTest implements Clock {
 
     @Test
     void doesNotRestartTheWaitInEachTerm() {
-        timekeeper.setMemberCount(3);
+        setMemberCount(3);
         for (int term = 1; term <= 4; term++) {
             timekeeper.onLeaderStart(term);
             runLeader(Duration.ofSeconds(1), 60_000);
@@ -125,7 +127,7 @@ class TimekeeperTest implements Clock {
     @Test
     void continuesThePreviousLeadersTimeWithoutAnyRightWallClock() {
         ownOffsetMillis = -HOUR_MILLIS;
-        timekeeper.setMemberCount(3);
+        setMemberCount(3);
         timekeeper.onReading("leader", new ClockReading(getTrueMillis(), new LedgerTime(0, getTrueMillis()), 1), nanos);
         nanos += Duration.ofSeconds(20).toNanos();
 
@@ -158,8 +160,42 @@ class TimekeeperTest implements Clock {
         assertThat(getErrorMillis()).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void ignoresTheClocksOfRemovedMembers(boolean hasLateReplies) {
+        startLeading(5);
+        runLeader(Duration.ofSeconds(1), 0, 0, HOUR_MILLIS, HOUR_MILLIS);
+
+        setMemberCount(3);
+        runLeader(
+                Duration.ofMillis(10),
+                hasLateReplies ? new long[] {0, 0, HOUR_MILLIS, HOUR_MILLIS} : new long[] {0, 0});
+
+        assertThat(getErrorMillis()).isZero();
+    }
+
+    @Test
+    void ignoresItsOwnClockWhileItsMemberListPrecedesItsAddition() {
+        ownOffsetMillis = HOUR_MILLIS;
+        timekeeper.setMembers(List.of("peer-0"), "own");
+        timekeeper.onReading("peer-0", new ClockReading(START_MILLIS, new LedgerTime(0, START_MILLIS), 1), nanos);
+
+        timekeeper.onLeaderStart(2);
+
+        assertThat(timekeeper.steerClock()).isTrue();
+        assertThat(getErrorMillis()).isZero();
+    }
+
+    private void setMemberCount(int memberCount) {
+        timekeeper.setMembers(
+                IntStream.range(0, memberCount)
+                        .mapToObj(index -> index == 0 ? "own" : "peer-" + (index - 1))
+                        .toList(),
+                "own");
+    }
+
     private void startLeading(int memberCount) {
-        timekeeper.setMemberCount(memberCount);
+        setMemberCount(memberCount);
         timekeeper.onLeaderStart(1);
         runLeader(Duration.ofMillis(10), new long[memberCount - 1]);
     }
