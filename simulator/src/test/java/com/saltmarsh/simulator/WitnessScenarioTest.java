@@ -3,6 +3,7 @@ package com.saltmarsh.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.saltmarsh.protocol.Timeouts;
+import com.saltmarsh.protocol.cell.Caller;
 import com.saltmarsh.protocol.ledger.AdminCommand.WriteOffLease;
 import com.saltmarsh.protocol.ledger.CellLease;
 import com.saltmarsh.protocol.ledger.ClosedStream.Closer;
@@ -110,6 +111,64 @@ class WitnessScenarioTest {
 
         // The gateway probes the witness 20 to 30 ms after the first missing acknowledgement.
         assertThat(answers.subList(4, 75)).containsOnly("bid");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 60, 200})
+    void firstBidderOfACellWaitsForAWitnessThatJoinsLater(int joinDelayMillis) {
+        startCluster(WitnessPolicy.DEFAULT, 2);
+        List<SimulatedNode> witnesses = listWitnesses();
+        cluster.listNodes(Role.BIDDER).forEach(node -> node.getProcess().kill());
+        scheduler.runFor(Duration.ofSeconds(3));
+        cluster.startNode(bidder);
+        scheduler.scheduleAfter(joinDelayMillis * 1_000_000L, () -> witnesses.forEach(cluster::startNode));
+
+        scheduler.runUntil("the gateway is ready", TIMEOUT, gateway.getProcess()::isReady);
+        sendBid();
+        destroyGatewayAndBidder();
+
+        awaitClose();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {4, 6, 12})
+    void addedGatewaySendsNoBidWithoutAWitness(int bidderCount) {
+        startCluster(WitnessPolicy.DEFAULT, bidderCount);
+        gateway = cluster.addNode(Role.GATEWAY, "other-gateway-host");
+        List<Integer> witnessCounts = new ArrayList<>();
+        cluster.addObserver(new ClusterObserver() {
+            @Override
+            public void onBid(GatewayProcess sender, Caller.Bid bid) {
+                witnessCounts.add(cluster.getLedger()
+                        .getLeaseTable()
+                        .findOpenStream(bid.receipt().streamId())
+                        .getWitnesses()
+                        .listAwaited()
+                        .size());
+            }
+        });
+        scheduler.scheduleEvery(Duration.ofMillis(2), this::sendRequest);
+
+        scheduler.runFor(Duration.ofSeconds(3));
+
+        assertThat(witnessCounts).isNotEmpty().doesNotContain(0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 15, 30, 45})
+    void bidderWaitsForAWitnessWhoseConnectionWasReset(int offsetMillis) {
+        startCluster(WitnessPolicy.DEFAULT, 2);
+        scheduler.runFor(Duration.ofMillis(offsetMillis));
+        listWitnesses().getFirst().getProcess().listConnections().stream()
+                .filter(connection -> connection.getRemoteNode().equals(gateway))
+                .forEach(connection -> connection.abandon(true));
+        scheduler.runFor(Duration.ofMillis(1));
+
+        scheduler.runUntil("the gateway is ready", TIMEOUT, gateway.getProcess()::isReady);
+        sendBid();
+        destroyGatewayAndBidder();
+
+        awaitClose();
     }
 
     @ParameterizedTest

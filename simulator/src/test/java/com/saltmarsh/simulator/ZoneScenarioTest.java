@@ -83,6 +83,26 @@ class ZoneScenarioTest {
     }
 
     @Test
+    void repeatedPacketLossAtTheGatewayDoesNotMarkTheRemoteWitnessAsSlow() {
+        var fixture = new ScenarioFixture();
+        SimulatedNode gateway = fixture.cluster.addNode(Role.GATEWAY, "gateway-host", "a");
+        List<SimulatedNode> localBidders = addBidders(fixture, "a", 3);
+        List<SimulatedNode> remoteBidders = addBidders(fixture, "b", 1);
+        fixture.runForSeconds(2);
+        fixture.startTraffic(Duration.ofMillis(2));
+
+        for (int count = 0; count < 8; count++) {
+            Runnable heal = fixture.cluster.getNetwork().separateNodes(List.of(gateway), remoteBidders);
+            fixture.scheduler.runFor(Duration.ofMillis(300));
+            heal.run();
+            fixture.scheduler.runFor(Duration.ofMillis(200));
+        }
+
+        assertBidsSurviveZoneLoss(fixture, gateway, localBidders);
+        assertThat(fixture.answers).containsOnly("bid");
+    }
+
+    @Test
     void cellWithThreeWitnessesBidsSoonAfterTheOtherZonePauses() {
         var fixture = new ScenarioFixture(Durability.LOCAL, new WitnessPolicy(3, 2));
         fixture.cluster.addNode(Role.GATEWAY, "gateway-host", "a");

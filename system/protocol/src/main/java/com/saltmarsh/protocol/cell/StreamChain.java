@@ -34,6 +34,10 @@ final class StreamChain {
     /** That report asks for an idle successor, because no witnesses meet the floor. */
     boolean requestsIdleSuccessor;
 
+    /** Since when a successor has been deferred for a witness that may be joining, in the gateway's running time. */
+    @Nullable
+    Long joinWaitStartNanos;
+
     /** When each host was found unable to copy from this bidder, in the gateway's running time. */
     final Map<String, Long> unreachableHosts = new HashMap<>();
 

@@ -28,10 +28,15 @@ import java.util.function.Consumer;
 final class WitnessTable {
     private static final Duration UNREACHABLE_TIMEOUT = Duration.ofSeconds(5);
 
+    /** The wallet assigns a cell's bidders over several rounds of 50 ms, so the first one is usually followed by others. */
+    private static final Duration JOIN_TIMEOUT = Duration.ofMillis(300);
+
+    /** A reset connection looks like a crash, but its bidder rejoins within two of those rounds. */
+    private static final Duration REJOIN_TIMEOUT = Duration.ofMillis(120);
+
     private final List<BidderStream> streams;
     private final WitnessPolicy policy;
     private final WitnessSelector selector;
-
     private final long deadlineNanos;
     private final LeaseLog log;
     private final Clock clock;
@@ -53,7 +58,6 @@ final class WitnessTable {
         this.streams = streams;
         this.policy = terms.witnesses();
         this.selector = new WitnessSelector(streams, terms, ticker);
-
         this.deadlineNanos = deadlineNanos;
         this.log = log;
         this.clock = clock;
@@ -123,7 +127,6 @@ final class WitnessTable {
 
     /** Finds the witnesses that cannot reach their bidder, and abandons each successor that has lost a witness. */
     void checkWitnesses() {
-
         for (BidderStream stream : streams) {
             if (!stream.isActive()) {
                 continue;
@@ -211,6 +214,9 @@ final class WitnessTable {
                 continue;
             }
             boolean isIdle = !selector.meetsFloor(stream, witnesses);
+            if (tryAwaitJoin(chain, !isIdle && witnesses.size() < presentAckCount)) {
+                continue;
+            }
             if (isIdle) {
                 witnesses = List.of();
             }
@@ -229,6 +235,21 @@ final class WitnessTable {
             }
         }
         return requests;
+    }
+
+    /**
+     * Returns whether a successor that would bid with too few witnesses is deferred, because a healthy cluster may be about to
+     * supply one. The first such call starts the timeout. The floor does not depend on it.
+     */
+    private boolean tryAwaitJoin(StreamChain chain, boolean lacksWitnesses) {
+        if (!lacksWitnesses || (chain.permitsBids() && !chain.current.witnesses.hasEndedWitness())) {
+            chain.joinWaitStartNanos = null;
+            return false;
+        }
+        if (chain.joinWaitStartNanos == null) {
+            chain.joinWaitStartNanos = ticker.getRunningNanos();
+        }
+        return !ticker.hasElapsed(chain.joinWaitStartNanos, chain.permitsBids() ? REJOIN_TIMEOUT : JOIN_TIMEOUT);
     }
 
     /** Starts the successors that {@link #requestSuccessors} asked for. A fenced lease gets none. */
