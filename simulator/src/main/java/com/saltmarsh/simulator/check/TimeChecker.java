@@ -33,6 +33,7 @@ public final class TimeChecker implements ClusterObserver {
     private LedgerTime lastTime = LedgerTime.UNKNOWN;
     private int recoveredCount;
     private boolean requiresTrueTime;
+    private boolean hasClockFault;
 
     public TimeChecker(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -43,9 +44,14 @@ public final class TimeChecker implements ClusterObserver {
         this.requiresTrueTime = requiresTrueTime;
     }
 
+    /** Until this call no stamp may be ahead, because {@link MoneyChecker} allows {@code as_of} the lead of the stamps. */
+    public void onClockFault() {
+        hasClockFault = true;
+    }
+
     @Override
     public void onAppend(Command command) {
-        if (requiresTrueTime
+        if ((requiresTrueTime || !hasClockFault)
                 && command instanceof LeaderCommand.AdvanceTime(var stamp)
                 && stamp.millis() > getTrueMillis() + TOLERANCE_MILLIS) {
             throw new CheckFailure("time: %s is ahead of trueMillis=%d", stamp, getTrueMillis());

@@ -60,6 +60,7 @@ final class ClockFaults {
 
     /** Most replicas' clocks are behind by the same amount, or ahead. In the second case an operator corrects the time. */
     void runWrongMajority() {
+        checker.onClockFault();
         long errorMillis = random.nextInt(3) == 0 ? -pickErrorMillis() : pickErrorMillis();
         replicas.subList(0, random.nextInt(replicas.size() / 2, replicas.size()) + 1)
                 .forEach(node -> node.setWallOffsetMillis(errorMillis));

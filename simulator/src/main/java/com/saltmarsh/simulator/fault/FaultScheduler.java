@@ -4,6 +4,7 @@ import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.ledger.CellLease;
 import com.saltmarsh.protocol.model.LeaseTerms.Durability;
 import com.saltmarsh.protocol.model.NodeInfo.Role;
+import com.saltmarsh.simulator.check.TimeChecker;
 import com.saltmarsh.simulator.cluster.GatewayProcess;
 import com.saltmarsh.simulator.cluster.Network;
 import com.saltmarsh.simulator.cluster.Scheduler;
@@ -24,11 +25,13 @@ final class FaultScheduler {
     private final Scheduler scheduler;
     private final RandomGenerator random;
     private final Network network;
+    private final TimeChecker timeChecker;
     private final Consumer<String> trace;
     private int activeFaultCount;
 
-    FaultScheduler(SimulatedCluster cluster, Consumer<String> trace) {
+    FaultScheduler(SimulatedCluster cluster, TimeChecker timeChecker, Consumer<String> trace) {
         this.cluster = cluster;
+        this.timeChecker = timeChecker;
         this.scheduler = cluster.getScheduler();
         this.random = scheduler.getRandom();
         this.network = cluster.getNetwork();
@@ -235,6 +238,7 @@ final class FaultScheduler {
     }
 
     private void stepClock(SimulatedProcess process, Duration duration) {
+        timeChecker.onClockFault();
         if (random.nextBoolean()) {
             process.getClock().advanceBothClocks(duration);
         } else {
@@ -243,6 +247,7 @@ final class FaultScheduler {
     }
 
     private void changeClockRate(SimulatedProcess process, double rate, Duration duration) {
+        timeChecker.onClockFault();
         process.getClock().setRate(rate);
         scheduleRepair(duration, () -> process.getClock().setRate(1));
     }

@@ -108,7 +108,7 @@ public final class FaultSimulation {
         List.of(moneyChecker, timeChecker, receiptChecker, floorChecker, new LeaseChecker(config.timeouts()))
                 .forEach(cluster::addObserver);
         workload = new RandomWorkload(cluster);
-        injector = new FaultScheduler(cluster, trace);
+        injector = new FaultScheduler(cluster, timeChecker, trace);
         lateReceipts = new LateReceiptReader(cluster, workload.getAdminCaller());
     }
 
