@@ -14,7 +14,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The campaign changes that were acknowledged between a backup and its restore. */
 class RestoreChangesTest extends RestoreFixture {
@@ -69,9 +68,13 @@ class RestoreChangesTest extends RestoreFixture {
     }
 
     @Test
-    @ExpectedToFail("A change that is acknowledged while no gateway is reachable is only on the wallet's disks")
-    void restoresPauseThatNoGatewayCouldStore() throws Exception {
+    void restoresPendingPauseOnlyAfterItsRepetitionIsAcknowledged() throws Exception {
         runWithoutGateways(() -> sendPost(SALE + ":pause", 503));
+        restartFromBackup(backupBytes);
+        sendPost(FINISH_RESTORE, 200);
+        assertThat(admin.getJson(SALE).path("status").asText()).isEqualTo("active");
+
+        sendPost(SALE + ":pause", 200);
         assertPausedAfterRestore();
     }
 

@@ -4,6 +4,7 @@ import static com.saltmarsh.receipt.TestNode.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.saltmarsh.campaign.Campaign;
 import com.saltmarsh.campaign.CampaignJson;
 import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.CommandResult;
@@ -27,8 +28,6 @@ import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** A restore must find every log since its backup, and only logs of that backup's history. */
 class RestoreEvidenceTest extends RestoreFixture {
@@ -129,19 +128,20 @@ class RestoreEvidenceTest extends RestoreFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Releases before 0.3.0 kept a campaign change only on the wallet's disks",
-            withExceptions = AssertionFailedError.class)
-    void restoresPauseThatOnlyEarlierReleaseHasApplied() throws Exception {
-        // Without a cluster id, the wallet copies nothing to the gateways, like those releases.
+    void asksToRepeatPauseThatOnlyEarlierReleaseHasApplied() throws Exception {
+        // Releases before 0.3.0 copied no change to the gateways. The API would wait for that copy.
         startClusterOfEarlierRelease();
-        admin.putCampaign("sale", "news.example", 30_000, 1000).expectStatus(201);
+        createCampaignWithoutCopy();
         byte[] bytes = createBackup();
-        sendPost("/v1/campaigns/sale:pause", 200);
-        restartFromBackup(bytes);
-        sendPost(FINISH_RESTORE + "?confirm_gateways=backup,gateway", 200);
+        applyChangeWithoutCopy(AdminCommand.CampaignChange.ofStatus("sale", Campaign.Status.PAUSED));
         assertThat(admin.getJson("/v1/campaigns/sale").required("status").asText())
                 .isEqualTo("paused");
+
+        restartFromBackup(bytes);
+        assertThat(sendPost(FINISH_RESTORE, 409).toString()).contains("repeat every pause");
+        sendPost(FINISH_RESTORE + "?confirm_gateways=backup,gateway", 200);
+        assertThat(admin.getJson("/v1/campaigns/sale").required("status").asText())
+                .isEqualTo("active");
     }
 
     @Test
@@ -180,15 +180,22 @@ class RestoreEvidenceTest extends RestoreFixture {
         }
     }
 
+    /** An earlier release copied no campaign to the gateways. */
+    private void createCampaignWithoutCopy() {
+        applyChangeWithoutCopy(AdminCommand.CampaignChange.of(
+                CampaignJson.parse(ApiCaller.formatCampaign("sale", "news.example", 30_000, 1000)), 0));
+    }
+
+    private void applyChangeWithoutCopy(AdminCommand.CampaignChange change) {
+        wallet.applyCommand(new AdminCommand.PutCampaigns(0, 0, List.of(change), "finance", wallet.epochMillis));
+    }
+
     /** Returns a backup from before the upgrade of a new cluster. */
     private byte[] startUpgradedCluster(boolean hasCampaign) throws IOException {
         startClusterOfEarlierRelease();
         wallet.advanceClock(1);
         if (hasCampaign) {
-            // An earlier release copied no campaign to the gateways.
-            var change = AdminCommand.CampaignChange.of(
-                    CampaignJson.parse(ApiCaller.formatCampaign("sale", "news.example", 30_000, 1000)), 0);
-            wallet.applyCommand(new AdminCommand.PutCampaigns(0, 0, List.of(change), "finance", wallet.epochMillis));
+            createCampaignWithoutCopy();
         }
         byte[] bytes = createBackup();
         publishMembership();

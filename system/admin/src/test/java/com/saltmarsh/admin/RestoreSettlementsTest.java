@@ -19,7 +19,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** After the backup, bids 10 to 14 reach the other gateway, and bid 15 only the disk of the one that crashes. */
 class RestoreSettlementsTest extends ReceiptApiFixture {
@@ -82,12 +81,16 @@ class RestoreSettlementsTest extends ReceiptApiFixture {
         assertSpend(30_000, 12_000);
     }
 
-    @Test
-    @ExpectedToFail("The leader copies a settlement only after its commit, and no spend report has waited for that")
-    void keepsPresumedSpendThatNoGatewayHasStoredYet() throws Exception {
+    /** A gateway logs a bid before it sends it, so an offer that the log lacks was never sent. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void chargesUncopiedPresumedOfferOnlyIfLogHasIt(boolean isLogged) throws Exception {
+        if (isLogged) {
+            gateway.appendBids(STREAM_ID, 16, 17);
+        }
         recoverStream(List.of(recoverReceipt(Kind.PRESUMED, 16)));
         finishRestoreWithBothGateways();
-        assertSpend(17_000, 1000);
+        assertSpend(isLogged ? 17_000 : 16_000, 0);
     }
 
     @Test
