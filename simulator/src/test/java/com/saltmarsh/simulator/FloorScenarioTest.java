@@ -12,6 +12,11 @@ import com.saltmarsh.protocol.model.WitnessPolicy;
 import com.saltmarsh.simulator.cluster.BidderProcess;
 import com.saltmarsh.simulator.cluster.GatewayProcess;
 import com.saltmarsh.simulator.cluster.SimulatedNode;
+import com.saltmarsh.simulator.cluster.ClusterObserver;
+import com.saltmarsh.simulator.cluster.SimulatedProcess;
+import com.saltmarsh.simulator.fault.SyntheticMatcher;
+import com.saltmarsh.protocol.message.Message;
+import com.saltmarsh.protocol.message.StreamMessage.ReplyBatch;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,6 +67,39 @@ class FloorScenarioTest {
         assertAnswers("bid");
         assertThat(localBidder.getProcess().isReady()).isTrue();
         assertThat(countBlockedStreams(gateway)).isZero();
+    }
+
+    /** The budget pays for one of two impressions, whose bid waits while a paused bidder has the second auction of the other. */
+    @Test
+    void storedBidIsNotSentBelowAFloorThatHasRisenSince() {
+        fixture = new ScenarioFixture(Durability.LOCAL, WitnessPolicy.NONE, Duration.ofSeconds(1));
+        long price = ScenarioFixture.PRICE;
+        fixture.cluster.putCampaigns(List.of(SyntheticMatcher.createCampaign(1, price, price, price)));
+        SimulatedNode gateway = addGateway("first", "");
+        SimulatedNode localBidder = addBidder("first", "");
+        fixture.runForSeconds(2);
+        fixture.cluster.addObserver(new ClusterObserver() {
+            private boolean isSecondHostAdded;
+
+            @Override
+            public void onMessageReceived(SimulatedProcess receiver, Message message) {
+                if (message instanceof ReplyBatch batch && !batch.replies().isEmpty() && !isSecondHostAdded) {
+                    isSecondHostAdded = true;
+                    localBidder.getProcess().pauseFor(Duration.ofMillis(600));
+                    fixture.scheduler.scheduleAfter(
+                            Duration.ofMillis(300).toNanos(), () -> addBidder("second", ""));
+                }
+            }
+        });
+
+        for (int requestIndex = 0; requestIndex < 2; requestIndex++) {
+            fixture.cluster.sendRequest(
+                    gateway, SyntheticMatcher.createRequest(2, 0, 2, 0), new RecordingCaller(fixture.answers));
+            fixture.runForSeconds(2);
+        }
+
+        // The money of the voided bid is spent once, by either request.
+        assertThat(fixture.answers).containsExactlyInAnyOrder("budget", "bid");
     }
 
     /** The bids then have two copies, which is the floor. */

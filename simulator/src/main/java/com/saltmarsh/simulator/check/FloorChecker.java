@@ -41,7 +41,7 @@ public final class FloorChecker implements ClusterObserver {
     /** One connection of a bidder, and its sent bids whose offers it retains. */
     private record Chain(NodeInfo bidder, PriorityQueue<SentBid> retainedBids) {}
 
-    /** A bid that has passed the gateway's check can still be queued when the next reply arrives. */
+    /** The latest reply can be a duplicate with a later commit index, which the gateway ignores. */
     private record ReplyIndexes(long previous, long latest) {}
 
     private final SimulatedCluster cluster;
