@@ -4,19 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.saltmarsh.protocol.ledger.AdminCommand.ForgetLocation;
 import com.saltmarsh.protocol.ledger.CellLease;
+import com.saltmarsh.protocol.message.Message;
+import com.saltmarsh.protocol.message.StreamMessage.ReplyBatch;
 import com.saltmarsh.protocol.model.CopyFloor;
 import com.saltmarsh.protocol.model.LeaseState;
 import com.saltmarsh.protocol.model.LeaseTerms.Durability;
 import com.saltmarsh.protocol.model.NodeInfo.Role;
 import com.saltmarsh.protocol.model.WitnessPolicy;
 import com.saltmarsh.simulator.cluster.BidderProcess;
+import com.saltmarsh.simulator.cluster.ClusterObserver;
 import com.saltmarsh.simulator.cluster.GatewayProcess;
 import com.saltmarsh.simulator.cluster.SimulatedNode;
-import com.saltmarsh.simulator.cluster.ClusterObserver;
 import com.saltmarsh.simulator.cluster.SimulatedProcess;
 import com.saltmarsh.simulator.fault.SyntheticMatcher;
-import com.saltmarsh.protocol.message.Message;
-import com.saltmarsh.protocol.message.StreamMessage.ReplyBatch;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -86,8 +86,7 @@ class FloorScenarioTest {
                 if (message instanceof ReplyBatch batch && !batch.replies().isEmpty() && !isSecondHostAdded) {
                     isSecondHostAdded = true;
                     localBidder.getProcess().pauseFor(Duration.ofMillis(600));
-                    fixture.scheduler.scheduleAfter(
-                            Duration.ofMillis(300).toNanos(), () -> addBidder("second", ""));
+                    fixture.scheduler.scheduleAfter(Duration.ofMillis(300).toNanos(), () -> addBidder("second", ""));
                 }
             }
         });

@@ -42,7 +42,7 @@ public final class Timekeeper {
      */
     private @Nullable Long firstMajorityNanos;
 
-    private long correctionCount;
+    private LedgerTime committedTime = LedgerTime.UNKNOWN;
 
     /** A probe that was sent earlier can have read a clock that the operator has set since. */
     private long minRequestNanos;
@@ -104,21 +104,31 @@ public final class Timekeeper {
         boolean isFromLeader = leaderTerm == 0 && reading.leaderTerm() != 0 && reading.leaderTerm() >= highestTerm;
         highestTerm = Math.max(highestTerm, reading.leaderTerm());
         if (reading.ledgerTime().isKnown()
-                && reading.ledgerTime().correctionCount() >= correctionCount
+                && reading.ledgerTime().correctionCount() >= committedTime.correctionCount()
                 && (isFromLeader || !isSynchronized)) {
-            ledgerClock.synchronize(reading.ledgerTime(), nowNanos - requestNanos);
+            ledgerClock.synchronize(raiseToCommittedTime(reading.ledgerTime()), nowNanos - requestNanos);
             markSynchronized();
         }
+    }
+
+    /**
+     * A deposed leader whose clock was stopped can report a time before the committed one. If this replica adopted it and then led,
+     * cells would date receipts before the times until which they have reported.
+     */
+    private LedgerTime raiseToCommittedTime(LedgerTime time) {
+        return time.correctionCount() == committedTime.correctionCount() && time.millis() < committedTime.millis()
+                ? committedTime
+                : time;
     }
 
     /** Keeps the estimate at or after the {@code committed} time of this replica's ledger. */
     void onCommittedTime(LedgerTime committed) {
         ledgerClock.advanceTo(committed);
-        if (committed.correctionCount() > correctionCount) {
-            correctionCount = committed.correctionCount();
+        if (committed.correctionCount() > committedTime.correctionCount()) {
             samplesByAddress.clear();
             minRequestNanos = localClock.getNanos();
         }
+        committedTime = committed;
     }
 
     void onLeaderStart(long term) {
