@@ -50,6 +50,10 @@ zones, and such a gateway normally reaches no bidder there either. One that does
   It is now probed from its first missed deadline.
 - **Deregistering a draining bidder by its name and host.** In one seed, the status of a bidder that was killed during its drain arrived after its
   successor had joined, and removed that. A drain now removes nothing while another incarnation has a stream.
+- **Replacing every registration by name.** A scheduler that restarted the second host's nodes on the first lowered the floor to one host. Keeping each old registration
+  would block a one-machine cluster after every reboot, which also has two host ids until its last node returns. The order of registrations does not tell the two apart once
+  the surviving host restarts too. Nor does an open stream: the next boot's bidder can get one of the previous boot's lease. A gateway's report of offers from another
+  host does, so the ledger records that, and then keeps the registration whose replacement would leave one host. Replicas are still replaced, because quorum durability relies on where they run.
 
 ## Cost
 
