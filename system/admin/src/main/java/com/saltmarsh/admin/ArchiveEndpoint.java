@@ -6,12 +6,14 @@ import com.saltmarsh.http.HttpExchange;
 import com.saltmarsh.http.HttpProblem;
 import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.receipt.finance.ArchiveOwnership;
 import com.saltmarsh.receipt.replication.ArchiveCoordinator;
 import com.saltmarsh.receipt.replication.ArchiveRescan;
 import com.saltmarsh.receipt.replication.StoreClients;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
@@ -35,9 +37,10 @@ final class ArchiveEndpoint {
         boolean allowIncomplete = Exchanges.getBoolean(exchange, "allow_incomplete");
         boolean adoptLegacyKeys = Exchanges.getBoolean(exchange, "adopt_legacy_keys");
         scans.sendResult(exchange, context -> {
+            Ledger ledger = ledgerClient.copyLedger();
             AdminCommand.UpdateArchive change;
             try {
-                change = createRescan(ledgerClient, ledgerClient.copyLedger(), context.clients(), exchange)
+                change = createRescan(ledgerClient, ledger, context.clients(), exchange)
                         .findChange(allowIncomplete, adoptLegacyKeys)
                         .orElseThrow(() -> new HttpProblem(
                                 409, "no reachable gateway or wallet replica was started with --archive"));
@@ -47,7 +50,10 @@ final class ArchiveEndpoint {
             commitChange(change);
             ObjectNode result = ApiJson.MAPPER.createObjectNode();
             result.set("added_extents", ApiJson.MAPPER.valueToTree(change.addedExtents()));
-            return result.set("removed_extents", ApiJson.MAPPER.valueToTree(change.removedExtents()));
+            // The index lists pruned records until a round finds their objects deleted. Their absence is not a loss.
+            List<Extent> lostExtents = Extent.subtractExtents(
+                    change.removedExtents(), ledger.getPrunedReceipts().listExtents());
+            return result.set("removed_extents", ApiJson.MAPPER.valueToTree(lostExtents));
         });
     }
 

@@ -210,6 +210,18 @@ class ReceiptArchiveTest extends ReceiptApiFixture {
     }
 
     @Test
+    void rescanReportsNoLossOfPrunedObjects() throws Exception {
+        appendLargeBids();
+        archiveLog();
+        sendPrune("before=" + getBidTime(1000), 200);
+        byte[] backup = createBackup();
+        runRoundsUntil(() -> listObjects("archive").isEmpty());
+        restoreBackup(backup);
+
+        assertThat(sendPost(RESCAN, 200).required("removed_extents")).isEmpty();
+    }
+
+    @Test
     void keepsLocalSegmentsUntilArchivedCopyIsVerified() throws Exception {
         appendLargeBids();
         recoverStream(List.of());
