@@ -29,7 +29,7 @@ No bid was confirmed twice, for another campaign, or without reaching the caller
 
 **Wrong guess:** that the log would show most received bids as sent. It showed 29 of 140. An outcome stays in the gateway's memory until the next receipts are synced, and the
 bidder gets it with the next batch, so both usually lack the same ones. A closed-loop caller makes that worse, because its next requests follow the responses.
-Writing outcomes without a sync at the end of each event loop turn would narrow the window for a killed process, at one more system call per batch. It was not tried.
+Writing outcomes without a sync at the end of each event loop turn would narrow the window for a killed process, at one more system call per batch. [outcome-delay.md](outcome-delay.md) measures that.
 Writing them before the response would invoice bids that were never sent.
 
 ## Interactions

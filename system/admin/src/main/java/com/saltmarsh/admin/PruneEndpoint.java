@@ -137,7 +137,8 @@ final class PruneEndpoint {
         } else if (presented.rowCount() != rowCount) {
             cause = "the exports have export_count=" + presented.rowCount();
         } else if (!presented.digest().equalsIgnoreCase(rows.getDigest().formatDigest())) {
-            cause = "the exports have as many with other content: a file was edited, or is from another cluster, and must be omitted";
+            cause =
+                    "the exports have as many with other content: a file was edited, or is from another cluster, and must be omitted";
         } else {
             return;
         }
