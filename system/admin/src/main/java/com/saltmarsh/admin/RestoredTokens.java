@@ -1,26 +1,37 @@
 package com.saltmarsh.admin;
 
+import com.saltmarsh.http.HttpProblem;
 import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.TokenTable;
+import com.saltmarsh.receipt.finance.RestoreGateways;
+import com.saltmarsh.receipt.replication.StoreClients;
 import com.saltmarsh.transport.Addressee;
 import com.saltmarsh.transport.Transport;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Commits the token changes that a backup lacks, from each gateway's {@link TokenCopy}.
  *
- * <p>A revocation is acknowledged only once every gateway has stored it, so one gateway's copy has all of them. Until a
- * restored replica has merged a copy, or has learned that no gateway has one, it confirms no token.
+ * <p>A revocation is acknowledged only once every registered gateway has stored it. One copy proves nothing, because its
+ * gateway may have been removed before the revocation. So a restored replica confirms no token until it has merged the
+ * copy of each gateway in the latest membership, or the operator has finished the restore.
  */
 public final class RestoredTokens {
+    private static final Logger LOG = LoggerFactory.getLogger(RestoredTokens.class);
     private static final Duration MERGE_INTERVAL = Duration.ofMillis(250);
 
     private record LedgerState(boolean isRestored, boolean isPending, List<NodeInfo> gateways) {}
@@ -28,12 +39,26 @@ public final class RestoredTokens {
     private final LedgerClient ledgerClient;
     private final WalletAccess wallet;
     private final Transport transport;
+    private final Function<Ledger, RestoreGateways> gatewayFetcher;
     private final Set<NodeInfo> answeredGateways = new HashSet<>();
-    private boolean hasMergedCopy;
+    private Set<String> lastMissingNames = Set.of();
     private volatile boolean hasSeenPendingRestore;
     private volatile boolean isMergeComplete;
 
-    public RestoredTokens(WalletAccess wallet, Transport transport) {
+    public static RestoredTokens create(
+            WalletAccess wallet, Transport transport, Supplier<StoreClients> clientFactory) {
+        var ledgerClient = new LedgerClient(wallet);
+        return new RestoredTokens(wallet, transport, ledger -> {
+            try (StoreClients clients = clientFactory.get()) {
+                return RestoreGateways.fetch(ledger, ledgerClient.getHistory().findClusterId(ledger), clients);
+            } catch (UncheckedIOException exception) {
+                throw new HttpProblem(503, "cannot read the backup's cluster id: " + exception.getMessage());
+            }
+        });
+    }
+
+    RestoredTokens(WalletAccess wallet, Transport transport, Function<Ledger, RestoreGateways> gatewayFetcher) {
+        this.gatewayFetcher = gatewayFetcher;
         this.ledgerClient = new LedgerClient(wallet);
         this.wallet = wallet;
         this.transport = transport;
@@ -75,10 +100,29 @@ public final class RestoredTokens {
                 answeredGateways.add(gateway);
             }
         });
-        boolean hasEveryAnswer = !answeredGateways.isEmpty() && answeredGateways.containsAll(state.gateways());
-        if (hasMergedCopy || hasEveryAnswer || !state.isPending()) {
+        if (!isMergeComplete && (!state.isPending() || hasEveryAnswer())) {
             isMergeComplete = true;
         }
+    }
+
+    /** A gateway counts only if its membership was read too, because that may name further gateways. */
+    private boolean hasEveryAnswer() {
+        if (answeredGateways.isEmpty()) {
+            return false;
+        }
+        RestoreGateways gateways = gatewayFetcher.apply(ledgerClient.copyLedger());
+        Set<String> missingNames = new TreeSet<>(gateways.requiredNames());
+        answeredGateways.stream()
+                .map(NodeInfo::name)
+                .filter(gateways.reachableNames()::contains)
+                .forEach(missingNames::remove);
+        if (!missingNames.isEmpty() && !missingNames.equals(lastMissingNames)) {
+            LOG.warn(
+                    "No token is accepted until gateways={} have answered; start them, or finish the restore with this replica's recovery secret",
+                    missingNames);
+        }
+        lastMissingNames = missingNames;
+        return missingNames.isEmpty();
     }
 
     private static LedgerState readState(Ledger ledger) {
@@ -103,6 +147,5 @@ public final class RestoredTokens {
         if (!tokens.mergeTable(changes).equals(tokens)) {
             var _ = LedgerClient.awaitProposal(ledgerClient.startProposal(new AdminCommand.MergeTokens(changes)));
         }
-        hasMergedCopy = true;
     }
 }

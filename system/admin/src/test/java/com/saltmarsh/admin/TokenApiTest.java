@@ -18,6 +18,7 @@ import com.saltmarsh.protocol.ledger.PendingRestore;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.TokenTable;
 import com.saltmarsh.raft.RaftTransport;
+import com.saltmarsh.receipt.finance.RestoreGateways;
 import com.saltmarsh.security.ClusterTls;
 import com.saltmarsh.security.RecoverySecret;
 import com.saltmarsh.security.Scope;
@@ -38,6 +39,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -57,6 +59,7 @@ class TokenApiTest {
     private final List<TokenStore> stores = new ArrayList<>();
     private final NodeTokens walletTokens = new NodeTokens();
     private final NodeTokens gatewayTokens = new NodeTokens();
+    private RestoreGateways restoreGateways = createRestoreGateways("gateway-0");
     private ServerSocket gatewaySocket;
     private Transport transport;
     private RaftTransport raftTransport;
@@ -75,7 +78,7 @@ class TokenApiTest {
         };
         wallet.applyCommand(
                 new AdminCommand.InitializeTokens(NodeTokens.createTable(new TokenFile(directory).readTokens())));
-        createReplica(walletTokens, LEASE_TTL, new RestoredTokens(wallet, transport))
+        createReplica(walletTokens, LEASE_TTL, new RestoredTokens(wallet, transport, _ -> restoreGateways))
                 .renewLease();
         gatewayTokens.getStore().extendLease(System.nanoTime() + LEASE_TTL.toNanos());
         startNode("wallet-0", walletTokens);
@@ -270,7 +273,7 @@ class TokenApiTest {
                 removedTokens,
                 leaseTtl,
                 TokenMigration.open(directory, directory),
-                new RestoredTokens(removedWallet, transport));
+                new RestoredTokens(removedWallet, transport, _ -> restoreGateways));
         var removedRouter = new Router();
         new HealthEndpoints(new PrometheusRegistry(), () -> true).addRoutes(removedRouter);
         Token recoveryToken = RecoverySecret.replaceSecret(directory);
@@ -300,7 +303,7 @@ class TokenApiTest {
     }
 
     @Test
-    void confirmsNoTokenAfterRestoreUntilOneGatewayHasSuppliedTheRotation() throws IOException {
+    void confirmsNoTokenAfterRestoreUntilTheRemainingGatewayHasSuppliedTheRotation() throws IOException {
         startNode("gateway-1", new NodeTokens()).close();
         LedgerSnapshot backup = wallet.readLedger(Ledger::captureSnapshot).join();
         addToken("name=exchange&scope=bid", 201);
@@ -316,7 +319,32 @@ class TokenApiTest {
     }
 
     @Test
+    void revivesNoTokenIfARemovedGatewayAnswersFirstAfterRestore() throws IOException {
+        ServerSocket removedSocket = startNode("gateway-1", gatewayTokens);
+        LedgerSnapshot backup = wallet.readLedger(Ledger::captureSnapshot).join();
+        revokeToken("read-only", 200);
+        removedSocket.close();
+        wallet.applyCommand(new AdminCommand.RemoveNode("gateway-1"));
+        revokeToken("bid", 200);
+        gatewaySocket.close();
+        RestoredReplica restored = restoreBackup(backup);
+
+        restoreGateways = new RestoreGateways(Set.of("gateway-0", "gateway-1"), Set.of("gateway-1"));
+        startNode("gateway-1", new NodeTokens());
+        assertThat(restored.tryConfirmTokens()).isFalse();
+
+        // The membership of gateway-0 has not been read, and may name a third gateway.
+        startNode("gateway-0", new NodeTokens());
+        assertThat(restored.tryConfirmTokens()).isFalse();
+
+        restoreGateways = createRestoreGateways("gateway-0");
+        assertThat(restored.tryConfirmTokens()).isTrue();
+        assertThat(restored.listNames()).containsExactly("admin");
+    }
+
+    @Test
     void waitsAfterRestoreForAnotherGatewayIfTheFirstHasLostItsCopy() throws IOException {
+        restoreGateways = createRestoreGateways("gateway-0", "gateway-1");
         ServerSocket secondSocket = startNode("gateway-1", gatewayTokens);
         LedgerSnapshot backup = wallet.readLedger(Ledger::captureSnapshot).join();
         revokeToken("bid", 200);
@@ -371,11 +399,15 @@ class TokenApiTest {
         }
     }
 
+    private static RestoreGateways createRestoreGateways(String... names) {
+        return new RestoreGateways(Set.of(names), Set.of(names));
+    }
+
     private RestoredReplica restoreBackup(LedgerSnapshot backup) throws IOException {
         var tokens = new NodeTokens();
         wallet.ledgerListener = ledger -> tokens.setTokens(ledger.getTokens());
         wallet.restoreSnapshot(PendingRestore.prepareSnapshot(backup, wallet.epochMillis, 1));
-        var restoredTokens = new RestoredTokens(wallet, transport);
+        var restoredTokens = new RestoredTokens(wallet, transport, _ -> restoreGateways);
         return new RestoredReplica(tokens, restoredTokens, createReplica(tokens, LEASE_TTL, restoredTokens));
     }
 

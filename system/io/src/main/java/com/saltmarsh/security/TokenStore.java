@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TokenStore {
     public static final String NOT_CONFIRMED_ERROR =
-            "this node cannot check a token: no wallet quorum has confirmed its tokens within the lease TTL, or a restored wallet has reached no gateway";
+            "this node cannot check a token: no wallet quorum has confirmed its tokens within the lease TTL, or a restored wallet has not reached every gateway";
 
     private static final Duration UNLIMITED_LEASE = Duration.ofDays(36_500);
 

@@ -132,7 +132,7 @@ public final class WalletNode {
                         process.getNodeTokens(),
                         timeouts.leaseTtl(),
                         tokenMigration,
-                        new RestoredTokens(wallet, transport))
+                        RestoredTokens.create(wallet, transport, receipts::createClients))
                 .startRenewing();
         var router = new Router();
         new HealthEndpoints(
