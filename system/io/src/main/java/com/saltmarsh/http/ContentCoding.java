@@ -33,7 +33,7 @@ enum ContentCoding {
         if (this == IDENTITY || body.length == 0) {
             return body;
         }
-        try (var input = new DepthLimitedGzipInputStream(body)) {
+        try (var input = new StrictGzipInputStream(body)) {
             byte[] content = input.readNBytes(maxBodyBytes);
             if (input.read() >= 0) {
                 throw new HttpProblem(413, "the decompressed request body exceeds maxBodyBytes=" + maxBodyBytes);
@@ -45,13 +45,18 @@ enum ContentCoding {
         }
     }
 
-    /** The superclass recurses for each consecutive empty member, which would overflow the stack. */
-    private static final class DepthLimitedGzipInputStream extends GZIPInputStream {
+    /**
+     * The superclass recurses for each consecutive empty member, which would overflow the stack. It also takes a later
+     * member's invalid header for the end of the data, which would import part of a file.
+     */
+    private static final class StrictGzipInputStream extends GZIPInputStream {
         private static final int MAX_DEPTH = 64;
+        private static final int TRAILER_BYTES = 8;
 
         private int depth;
+        private int unbufferedByteCount;
 
-        DepthLimitedGzipInputStream(byte[] compressed) throws IOException {
+        StrictGzipInputStream(byte[] compressed) throws IOException {
             super(new ByteArrayInputStream(compressed), 64 << 10);
         }
 
@@ -62,7 +67,17 @@ enum ContentCoding {
             }
             int byteCount = super.read(bytes, offset, length);
             depth--;
+            int trailingByteCount = byteCount < 0 ? unbufferedByteCount + inf.getRemaining() - TRAILER_BYTES : 0;
+            if (trailingByteCount > 0) {
+                throw new ZipException("the last %d bytes are not a gzip member".formatted(trailingByteCount));
+            }
             return byteCount;
+        }
+
+        @Override
+        protected void fill() throws IOException {
+            super.fill();
+            unbufferedByteCount = in.available();
         }
     }
 }

@@ -120,6 +120,20 @@ class HttpServerTest {
     }
 
     @Test
+    void refusesGzipBodyWhoseLaterMemberHasAnInvalidHeader() throws Exception {
+        String member = compressText("text");
+
+        for (int length = 1; length < member.length(); length++) {
+            assertThat(sendEncodedBody("gzip", member + member.substring(0, length))
+                            .status())
+                    .as("length=%d", length)
+                    .isEqualTo(400);
+        }
+        assertThat(sendEncodedBody("gzip", member + "x" + member.substring(1)).status())
+                .isEqualTo(400);
+    }
+
+    @Test
     void refusesBodyThatCannotBeDecoded() throws Exception {
         String member = compressText("text");
 
