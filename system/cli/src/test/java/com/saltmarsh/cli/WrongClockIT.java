@@ -36,7 +36,9 @@ class WrongClockIT {
     @BeforeAll
     static void requireFaketime() throws IOException {
         assumeTrue(
-                CommandRun.runProcess(Map.of(), "sh", "-c", "command -v faketime").exitStatus() == 0,
+                CommandRun.runProcess(Map.of(), "sh", "-c", "command -v faketime")
+                                .exitStatus()
+                        == 0,
                 "faketime is not installed");
     }
 
@@ -63,7 +65,12 @@ class WrongClockIT {
         assertLedgerTimeIsRight();
 
         transferLeadership(wallets.get(0));
-        runCommand("wallet change-replicas", "--remove", getAddress(wallets.get(1)), "--remove", getAddress(wallets.get(2)));
+        runCommand(
+                "wallet change-replicas",
+                "--remove",
+                getAddress(wallets.get(1)),
+                "--remove",
+                getAddress(wallets.get(2)));
         waitUntil(() -> readTime().path("clocks").size() == 1);
         assertLedgerTimeIsRight();
     }
@@ -91,7 +98,8 @@ class WrongClockIT {
 
     /** The leader refuses a transfer until the successor has caught up. */
     private void transferLeadership(ClusterNode node) {
-        waitUntil(() -> tryCommand("wallet transfer-leadership --to", getAddress(node)).exitStatus() == 0);
+        waitUntil(() ->
+                tryCommand("wallet transfer-leadership --to", getAddress(node)).exitStatus() == 0);
     }
 
     private void assertLedgerTimeIsRight() {
