@@ -34,3 +34,10 @@ for 20 s, and a probe pipelines up to 8 requests on 16 connections. Alternating 
 The last row is the cost: refusals leave sooner, so a closed-loop caller offers more, and the loop spends more time on refusals. How many of
 the earlier bids were in time for that caller was not measured. A caller that does not read its responses still delays charged bids, within
 the limit on unread bytes: the kernel's buffers hide that delay from the gateway.
+
+## An outcome could precede its response
+
+Found by reading: pipelined and HTTP/2 responses share a write at the end of the loop's iteration, and the outcome `sent` was recorded before it.
+The frame to the bidder, or the log's writer, could win that race, and a kill in between would invoice a bid that never left. The pipeline now
+writes the responses of a batch, and then records their outcomes. Writing each bid at once would be simpler, but costs HTTP/2 a system call per bid.
+The kill itself was not reproduced: the window is microseconds.

@@ -83,6 +83,11 @@ final class CellBidHandler implements BidHandler {
         }
 
         @Override
+        public void flushResponse() {
+            exchange.flushResponse();
+        }
+
+        @Override
         public void sendNoBid(NoBidReason reason) {
             exchange.sendNoBid(reason);
             metrics.recordNoBid(reason);

@@ -46,6 +46,9 @@ public interface Caller {
 
     void sendBids(String requestId, List<Bid> bids);
 
+    /** Follows {@link #sendBids}, and writes a response that waits to share a write with others of its connection. */
+    default void flushResponse() {}
+
     void sendNoBid(NoBidReason reason);
 
     /** Sends the no-bid of a request that was still in {@code stage} at its deadline. */

@@ -20,6 +20,21 @@ class ResponsePreparationTest extends PipelineFixture {
         return refusal;
     }
 
+    @Override
+    public void flushResponse() {
+        logRecords.add("flush");
+    }
+
+    @Test
+    void recordsOutcomeOnlyAfterItsResponseIsWritten() {
+        receiveOffer();
+        advanceMillis(0);
+        receiveGrant(WINNER);
+        finishSync();
+
+        assertThat(logRecords).hasSize(3).startsWith("receipt 0", "flush").doesNotContain("void");
+    }
+
     @Test
     void voidsBidThatCannotBeRendered() {
         refusal = new AuctionReply.NoOffer(NoBidReason.UNAVAILABLE);

@@ -37,6 +37,9 @@ public abstract class BidExchange {
         sendResponse(ResponseHead.forBid(), length, json, length);
     }
 
+    /** Writes the connection's ready responses now, instead of at the end of the loop's iteration. */
+    public void flushResponse() {}
+
     public final void sendNoBid(NoBidReason reason) {
         sendResponse(ResponseHead.forNoBid(reason), 0, NO_BYTES, 0);
     }

@@ -236,6 +236,13 @@ final class Http2Connection extends HttpConnection {
                     : unsentResponses.findNoBidReason(responseBytes);
         }
 
+        @Override
+        public void flushResponse() {
+            if (hasUnflushedResponse) {
+                flushOutput();
+            }
+        }
+
         private boolean isReset() {
             return stream.state() == Http2Stream.State.CLOSED || stream.isResetSent();
         }

@@ -132,6 +132,13 @@ final class ResponseQueue {
         }
 
         @Override
+        public void flushResponse() {
+            if (isWriteScheduled) {
+                writeReadyResponses();
+            }
+        }
+
+        @Override
         public @Nullable NoBidReason findNoBidReason(int responseBytes) {
             return connection.unsentResponses.findNoBidReason(responseBytes);
         }

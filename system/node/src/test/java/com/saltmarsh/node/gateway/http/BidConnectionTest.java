@@ -314,6 +314,22 @@ class BidConnectionTest {
         }
     }
 
+    @Test
+    void flushesPipelinedResponseBeforeTheIterationEnds() throws Exception {
+        RawHttpClient client = startServer(LONG, LONG, LONG);
+        client.write(formatRequest("hold").repeat(2));
+        auctions.acquire(2);
+        sockets.getFirst().setSoTimeout(10_000);
+
+        var status = loop.submit(() -> {
+            heldExchanges.getFirst().sendBidResponse(new byte[1], 1);
+            heldExchanges.getFirst().flushResponse();
+            return client.readResponse().status();
+        });
+
+        assertThat(status.get()).isEqualTo(200);
+    }
+
     private RawHttpClient startServer(Duration deadline, Duration uploadTimeout, Duration idleTimeout)
             throws Exception {
         SslContext tlsContext = null;
