@@ -273,6 +273,23 @@ class FloorScenarioTest {
         assertAnswers("bid");
     }
 
+    /** The bidder that states no zone meets the floor of its cell, but cannot witness the other bidder of its host. */
+    @Test
+    void bidderLeavesACellWhoseOnlyOtherZoneIsOnItsOwnHost() {
+        fixture = ScenarioFixture.createInThreeZones(WitnessPolicy.DEFAULT);
+        ZONES.forEach(zone -> addGateway("gateway-" + zone, zone));
+        fixture.runForSeconds(1);
+        List<SimulatedNode> bidders = new ArrayList<>();
+        for (String hostAndZone : List.of("shared/", "shared/b", "shared/", "third/c", "shared/b", "first/a")) {
+            String[] parts = hostAndZone.split("/", -1);
+            bidders.add(addBidder(parts[0], parts[1]));
+            fixture.runForSeconds(1);
+        }
+        fixture.runForSeconds(5);
+
+        assertThat(bidders).allMatch(bidder -> bidder.getProcess().isReady());
+    }
+
     private void startThreeZones(int gatewaysPerZone, int biddersPerGateway) {
         fixture = ScenarioFixture.createInThreeZones(WitnessPolicy.DEFAULT);
         ZONES.forEach(zone ->

@@ -112,8 +112,16 @@ final class Placement {
 
         /** Returns whether the bids of {@code bidder} can meet the floor in this cell. */
         boolean canUseBidder(BidderSession bidder) {
-            return meetsFloor(bidder)
-                    || (!isBelowFloor() && cell.terms.witnesses().witnessCount() > 0);
+            return meetsFloor(bidder) || (cell.terms.witnesses().witnessCount() > 0 && hasWitnessMeetingFloor(bidder));
+        }
+
+        /** A member on the bidder's own host can meet the floor by stating another zone, but cannot be its witness. */
+        private boolean hasWitnessMeetingFloor(BidderSession bidder) {
+            String hostId = bidder.getNode().hostId();
+            return !isBelowFloor()
+                    && members.stream()
+                            .anyMatch(member -> meetsFloor(member)
+                                    && !member.getNode().hostId().equals(hostId));
         }
 
         boolean isReachableFrom(BidderSession bidder) {
