@@ -214,7 +214,7 @@ final class BidderStream {
     long estimateLatencyNanos(long sendNanos, long nowNanos) {
         long roundTripNanos =
                 Math.max(latency.getEstimateNanos() + estimateQueueNanos(sendNanos), getBacklogNanos(nowNanos));
-        return Math.max(roundTripNanos, chain.getNextWitnesses().estimateDelayNanos(nowNanos));
+        return Math.max(roundTripNanos, chain.getNextCopies().estimateDelayNanos(nowNanos));
     }
 
     /** Returns how long the bidder has owed a reply and sent none. A pause of the gateway counts as one tick. */
@@ -236,7 +236,7 @@ final class BidderStream {
 
     void onTick() {
         latency.onTick();
-        chain.current.witnesses.onTick();
+        chain.onTick();
         silentTickCount += hasUnansweredBatch() ? 1 : 0;
     }
 

@@ -53,8 +53,12 @@ final class PendingOffer {
         this.unansweredCount = offer.requestedCount();
     }
 
+    OfferCopies getCopies() {
+        return offerStream.witnesses;
+    }
+
     boolean isWitnessed() {
-        return offerStream.witnesses.isWitnessed(offer.sequence());
+        return getCopies().isWitnessed(offer.sequence());
     }
 
     List<Candidate> listRequestedCandidates() {

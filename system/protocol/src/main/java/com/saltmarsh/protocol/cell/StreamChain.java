@@ -65,8 +65,22 @@ final class StreamChain {
     }
 
     /** Returns the witnesses of the offers for a request that is dispatched now. */
-    StreamWitnesses getNextWitnesses() {
+    OfferCopies getNextCopies() {
         return (switching && successor != null ? successor : current).witnesses;
+    }
+
+    /** Returns the witnesses of an offer that arrives now. */
+    OfferCopies getCurrentCopies() {
+        return current.witnesses;
+    }
+
+    /** Returns whether no successor is needed, requested or waiting for its predecessor's close. */
+    boolean isSteady() {
+        return openStreams.size() == 1 && current.witnesses.hasQuorum();
+    }
+
+    void onTick() {
+        current.witnesses.onTick();
     }
 
     boolean isSlowWitness(BidderStream witness) {

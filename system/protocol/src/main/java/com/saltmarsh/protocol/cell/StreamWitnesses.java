@@ -12,7 +12,7 @@ import java.util.function.ToLongFunction;
 
 /** The witnesses of one stream, which never change, and how far they have acknowledged it. Only {@code ackCount}
  * of them are active and get its offers. Another takes over, with the retained offers, when it would be faster. */
-final class StreamWitnesses {
+final class StreamWitnesses implements OfferCopies {
     /** Leaves time for a new connection, and for a witness to dial again. */
     private static final long LAG_TIMEOUT_NANOS = 500_000_000;
 
@@ -116,7 +116,18 @@ final class StreamWitnesses {
         return witnessedSequence >= 0;
     }
 
-    boolean isWitnessed(long sequence) {
+    @Override
+    public boolean canCopyOffers() {
+        return hasQuorum() && isConnected() && !isBelowFloor;
+    }
+
+    @Override
+    public boolean isBelowFloor() {
+        return isBelowFloor;
+    }
+
+    @Override
+    public boolean isWitnessed(long sequence) {
         return sequence < witnessedSequence && !isBelowFloor;
     }
 
@@ -125,8 +136,8 @@ final class StreamWitnesses {
         return findQuorumSequence(copy -> copy.decidedSequence);
     }
 
-    /** Returns how long a bid waits for the witnesses after its offer has arrived. */
-    long estimateDelayNanos(long nowNanos) {
+    @Override
+    public long estimateDelayNanos(long nowNanos) {
         long delayNanos = 0;
         for (int index = 0; index < copies.length; index++) {
             delayNanos = Math.max(delayNanos, isActive(index) ? copies[index].estimateDelayNanos(nowNanos) : 0);
@@ -176,8 +187,8 @@ final class StreamWitnesses {
         return index >= 0 && (unreachableMask & (1 << index)) == 0;
     }
 
-    /** The gateway has received the offers below {@code endSequence}. */
-    void onOffers(long endSequence, long nowNanos) {
+    @Override
+    public void onOffers(long endSequence, long nowNanos) {
         receivedSequence = endSequence;
         for (int index = 0; index < copies.length; index++) {
             if (isActive(index)) {
@@ -233,8 +244,8 @@ final class StreamWitnesses {
         return (activeMask & (1 << index)) != 0;
     }
 
-    /** {@link #onAck} passes {@code request} on once the offer {@code sequence} is witnessed. */
-    void addWaitingRequest(long sequence, PendingRequest request, long nowNanos) {
+    @Override
+    public void addWaitingRequest(long sequence, PendingRequest request, long nowNanos) {
         waitingRequests.add(new WaitingRequest(sequence, request, nowNanos));
     }
 
