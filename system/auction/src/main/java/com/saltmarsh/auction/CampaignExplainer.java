@@ -27,7 +27,7 @@ public final class CampaignExplainer {
     private final IndexedCampaign campaign;
 
     public CampaignExplainer(Campaign campaign) {
-        this.campaign = IndexedCampaign.of(0, campaign, terms);
+        this.campaign = IndexedCampaign.of(0, 0, campaign, terms);
     }
 
     /** Returns a decision for each impression, as if no other campaign took part. */

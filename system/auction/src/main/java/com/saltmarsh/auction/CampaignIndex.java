@@ -10,11 +10,11 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the eligible campaigns of an impression in descending price. Single-threaded, and deterministic for one seed.
+ * Finds the eligible campaigns of an impression in descending price. One thread writes it, and any number of threads
+ * read it, each with its own {@link CampaignSearcher}. On one thread it is deterministic for one seed.
  *
  * <p>An active campaign has one posting in each of a few lists of the {@link PostingTable}. An edit replaces those
  * postings, and an exhaustion flips bits in them. A start or end time changes no list. A paused campaign has no
@@ -30,48 +30,61 @@ public final class CampaignIndex {
     private static final int BYTES_PER_POSTING = 48;
     private static final int BYTES_PER_FILTERED_TERM = 12;
 
-    private final Terms terms;
-    private final Query query;
-    private final MatchCursor cursor;
-    private final PostingTable postingTable = new PostingTable();
-    private final Signatures signatures = new Signatures();
-    private final TermFilters termFilters = new TermFilters();
-    private final CreativeFilters creativeFilters = new CreativeFilters();
-    private final SlotFilters slotFilters = new SlotFilters();
+    // Searchers read these, and never write them.
+    final SequenceLock lock = new SequenceLock();
+    final Terms terms;
+    final PostingTable postingTable = new PostingTable(this::getCampaign);
+    final Signatures signatures = new Signatures();
+    final TermFilters termFilters = new TermFilters();
+    final CreativeFilters creativeFilters = new CreativeFilters();
+    final SlotFilters slotFilters = new SlotFilters();
+    final RefusedPrices refusedPrices = new RefusedPrices();
+
+    private final CampaignSearcher writerSearcher;
     private final Int2IntOpenHashMap videoCountsByDurationSeconds = new Int2IntOpenHashMap();
     private final Int2IntOpenHashMap termFilterIdsByPausedIndex = new Int2IntOpenHashMap();
     private final BitSet activeIndexes = new BitSet();
-    private final RefusedPrices refusedPrices = new RefusedPrices();
     private @Nullable IndexedCampaign[] campaigns = new IndexedCampaign[0];
     private int campaignCount;
 
     public CampaignIndex(long tieSeed) {
         termFilterIdsByPausedIndex.defaultReturnValue(TermFilters.UNRESTRICTED);
         terms = new Terms(tieSeed);
-        query = new Query(terms);
-        var scanner = new PostingScanner(
-                query, signatures, termFilters, creativeFilters, slotFilters, refusedPrices, this::getCampaign);
-        cursor = new MatchCursor(this, query, scanner, tieSeed);
+        writerSearcher = createSearcher(tieSeed);
+    }
+
+    /** May be called on any thread. */
+    public CampaignSearcher createSearcher(long tieSeed) {
+        return new CampaignSearcher(this, tieSeed);
     }
 
     /** Inserts or replaces a campaign. Its budget is ignored, and its refused price is kept. */
     public void put(int campaignIndex, Campaign campaign) {
-        put(campaignIndex, campaign, Set.of());
+        put(campaignIndex, /* revision= */ 0, campaign, Set.of());
     }
 
     /** Like {@link #put(int, Campaign)}, but keeps the {@code keptParts} of the campaign that it replaces. */
-    public void put(int campaignIndex, Campaign campaign, Set<CampaignPart> keptParts) {
+    public void put(int campaignIndex, long revision, Campaign campaign, Set<CampaignPart> keptParts) {
         Objects.checkIndex(campaignIndex, MAX_CAMPAIGN_COUNT);
         checkPrices(campaign);
+        IndexedCampaign indexed = keptParts.isEmpty()
+                ? IndexedCampaign.of(campaignIndex, revision, campaign, terms)
+                : getCampaign(campaignIndex).applyEdit(revision, campaign, keptParts, terms);
+        lock.beginWrite();
+        try {
+            replaceCampaign(indexed, campaign.status() == Campaign.Status.ACTIVE);
+        } finally {
+            lock.endWrite();
+        }
+    }
+
+    private void replaceCampaign(IndexedCampaign indexed, boolean isActive) {
+        int campaignIndex = indexed.campaignIndex;
         if (campaignIndex >= campaigns.length) {
             campaigns = Arrays.copyOf(campaigns, 2 * campaignIndex + 16);
         }
-        cursor.invalidate();
-        IndexedCampaign indexed = keptParts.isEmpty()
-                ? IndexedCampaign.of(campaignIndex, campaign, terms)
-                : getCampaign(campaignIndex).applyEdit(campaign, keptParts, terms);
         // Creating the posting first keeps the filters that the edit does not change.
-        long[] posting = campaign.status() == Campaign.Status.ACTIVE ? createPosting(indexed) : null;
+        long[] posting = isActive ? createPosting(indexed) : null;
         int previousFilterId = deactivateCampaign(campaignIndex);
         campaignCount += campaigns[campaignIndex] == null ? 1 : 0;
         campaigns[campaignIndex] = indexed;
@@ -89,10 +102,14 @@ public final class CampaignIndex {
     /** Removes a campaign with all its parts, if the index has it. Its refused price is kept. */
     public void remove(int campaignIndex) {
         if (campaignIndex < campaigns.length && campaigns[campaignIndex] != null) {
-            cursor.invalidate();
-            termFilters.releaseFilter(deactivateCampaign(campaignIndex));
-            campaigns[campaignIndex] = null;
-            campaignCount--;
+            lock.beginWrite();
+            try {
+                termFilters.releaseFilter(deactivateCampaign(campaignIndex));
+                campaigns[campaignIndex] = null;
+                campaignCount--;
+            } finally {
+                lock.endWrite();
+            }
         }
     }
 
@@ -120,51 +137,52 @@ public final class CampaignIndex {
     /** Omits the campaign's bids from {@code priceMicros} up, for lack of budget. The campaign need not be in the index yet. */
     public void setRefusedPrice(int campaignIndex, long priceMicros) {
         long previousMicros = refusedPrices.get(campaignIndex);
-        refusedPrices.set(campaignIndex, priceMicros);
-        if (activeIndexes.get(campaignIndex) && priceMicros != previousMicros) {
-            cursor.invalidate();
-            IndexedCampaign campaign = getCampaign(campaignIndex);
-            long changedBits = Signatures.computeBudgetBits(campaign, previousMicros)
-                    ^ Signatures.computeBudgetBits(campaign, priceMicros);
-            if (changedBits != 0) {
-                postingTable.flipSignatureBits(campaign, changedBits);
+        if (priceMicros == previousMicros) {
+            return;
+        }
+        lock.beginWrite();
+        try {
+            refusedPrices.set(campaignIndex, priceMicros);
+            if (activeIndexes.get(campaignIndex)) {
+                IndexedCampaign campaign = getCampaign(campaignIndex);
+                long changedBits = Signatures.computeBudgetBits(campaign, previousMicros)
+                        ^ Signatures.computeBudgetBits(campaign, priceMicros);
+                if (changedBits != 0) {
+                    postingTable.flipSignatureBits(campaign, changedBits);
+                }
             }
+        } finally {
+            lock.endWrite();
         }
     }
 
-    /**
-     * Starts the auctions of {@code request}, which must stay unchanged until its last {@link #match} has ended. This
-     * method, {@link #match} and the cursor throw {@link WorkLimitException} once the request has used all its steps.
-     */
+    /** Returns whether the index has the campaign in {@code revision}. */
+    public boolean hasRevision(int campaignIndex, long revision) {
+        IndexedCampaign campaign = campaignIndex < campaigns.length ? campaigns[campaignIndex] : null;
+        return campaign != null && campaign.revision == revision;
+    }
+
+    /** Returns the searcher of the thread that writes the index, which needs no snapshot. */
+    public CampaignSearcher getWriterSearcher() {
+        return writerSearcher;
+    }
+
+    /** Calls {@link CampaignSearcher#loadRequest} on the writer's searcher. */
     public void loadRequest(BidRequest request, long epochMillis) {
-        loadRequest(request, epochMillis, List.of());
+        writerSearcher.loadRequest(request, epochMillis, List.of());
     }
 
-    public void loadRequest(BidRequest request, long epochMillis, List<FilledImpression> filledImpressions) {
-        cursor.loadRequest(request, epochMillis, WorkCounter.computeStepLimit(campaignCount), filledImpressions);
-    }
-
-    /** A long match calls {@code deadlineCheck} periodically, and throws {@link MatchTimeoutException} if it is true. */
-    public void setDeadlineCheck(BooleanSupplier deadlineCheck) {
-        query.work.deadlineCheck = deadlineCheck;
-    }
-
-    /** Returns the reused cursor, positioned before the best campaign. A change to the index invalidates it. */
+    /** Calls {@link CampaignSearcher#match} on the writer's searcher. */
     public MatchCursor match(int impressionIndex) {
-        cursor.open(impressionIndex);
-        return cursor;
+        return writerSearcher.match(impressionIndex);
+    }
+
+    int getCampaignCount() {
+        return campaignCount;
     }
 
     IndexedCampaign getCampaign(int campaignIndex) {
         return Objects.requireNonNull(campaigns[campaignIndex]);
-    }
-
-    PostingTable getPostingTable() {
-        return postingTable;
-    }
-
-    SlotFilters getSlotFilters() {
-        return slotFilters;
     }
 
     IntSet getVideoDurationsSeconds() {

@@ -1,30 +1,64 @@
 package com.saltmarsh.auction;
 
+import java.util.Arrays;
 import java.util.function.IntFunction;
-import org.jspecify.annotations.Nullable;
 
-/** Bitmaps over the slots of one chunk of a {@link PostingList}, with which a match skips up to 64 postings at once. */
+/**
+ * Bitmaps over the slots of one chunk of a {@link PostingList}, with which a match skips up to 64 postings at once. The
+ * writer keeps them current, because searchers may write nothing that they share.
+ */
 final class ChunkBitmaps {
-    private final long[] chunk;
+    private static final long[] NO_SCHEDULES = {};
+
     private final long[] slotsBySignatureBit = new long[Long.SIZE];
-    private final long maxPriceMicros;
+    private long[] chunk;
+    private long maxPriceMicros;
 
-    /** For each kind of creative filter and each slot, the slots with the same filter, or 0 until that is needed. */
-    private long @Nullable [] slotsWithSameFilter;
+    /** For each distinct schedule: its start, its end, and its slots. */
+    private long[] schedules = NO_SCHEDULES;
 
-    // No campaign of the chunk starts or ends inside this interval, which is empty at first.
-    private long intervalStartMillis;
-    private long intervalEndMillis;
-    private long scheduledSlots;
-
-    ChunkBitmaps(long[] chunk) {
+    ChunkBitmaps(long[] chunk, IntFunction<IndexedCampaign> campaigns) {
         this.chunk = chunk;
-        long highestMicros = 0;
         for (int slot = 0; slot < PostingList.getSize(chunk); slot++) {
             flipSignatureBits(slot, getWord(slot, Postings.SIGNATURE));
-            highestMicros = Math.max(highestMicros, Postings.getMaxPriceMicros(getWord(slot, Postings.LIMITS)));
+            addLimits(slot, campaigns);
         }
-        maxPriceMicros = highestMicros;
+    }
+
+    /** Follows the insertion of a posting at {@code slot} of {@code newChunk}. */
+    void insertSlot(long[] newChunk, int slot, IntFunction<IndexedCampaign> campaigns) {
+        chunk = newChunk;
+        long signature = getWord(slot, Postings.SIGNATURE);
+        long higherSlots = -1L << slot;
+        for (int bit = 0; bit < Long.SIZE; bit++) {
+            long slots = slotsBySignatureBit[bit];
+            slotsBySignatureBit[bit] = slots + (slots & higherSlots) + (((signature >>> bit) & 1) << slot);
+        }
+        for (int offset = 2; offset < schedules.length; offset += 3) {
+            schedules[offset] += schedules[offset] & higherSlots;
+        }
+        addLimits(slot, campaigns);
+    }
+
+    /** Follows the removal of the posting at {@code slot} of {@code newChunk}. */
+    void removeSlot(long[] newChunk, int slot) {
+        chunk = newChunk;
+        for (int bit = 0; bit < Long.SIZE; bit++) {
+            slotsBySignatureBit[bit] = removeBit(slotsBySignatureBit[bit], slot);
+        }
+        int keptLength = 0;
+        for (int offset = 0; offset < schedules.length; offset += 3) {
+            schedules[offset + 2] = removeBit(schedules[offset + 2], slot);
+            if (schedules[offset + 2] != 0) {
+                System.arraycopy(schedules, offset, schedules, keptLength, 3);
+                keptLength += 3;
+            }
+        }
+        schedules = keptLength == schedules.length ? schedules : Arrays.copyOf(schedules, keptLength);
+        maxPriceMicros = 0;
+        for (int index = 0; index < PostingList.getSize(chunk); index++) {
+            maxPriceMicros = Math.max(maxPriceMicros, Postings.getMaxPriceMicros(getWord(index, Postings.LIMITS)));
+        }
     }
 
     long getMaxPriceMicros() {
@@ -49,56 +83,52 @@ final class ChunkBitmaps {
         return slots;
     }
 
-    long findScheduledSlots(long epochMillis, IntFunction<IndexedCampaign> campaigns) {
-        if (epochMillis < intervalStartMillis || epochMillis >= intervalEndMillis) {
-            updateSchedule(epochMillis, campaigns);
+    /** Returns those of {@code slots} whose campaigns are scheduled at {@code epochMillis}. */
+    long filterBySchedule(long slots, long epochMillis) {
+        long scheduledSlots = slots;
+        for (int offset = 0; scheduledSlots != 0 && offset < schedules.length; offset += 3) {
+            boolean isScheduled = epochMillis >= schedules[offset] && epochMillis < schedules[offset + 1];
+            scheduledSlots &= isScheduled ? -1 : ~schedules[offset + 2];
         }
         return scheduledSlots;
     }
 
-    /** Returns the slots that have the same creative filter of {@code kind} as {@code slot}. */
-    long findSlotsWithSameFilter(int kind, int slot) {
-        if (slotsWithSameFilter == null) {
-            slotsWithSameFilter = new long[CreativeFilters.KIND_COUNT * PostingList.CHUNK_CAPACITY];
+    /** Returns those of {@code slots} that have the same creative filter of {@code kind} as the lowest one. */
+    long findSlotsWithSameFilter(int kind, long slots) {
+        int filterId = getFilterId(kind, Long.numberOfTrailingZeros(slots));
+        long sameSlots = 0;
+        for (long bits = slots; bits != 0; bits &= bits - 1) {
+            sameSlots |= getFilterId(kind, Long.numberOfTrailingZeros(bits)) == filterId ? bits & -bits : 0;
         }
-        int index = kind * PostingList.CHUNK_CAPACITY + slot;
-        if (slotsWithSameFilter[index] == 0) {
-            slotsWithSameFilter[index] = findSlotsWithFilter(kind, getFilterId(kind, slot));
-        }
-        return slotsWithSameFilter[index];
-    }
-
-    private long findSlotsWithFilter(int kind, int filterId) {
-        long slots = 0;
-        for (int slot = 0; slot < PostingList.getSize(chunk); slot++) {
-            slots |= getFilterId(kind, slot) == filterId ? 1L << slot : 0;
-        }
-        return slots;
-    }
-
-    private void updateSchedule(long epochMillis, IntFunction<IndexedCampaign> campaigns) {
-        intervalStartMillis = Long.MIN_VALUE;
-        intervalEndMillis = Long.MAX_VALUE;
-        scheduledSlots = -1;
-        for (long slots = findSlots(Signatures.HAS_SCHEDULE, 0); slots != 0; slots &= slots - 1) {
-            int slot = Long.numberOfTrailingZeros(slots);
-            IndexedCampaign campaign = campaigns.apply(Postings.getCampaignIndex(getWord(slot, Postings.SORT_KEY)));
-            narrowInterval(campaign.startMillis, epochMillis);
-            narrowInterval(campaign.endMillis, epochMillis);
-            scheduledSlots ^= campaign.isScheduledAt(epochMillis) ? 0 : 1L << slot;
-        }
-    }
-
-    private void narrowInterval(long boundaryMillis, long epochMillis) {
-        if (boundaryMillis <= epochMillis) {
-            intervalStartMillis = Math.max(intervalStartMillis, boundaryMillis);
-        } else {
-            intervalEndMillis = Math.min(intervalEndMillis, boundaryMillis);
-        }
+        return sameSlots;
     }
 
     private int getFilterId(int kind, int slot) {
         return CreativeFilters.getFilterId(getWord(slot, Postings.CREATIVE_FILTERS), kind);
+    }
+
+    private void addLimits(int slot, IntFunction<IndexedCampaign> campaigns) {
+        maxPriceMicros = Math.max(maxPriceMicros, Postings.getMaxPriceMicros(getWord(slot, Postings.LIMITS)));
+        if ((getWord(slot, Postings.SIGNATURE) & Signatures.HAS_SCHEDULE) == 0) {
+            return;
+        }
+        IndexedCampaign campaign = campaigns.apply(Postings.getCampaignIndex(getWord(slot, Postings.SORT_KEY)));
+        int offset = 0;
+        while (offset < schedules.length
+                && (schedules[offset] != campaign.startMillis || schedules[offset + 1] != campaign.endMillis)) {
+            offset += 3;
+        }
+        if (offset == schedules.length) {
+            schedules = Arrays.copyOf(schedules, offset + 3);
+            schedules[offset] = campaign.startMillis;
+            schedules[offset + 1] = campaign.endMillis;
+        }
+        schedules[offset + 2] |= 1L << slot;
+    }
+
+    private static long removeBit(long slots, int slot) {
+        long higherSlots = -1L << slot;
+        return (slots & ~higherSlots) | ((slots >>> 1) & higherSlots);
     }
 
     private long getWord(int slot, int wordIndex) {

@@ -13,17 +13,14 @@ import java.util.Map;
  */
 final class CreativeFilters {
     static final int KIND_COUNT = 3;
-    static final int NO_KIND = -1;
+    static final int MARKUP = 1;
 
     private static final int CONTENT = 0;
-    private static final int MARKUP = 1;
     private static final int ID_BITS = Long.SIZE / KIND_COUNT;
     private static final int MAX_ID = (1 << ID_BITS) - 1;
 
     /** A filter of fewer campaigns saves less than its evaluation costs. */
     private static final int MIN_SHARED_REFERENCE_COUNT = 8;
-
-    private static final int MAX_ITERATED_FILTERS = 1024;
 
     /** Excludes nothing. It stands for every set that is added while all other ids are in use. */
     private static final Filter UNRESTRICTED = new Filter(0, List.of());
@@ -43,15 +40,6 @@ final class CreativeFilters {
     private final IntArrayList freeIds = new IntArrayList();
 
     private int[] referenceCounts = new int[1];
-
-    /** For each id, the serial number of the last {@link Pricing} that evaluated it, negated if it was excluded. */
-    private long[] results = new long[1];
-
-    /**
-     * For each id, the query's cache key at its last {@link #satisfiesQuery}, complemented if it was excluded. The
-     * pricings of an impression share this result, and so do the slots of a pod that have equal restrictions.
-     */
-    private long[] queryResults = new long[1];
 
     static int getFilterId(long filterIds, int kind) {
         return (int) (filterIds >>> (kind * ID_BITS)) & MAX_ID;
@@ -83,43 +71,12 @@ final class CreativeFilters {
         return referenceCounts[id] >= MIN_SHARED_REFERENCE_COUNT;
     }
 
-    /** Returns the kind of a filter that excludes the campaign, or {@link #NO_KIND}. */
-    int findExcludingKind(long filterIds, Query query, Pricing pricing, boolean readsOnlyShared) {
-        for (int kind = 0; kind < KIND_COUNT; kind++) {
-            int id = getFilterId(filterIds, kind);
-            if (!readsOnlyShared || isShared(id)) {
-                long cacheKey = kind == MARKUP ? query.getMarkupCacheKey() : query.getRequestCacheKey();
-                if (isExcluded(id, query, pricing, cacheKey)) {
-                    return kind;
-                }
-            }
-        }
-        return NO_KIND;
+    int getIdCount() {
+        return filtersById.size();
     }
 
-    /** The filter's result for {@code query} is reused for as long as {@code cacheKey} is the same. */
-    boolean isExcluded(int id, Query query, Pricing pricing, long cacheKey) {
-        long serialNumber = pricing.serialNumber;
-        if (Math.abs(results[id]) != serialNumber) {
-            boolean isAllowed = satisfiesQuery(id, query, cacheKey)
-                    && (!pricing.restrictsClasses() || allowsAny(filtersById.get(id).classes, query, pricing));
-            results[id] = isAllowed ? serialNumber : -serialNumber;
-        }
-        return results[id] < 0;
-    }
-
-    /** Returns false if a class is allowed, or if there are too many filters to check. */
-    boolean excludesAllClasses(Query query, Pricing pricing) {
-        if (filtersById.size() > MAX_ITERATED_FILTERS) {
-            return false;
-        }
-        for (int id = 0; id < filtersById.size(); id++) {
-            query.work.countSteps(1);
-            if (!filtersById.get(id).classes.isEmpty() && !isExcluded(id, query, pricing, pricing.serialNumber)) {
-                return false;
-            }
-        }
-        return true;
+    List<CreativeClass> getClasses(int id) {
+        return filtersById.get(id).classes;
     }
 
     int acquireFilter(List<CreativeClass> classes) {
@@ -130,7 +87,6 @@ final class CreativeFilters {
             }
             filter = new Filter(freeIds.popInt(), List.copyOf(classes));
             filtersById.set(filter.id, filter);
-            queryResults[filter.id] = 0;
             filtersByClasses.put(filter.classes, filter);
         }
         referenceCounts[filter.id]++;
@@ -142,42 +98,12 @@ final class CreativeFilters {
         if (id > MAX_ID) {
             return false;
         }
-        if (id == results.length) {
+        if (id == referenceCounts.length) {
             referenceCounts = Arrays.copyOf(referenceCounts, 2 * id);
-            results = Arrays.copyOf(results, 2 * id);
-            queryResults = Arrays.copyOf(queryResults, 2 * id);
         }
         filtersById.add(UNRESTRICTED);
         freeIds.add(id);
         return true;
-    }
-
-    private boolean satisfiesQuery(int id, Query query, long cacheKey) {
-        if (queryResults[id] != cacheKey && queryResults[id] != ~cacheKey) {
-            List<CreativeClass> classes = filtersById.get(id).classes;
-            boolean isAllowed = classes.isEmpty();
-            for (int index = 0; !isAllowed && index < classes.size(); index++) {
-                isAllowed = satisfiesQuery(classes.get(index), query);
-            }
-            queryResults[id] = isAllowed ? cacheKey : ~cacheKey;
-        }
-        return queryResults[id] == cacheKey;
-    }
-
-    private static boolean satisfiesQuery(CreativeClass creativeClass, Query query) {
-        query.work.countSteps(2 * WorkCounter.OBJECT_STEPS);
-        return creativeClass.findViolation(query) == null;
-    }
-
-    /** At least one of {@code classes}, if there are any, must be known to satisfy {@code query}. */
-    private static boolean allowsAny(List<CreativeClass> classes, Query query, Pricing pricing) {
-        for (int index = 0; index < classes.size(); index++) {
-            CreativeClass creativeClass = classes.get(index);
-            if (pricing.allowsClass(creativeClass) && (classes.size() == 1 || satisfiesQuery(creativeClass, query))) {
-                return true;
-            }
-        }
-        return classes.isEmpty();
     }
 
     private static List<CreativeClass> listClasses(IndexedCampaign campaign, int kind) {

@@ -23,6 +23,7 @@ final class IndexedCampaign {
     private static final @Nullable SharedTermList[] NO_SHARED_LISTS = new SharedTermList[Terms.DIMENSION_COUNT];
 
     final int campaignIndex;
+    final long revision;
     final long bidPriceMicros;
     final long maxPriceMicros;
     final long startMillis;
@@ -39,12 +40,14 @@ final class IndexedCampaign {
 
     private IndexedCampaign(
             int campaignIndex,
+            long revision,
             Campaign campaign,
             IndexedCreative[] creatives,
             long[] inlineTerms,
             long endOffsets,
             @Nullable SharedTermList[] sharedLists) {
         this.campaignIndex = campaignIndex;
+        this.revision = revision;
         bidPriceMicros = campaign.bidPriceMicros();
         maxPriceMicros = campaign.maxBidPriceMicros();
         startMillis = roundUpToMillis(campaign.startTime(), Long.MIN_VALUE);
@@ -55,22 +58,23 @@ final class IndexedCampaign {
         this.sharedLists = sharedLists;
     }
 
-    static IndexedCampaign of(int campaignIndex, Campaign campaign, Terms terms) {
-        return create(campaignIndex, campaign, indexCreatives(campaign, terms), null, terms);
+    static IndexedCampaign of(int campaignIndex, long revision, Campaign campaign, Terms terms) {
+        return create(campaignIndex, revision, campaign, indexCreatives(campaign, terms), null, terms);
     }
 
     /** Returns {@code edit} with the {@code keptParts} of this campaign, at a cost that their size does not raise. */
-    IndexedCampaign applyEdit(Campaign edit, Set<CampaignPart> keptParts, Terms terms) {
+    IndexedCampaign applyEdit(long newRevision, Campaign edit, Set<CampaignPart> keptParts, Terms terms) {
         IndexedCreative[] newCreatives =
                 keptParts.contains(CampaignPart.CREATIVES) ? creatives : indexCreatives(edit, terms);
         boolean keepsTargeting = keptParts.contains(CampaignPart.TARGETING);
         return keepsTargeting && keptParts.contains(CampaignPart.CREATIVES)
-                ? new IndexedCampaign(campaignIndex, edit, creatives, inlineTerms, endOffsets, sharedLists)
-                : create(campaignIndex, edit, newCreatives, keepsTargeting ? this : null, terms);
+                ? new IndexedCampaign(campaignIndex, newRevision, edit, creatives, inlineTerms, endOffsets, sharedLists)
+                : create(campaignIndex, newRevision, edit, newCreatives, keepsTargeting ? this : null, terms);
     }
 
     private static IndexedCampaign create(
             int campaignIndex,
+            long revision,
             Campaign campaign,
             IndexedCreative[] creatives,
             @Nullable IndexedCampaign targetingSource,
@@ -90,7 +94,8 @@ final class IndexedCampaign {
             }
             offsets |= (long) allInlineTerms.size() << (dimension * OFFSET_BITS);
         }
-        return new IndexedCampaign(campaignIndex, campaign, creatives, allInlineTerms.toLongArray(), offsets, lists);
+        return new IndexedCampaign(
+                campaignIndex, revision, campaign, creatives, allInlineTerms.toLongArray(), offsets, lists);
     }
 
     private static IndexedCreative[] indexCreatives(Campaign campaign, Terms terms) {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The eligible campaigns of one impression in descending price. It is valid until the next call to its {@link
- * CampaignIndex}.
+ * CampaignSearcher}, or the next change to the index.
  *
  * <p>The cursor merges the lists that the query reaches, and draws the candidates of one price in random order. A
  * campaign can be in several of those lists, for example under two of the user's segments. Only its canonical posting
@@ -73,17 +73,17 @@ public final class MatchCursor {
     private @Nullable PodWinner podWinner;
     private boolean isAtStart;
     private long remainingRunnerUpSteps;
-    private boolean isValid;
+    private long indexVersion;
     private long epochMillis;
     private int campaignIndex;
     private int creativeIndex;
     private int bidDealIndex;
     private long priceMicros;
 
-    MatchCursor(CampaignIndex index, Query query, PostingScanner scanner, long tieSeed) {
+    MatchCursor(CampaignIndex index, Query query, long tieSeed) {
         this.index = index;
         this.query = query;
-        this.scanner = scanner;
+        scanner = new PostingScanner(index, query);
         evaluator = new Evaluator(query);
         random = new SplittableRandom(tieSeed);
     }
@@ -117,6 +117,10 @@ public final class MatchCursor {
 
     public int campaignIndex() {
         return campaignIndex;
+    }
+
+    public long revision() {
+        return index.getCampaign(campaignIndex).revision;
     }
 
     /** Returns the index of the campaign's first creative that the impression and the deal allow. */
@@ -169,7 +173,12 @@ public final class MatchCursor {
     }
 
     void open(int impressionIndex) {
-        isValid = true;
+        if (indexVersion != index.lock.getVersion()) {
+            indexVersion = index.lock.getVersion();
+            podWinners.clear();
+            firstDealCursorCount = 0;
+            query.renewCacheKey();
+        }
         query.selectImpression(impressionIndex);
         if (skippedImpressionIndexes.get(impressionIndex)) {
             closeLists();
@@ -178,12 +187,6 @@ public final class MatchCursor {
             podWinner = podWinners.get(impressionIndex);
             isAtStart = true;
         }
-    }
-
-    void invalidate() {
-        podWinners.clear();
-        isValid = false;
-        firstDealCursorCount = 0;
     }
 
     private void closeLists() {
@@ -231,7 +234,7 @@ public final class MatchCursor {
             pricings = growPool(pricings, () -> new Pricing(query));
         }
         pricings[pricingCount].reset(++pricingSerialNumber, dealIndex, floorMicros);
-        if (index.getSlotFilters().excludesAllCampaigns(query, pricings[pricingCount])) {
+        if (scanner.excludesAllCampaigns(pricings[pricingCount])) {
             return;
         }
         pricingCount++;
@@ -242,7 +245,7 @@ public final class MatchCursor {
             }
             return;
         }
-        index.getPostingTable().findLists(query, dealIndex, listOpener);
+        index.postingTable.findLists(query, dealIndex, listOpener);
         if (pricingCount == 1) {
             firstDealTerm = query.getDealTerm(dealIndex);
             firstDealCursorCount = cursorCount;
@@ -274,7 +277,7 @@ public final class MatchCursor {
     }
 
     private boolean findNext() {
-        if (!isValid) {
+        if (indexVersion != index.lock.getVersion()) {
             throw new IllegalStateException("put or setExhausted changed the index after this cursor's match");
         }
         if (podWinner != null && isAtStart) {

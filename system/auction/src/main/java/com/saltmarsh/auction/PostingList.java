@@ -1,10 +1,10 @@
 package com.saltmarsh.auction;
 
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
+import java.util.function.IntFunction;
 
 /**
- * {@link Postings} in descending bid price, in chunks of up to 64, so that an edit moves few postings and discards the
+ * {@link Postings} in descending bid price, in chunks of up to 64, so that an edit moves few postings and updates the
  * bitmaps of one chunk only. A chunk is an array of its size and its postings.
  *
  * <p>A position is {@code chunkIndex * CHUNK_CAPACITY + slot}, so some positions have no posting.
@@ -16,12 +16,12 @@ final class PostingList {
     /** Never written, because it has no capacity. */
     private static final long[] EMPTY_CHUNK = {0};
 
-    private static final @Nullable ChunkBitmaps[] NO_BITMAPS = {};
+    private static final ChunkBitmaps[] NO_BITMAPS = {};
 
     private long[][] chunks = {EMPTY_CHUNK};
 
-    /** Parallel to {@link #chunks}, or empty until a match needs bitmaps. */
-    private @Nullable ChunkBitmaps[] bitmaps = NO_BITMAPS;
+    /** Parallel to {@link #chunks}, or empty while there is one chunk. */
+    private ChunkBitmaps[] bitmaps = NO_BITMAPS;
 
     /** Returns the form in which a table stores this list. Most lists are one chunk, which then stands alone. */
     Object pack() {
@@ -74,15 +74,7 @@ final class PostingList {
     }
 
     ChunkBitmaps getBitmaps(int chunkIndex) {
-        if (bitmaps.length == 0) {
-            bitmaps = new ChunkBitmaps[chunks.length];
-        }
-        ChunkBitmaps chunkBitmaps = bitmaps[chunkIndex];
-        if (chunkBitmaps == null) {
-            chunkBitmaps = new ChunkBitmaps(chunks[chunkIndex]);
-            bitmaps[chunkIndex] = chunkBitmaps;
-        }
-        return chunkBitmaps;
+        return bitmaps[chunkIndex];
     }
 
     /** Returns the position of {@code sortKey}, or else one that separates the lower keys from the higher ones. */
@@ -91,38 +83,44 @@ final class PostingList {
         return chunkIndex * CHUNK_CAPACITY + findSlot(chunks[chunkIndex], sortKey);
     }
 
-    void addPosting(long[] posting, ChunkPool pool) {
+    void addPosting(long[] posting, ChunkPool pool, IntFunction<IndexedCampaign> campaigns) {
         long sortKey = posting[Postings.SORT_KEY];
         int chunkIndex = findChunkIndex(sortKey);
         if (getSize(chunks[chunkIndex]) == CHUNK_CAPACITY) {
-            splitChunk(chunkIndex, pool);
+            splitChunk(chunkIndex, pool, campaigns);
             chunkIndex = findChunkIndex(sortKey);
         }
         int size = getSize(chunks[chunkIndex]);
-        int offset = getOffset(findSlot(chunks[chunkIndex], sortKey));
+        int slot = findSlot(chunks[chunkIndex], sortKey);
+        int offset = getOffset(slot);
         long[] chunk = resizeChunk(chunkIndex, size + 1, pool);
         System.arraycopy(chunk, offset, chunk, offset + Postings.WORD_COUNT, getOffset(size) - offset);
         System.arraycopy(posting, 0, chunk, offset, Postings.WORD_COUNT);
+        if (bitmaps.length > 0) {
+            bitmaps[chunkIndex].insertSlot(chunk, slot, campaigns);
+        }
     }
 
-    void removePosting(long sortKey, ChunkPool pool) {
+    void removePosting(long sortKey, ChunkPool pool, IntFunction<IndexedCampaign> campaigns) {
         int position = getPosition(sortKey);
         int chunkIndex = getChunkIndex(position);
         int offset = getOffset(getSlot(position));
         int size = getSize(chunks[chunkIndex]) - 1;
         long[] chunk = resizeChunk(chunkIndex, size, pool);
         System.arraycopy(chunk, offset + Postings.WORD_COUNT, chunk, offset, getOffset(size) - offset);
-        mergeSmallChunks(chunkIndex, pool);
-        mergeSmallChunks(chunkIndex - 1, pool);
+        if (bitmaps.length > 0) {
+            bitmaps[chunkIndex].removeSlot(chunk, getSlot(position));
+        }
+        mergeSmallChunks(chunkIndex, pool, campaigns);
+        mergeSmallChunks(chunkIndex - 1, pool, campaigns);
     }
 
     void flipSignatureBits(long sortKey, long bits) {
         int position = getPosition(sortKey);
         int chunkIndex = getChunkIndex(position);
         chunks[chunkIndex][getOffset(getSlot(position)) + Postings.SIGNATURE] ^= bits;
-        ChunkBitmaps chunkBitmaps = bitmaps.length == 0 ? null : bitmaps[chunkIndex];
-        if (chunkBitmaps != null) {
-            chunkBitmaps.flipSignatureBits(getSlot(position), bits);
+        if (bitmaps.length > 0) {
+            bitmaps[chunkIndex].flipSignatureBits(getSlot(position), bits);
         }
     }
 
@@ -170,30 +168,27 @@ final class PostingList {
             int capacity = Math.min(CHUNK_CAPACITY, size + size / 3);
             chunks[chunkIndex] = pool.growChunk(chunks[chunkIndex], capacity);
         }
-        if (bitmaps.length > 0) {
-            bitmaps[chunkIndex] = null;
-        }
         chunks[chunkIndex][SIZE_OFFSET] = size;
         return chunks[chunkIndex];
     }
 
-    private void splitChunk(int chunkIndex, ChunkPool pool) {
+    private void splitChunk(int chunkIndex, ChunkPool pool, IntFunction<IndexedCampaign> campaigns) {
         int movedCount = chunks.length - chunkIndex;
         chunks = Arrays.copyOf(chunks, chunks.length + 1);
         System.arraycopy(chunks, chunkIndex, chunks, chunkIndex + 1, movedCount);
-        if (bitmaps.length > 0) {
-            bitmaps = Arrays.copyOf(bitmaps, chunks.length);
-            System.arraycopy(bitmaps, chunkIndex, bitmaps, chunkIndex + 1, movedCount);
-        }
+        bitmaps = Arrays.copyOf(bitmaps, chunks.length);
+        System.arraycopy(bitmaps, chunkIndex, bitmaps, chunkIndex + 1, movedCount);
         int halfSize = CHUNK_CAPACITY / 2;
         chunks[chunkIndex + 1] = EMPTY_CHUNK;
         long[] first = resizeChunk(chunkIndex, halfSize, pool);
         long[] second = resizeChunk(chunkIndex + 1, halfSize, pool);
         System.arraycopy(first, getOffset(halfSize), second, getOffset(0), halfSize * Postings.WORD_COUNT);
+        bitmaps[chunkIndex] = new ChunkBitmaps(first, campaigns);
+        bitmaps[chunkIndex + 1] = new ChunkBitmaps(second, campaigns);
     }
 
     /** Merges a chunk with the next if either is empty, or if together they fill at most half a chunk. */
-    private void mergeSmallChunks(int chunkIndex, ChunkPool pool) {
+    private void mergeSmallChunks(int chunkIndex, ChunkPool pool, IntFunction<IndexedCampaign> campaigns) {
         if (chunkIndex < 0 || chunkIndex + 1 >= chunks.length) {
             return;
         }
@@ -208,9 +203,8 @@ final class PostingList {
         int movedCount = chunks.length - chunkIndex - 2;
         System.arraycopy(chunks, chunkIndex + 2, chunks, chunkIndex + 1, movedCount);
         chunks = Arrays.copyOf(chunks, chunks.length - 1);
-        if (bitmaps.length > 0) {
-            System.arraycopy(bitmaps, chunkIndex + 2, bitmaps, chunkIndex + 1, movedCount);
-            bitmaps = Arrays.copyOf(bitmaps, chunks.length);
-        }
+        bitmaps[chunkIndex] = new ChunkBitmaps(first, campaigns);
+        System.arraycopy(bitmaps, chunkIndex + 2, bitmaps, chunkIndex + 1, movedCount);
+        bitmaps = chunks.length == 1 ? NO_BITMAPS : Arrays.copyOf(bitmaps, chunks.length);
     }
 }

@@ -1,6 +1,5 @@
 package com.saltmarsh.auction;
 
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Skips the postings that cannot bid on the selected impression. The others are candidates for the {@link Evaluator}. */
@@ -15,11 +14,11 @@ final class PostingScanner {
 
     private final Query query;
     private final Signatures signatures;
-    private final TermFilters termFilters;
-    private final CreativeFilters creativeFilters;
-    private final SlotFilters slotFilters;
+    private final TermFilters.Cache termFilters;
+    private final CreativeFilterCache creativeFilters;
+    private final SlotFilters.Cache slotFilters;
     private final RefusedPrices refusedPrices;
-    private final IntFunction<IndexedCampaign> campaigns;
+    private final CampaignIndex campaigns;
     private long serialNumber;
     private long epochMillis;
     private long formatBits;
@@ -27,21 +26,18 @@ final class PostingScanner {
     private long candidateCount;
     private int slotSettingMask;
 
-    PostingScanner(
-            Query query,
-            Signatures signatures,
-            TermFilters termFilters,
-            CreativeFilters creativeFilters,
-            SlotFilters slotFilters,
-            RefusedPrices refusedPrices,
-            IntFunction<IndexedCampaign> campaigns) {
+    PostingScanner(CampaignIndex index, Query query) {
         this.query = query;
-        this.signatures = signatures;
-        this.termFilters = termFilters;
-        this.creativeFilters = creativeFilters;
-        this.slotFilters = slotFilters;
-        this.refusedPrices = refusedPrices;
-        this.campaigns = campaigns;
+        campaigns = index;
+        signatures = index.signatures;
+        refusedPrices = index.refusedPrices;
+        termFilters = index.termFilters.new Cache();
+        creativeFilters = new CreativeFilterCache(index.creativeFilters, query);
+        slotFilters = index.slotFilters.new Cache(query);
+    }
+
+    boolean excludesAllCampaigns(Pricing pricing) {
+        return slotFilters.excludesAllCampaigns(pricing);
     }
 
     /** Starts a search among either the exhausted campaigns or the others. */
@@ -85,14 +81,14 @@ final class PostingScanner {
         if (bitmaps.getMaxPriceMicros() < pricing.floorMicros) {
             return 0;
         }
-        long slots = bitmaps.findScheduledSlots(epochMillis, campaigns);
-        return slots == 0 ? 0 : slots & bitmaps.findSlots(formatBits, requiredBits);
+        return bitmaps.filterBySchedule(bitmaps.findSlots(formatBits, requiredBits), epochMillis);
     }
 
     /** Clears bits of {@code initialSlots} until the lowest is a candidate or is below {@code minPriceMicros}. */
     private long skipSlots(
             long[] chunk, @Nullable ChunkBitmaps bitmaps, long initialSlots, Pricing pricing, long minPriceMicros) {
         long slots = initialSlots;
+        boolean isSearchingEqualFilters = true;
         while (slots != 0) {
             query.work.countSteps(POSTING_STEPS);
             int slot = Long.numberOfTrailingZeros(slots);
@@ -109,21 +105,19 @@ final class PostingScanner {
                     && matchesLimits(chunk[offset + Postings.LIMITS], pricing)) {
                 boolean isFiltered = candidateCount++ >= UNFILTERED_CANDIDATE_COUNT;
                 boolean isExcluded = isFiltered
-                        && slotFilters.excludesCampaign(
-                                Postings.getCampaignIndex(sortKey), slotSettingMask, query, pricing);
+                        && slotFilters.excludesCampaign(Postings.getCampaignIndex(sortKey), slotSettingMask, pricing);
                 // A shared filter of an excluded posting can exclude others of the chunk too.
                 int kind = isFiltered
                         ? creativeFilters.findExcludingKind(
-                                chunk[offset + Postings.CREATIVE_FILTERS],
-                                query,
-                                pricing,
-                                /* readsOnlyShared= */ isExcluded)
-                        : CreativeFilters.NO_KIND;
-                if (!isExcluded && kind == CreativeFilters.NO_KIND && isScheduled(signature, sortKey)) {
+                                chunk[offset + Postings.CREATIVE_FILTERS], pricing, /* readsOnlyShared= */ isExcluded)
+                        : CreativeFilterCache.NO_KIND;
+                if (!isExcluded && kind == CreativeFilterCache.NO_KIND && isScheduled(signature, sortKey)) {
                     break;
                 }
-                if (kind != CreativeFilters.NO_KIND && bitmaps != null) {
-                    excludedSlots = bitmaps.findSlotsWithSameFilter(kind, slot);
+                if (kind != CreativeFilterCache.NO_KIND && bitmaps != null && isSearchingEqualFilters) {
+                    excludedSlots = bitmaps.findSlotsWithSameFilter(kind, slots);
+                    // The search reads each remaining slot, which pays only if it excludes many.
+                    isSearchingEqualFilters = 4 * Long.bitCount(excludedSlots) >= Long.bitCount(slots);
                 }
             }
             slots &= ~excludedSlots;
@@ -153,7 +147,7 @@ final class PostingScanner {
 
     private boolean isScheduled(long signature, long sortKey) {
         return (signature & Signatures.HAS_SCHEDULE) == 0
-                || campaigns.apply(Postings.getCampaignIndex(sortKey)).isScheduledAt(epochMillis);
+                || campaigns.getCampaign(Postings.getCampaignIndex(sortKey)).isScheduledAt(epochMillis);
     }
 
     /** No chunk of a list in the table is empty. */

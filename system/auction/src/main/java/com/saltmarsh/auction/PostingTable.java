@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 
@@ -44,7 +45,12 @@ final class PostingTable {
     /** A prefix is a deal with an audience dimension. A query skips the terms of a prefix that no campaign has. */
     private final Long2IntOpenHashMap campaignCountsByPrefix = new Long2IntOpenHashMap();
 
+    private final IntFunction<IndexedCampaign> campaigns;
     private long postingCount;
+
+    PostingTable(IntFunction<IndexedCampaign> campaigns) {
+        this.campaigns = campaigns;
+    }
 
     long getPostingCount() {
         return postingCount;
@@ -60,7 +66,7 @@ final class PostingTable {
     void addPostings(IndexedCampaign campaign, long[] posting) {
         countPrefixes(campaign, 1);
         editLists(campaign, list -> {
-            list.addPosting(posting, chunkPool);
+            list.addPosting(posting, chunkPool, campaigns);
             postingCount++;
         });
     }
@@ -68,7 +74,7 @@ final class PostingTable {
     void removePostings(IndexedCampaign campaign) {
         countPrefixes(campaign, -1);
         editLists(campaign, list -> {
-            list.removePosting(getSortKey(campaign), chunkPool);
+            list.removePosting(getSortKey(campaign), chunkPool, campaigns);
             postingCount--;
         });
     }

@@ -85,7 +85,7 @@ final class Query {
     void loadRequest(BidRequest request, long stepLimit) {
         work.setRemainingSteps(stepLimit);
         loadedRequest = request;
-        requestCacheKey = HashCommon.murmurHash3(++requestCount);
+        renewCacheKey();
         loadAudience(request);
         loadStrings(allowedSeats, request.allowedSeats, Normalization.NONE);
         loadStrings(blockedSeats, request.blockedSeats, Normalization.NONE);
@@ -96,6 +96,11 @@ final class Query {
         loadStrings(allowedLanguages, request.allowedLanguages, Normalization.LOWER_CASE);
         loadStrings(allowedLanguageTags, request.allowedLanguageTags, Normalization.LOWER_CASE);
         pods.loadRequest(request);
+    }
+
+    /** Invalidates the cached results of filters, whose ids a change to the index can reassign. */
+    void renewCacheKey() {
+        requestCacheKey = HashCommon.murmurHash3(++requestCount);
     }
 
     void selectImpression(int index) {

@@ -1,5 +1,6 @@
 package com.saltmarsh.auction;
 
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.List;
 
 /**
@@ -11,7 +12,7 @@ final class Signatures {
     static final long EXHAUSTED = 1L << 62;
     static final long HAS_SCHEDULE = 1L << 61;
 
-    private record Field(int dimension, int firstBit, int bitCount, TermSet dictionary) {
+    private record Field(int dimension, int firstBit, int bitCount, Long2LongOpenHashMap bitsByTerm) {
         long getMask() {
             return ((1L << bitCount) - 1) << firstBit;
         }
@@ -21,16 +22,15 @@ final class Signatures {
         }
 
         long findBit(long term) {
-            int termIndex = dictionary.indexOf(term);
-            return termIndex == TermSet.ABSENT ? getOverflowBit() : 1L << (firstBit + 1 + termIndex);
+            return bitsByTerm.getOrDefault(term, getOverflowBit());
         }
 
         long assignBits(IndexedCampaign campaign) {
             long bits = 0;
             for (int index = 0; index < campaign.getTermCount(dimension); index++) {
                 long term = campaign.getTerm(dimension, index);
-                if (dictionary.size() < bitCount - 1) {
-                    dictionary.add(term);
+                if (bitsByTerm.size() < bitCount - 1) {
+                    bitsByTerm.putIfAbsent(term, getOverflowBit() << (1 + bitsByTerm.size()));
                 }
                 bits |= findBit(term);
             }
@@ -47,9 +47,9 @@ final class Signatures {
         }
     }
 
-    private final Field formats = new Field(Terms.FORMAT, 0, 22, new TermSet());
-    private final Field countries = new Field(Terms.COUNTRY, 22, 30, new TermSet());
-    private final Field deviceTypes = new Field(Terms.DEVICE_TYPE, 52, 9, new TermSet());
+    private final Field formats = new Field(Terms.FORMAT, 0, 22, new Long2LongOpenHashMap(128));
+    private final Field countries = new Field(Terms.COUNTRY, 22, 30, new Long2LongOpenHashMap(128));
+    private final Field deviceTypes = new Field(Terms.DEVICE_TYPE, 52, 9, new Long2LongOpenHashMap(128));
     private final List<Field> fields = List.of(formats, countries, deviceTypes);
 
     /** A campaign that can pay only some of its prices has both bits. A deal's fixed price can be below the bid price. */

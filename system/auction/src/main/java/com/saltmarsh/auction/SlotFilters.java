@@ -41,26 +41,36 @@ final class SlotFilters {
         return query.acceptsOnlyVideos() ? (query.getPodSettingMask() | 1) & ((1 << SETTING_COUNT) - 1) : 0;
     }
 
-    boolean excludesCampaign(int campaignIndex, int settingMask, Query query, Pricing pricing) {
-        for (int bits = settingMask; bits != 0; bits &= bits - 1) {
-            int setting = Integer.numberOfTrailingZeros(bits);
-            CreativeFilters filters = filtersBySetting[setting];
-            int id = filterIds[campaignIndex * SETTING_COUNT + setting];
-            if (filters.isShared(id) && filters.isExcluded(id, query, pricing, pricing.serialNumber)) {
-                return true;
-            }
-        }
-        return false;
-    }
+    /** Evaluates the filters for one searcher. */
+    final class Cache {
+        private final Query query;
+        private final CreativeFilterCache[] cachesBySetting = new CreativeFilterCache[SETTING_COUNT];
 
-    /** Returns true only if no campaign can bid under {@code pricing}, as when all videos of its duration are duplicates. */
-    boolean excludesAllCampaigns(Query query, Pricing pricing) {
-        for (int bits = computeSettingMask(query) & ~1; bits != 0; bits &= bits - 1) {
-            if (filtersBySetting[Integer.numberOfTrailingZeros(bits)].excludesAllClasses(query, pricing)) {
-                return true;
-            }
+        Cache(Query query) {
+            this.query = query;
+            Arrays.setAll(cachesBySetting, setting -> new CreativeFilterCache(filtersBySetting[setting], query));
         }
-        return false;
+
+        boolean excludesCampaign(int campaignIndex, int settingMask, Pricing pricing) {
+            for (int bits = settingMask; bits != 0; bits &= bits - 1) {
+                int setting = Integer.numberOfTrailingZeros(bits);
+                int id = filterIds[campaignIndex * SETTING_COUNT + setting];
+                if (cachesBySetting[setting].isSharedAndExcluded(id, pricing)) {
+                    return true;
+                }
+            }
+            return false;
+        }
+
+        /** Returns true only if no campaign can bid under {@code pricing}, as when all videos of its duration are duplicates. */
+        boolean excludesAllCampaigns(Pricing pricing) {
+            for (int bits = computeSettingMask(query) & ~1; bits != 0; bits &= bits - 1) {
+                if (cachesBySetting[Integer.numberOfTrailingZeros(bits)].excludesAllClasses(pricing)) {
+                    return true;
+                }
+            }
+            return false;
+        }
     }
 
     private static List<CreativeClass> listClasses(IndexedCampaign campaign, int setting) {

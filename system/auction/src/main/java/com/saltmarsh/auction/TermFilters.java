@@ -27,8 +27,6 @@ final class TermFilters {
         final long[] columnsByDimension = new long[Terms.DIMENSION_COUNT];
         long[] rows = {};
         long usedColumns;
-        long matchedSerialNumber;
-        long matchedColumns;
 
         void addTerm(long term, long columnBit) {
             for (int probe = 0; probe < PROBE_COUNT; probe++) {
@@ -118,17 +116,26 @@ final class TermFilters {
         }
     }
 
-    /** Tests a filter. Results are cached until {@code serialNumber}, which is positive, changes. */
-    boolean mayMatch(int id, Query query, long serialNumber) {
-        if (id == UNRESTRICTED) {
-            return true;
+    /** Tests the filters for one searcher. */
+    final class Cache {
+        /** For each block, the serial number of its last test and the columns that passed it. */
+        private long[] results = {};
+
+        /** Tests a filter. Results are cached until {@code serialNumber}, which is positive, changes. */
+        boolean mayMatch(int id, Query query, long serialNumber) {
+            if (id == UNRESTRICTED) {
+                return true;
+            }
+            int offset = 2 * getBlockIndex(id);
+            if (offset >= results.length) {
+                results = Arrays.copyOf(results, 4 * blocks.length);
+            }
+            if (results[offset] != serialNumber) {
+                results[offset + 1] = getBlock(id).matchColumns(query);
+                results[offset] = serialNumber;
+            }
+            return (results[offset + 1] & (1L << getColumn(id))) != 0;
         }
-        Block block = getBlock(id);
-        if (block.matchedSerialNumber != serialNumber) {
-            block.matchedSerialNumber = serialNumber;
-            block.matchedColumns = block.matchColumns(query);
-        }
-        return (block.matchedColumns & (1L << getColumn(id))) != 0;
     }
 
     private void addTerms(int id, IndexedCampaign campaign, int dimensionMask) {
@@ -173,7 +180,11 @@ final class TermFilters {
     }
 
     private Block getBlock(int id) {
-        return blocks[(id - FIRST_ID) >>> 6];
+        return blocks[getBlockIndex(id)];
+    }
+
+    private static int getBlockIndex(int id) {
+        return (id - FIRST_ID) >>> 6;
     }
 
     private static int getColumn(int id) {

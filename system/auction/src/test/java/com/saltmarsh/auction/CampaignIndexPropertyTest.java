@@ -2,15 +2,9 @@ package com.saltmarsh.auction;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.saltmarsh.auction.BruteForceMatcher.Deal;
-import com.saltmarsh.auction.BruteForceMatcher.Impression;
 import com.saltmarsh.auction.BruteForceMatcher.Match;
 import com.saltmarsh.auction.BruteForceMatcher.Request;
-import com.saltmarsh.auction.BruteForceMatcher.Size;
-import com.saltmarsh.auction.BruteForceMatcher.Video;
 import com.saltmarsh.campaign.Campaign;
-import com.saltmarsh.campaign.Creative;
-import com.saltmarsh.campaign.Targeting;
 import com.saltmarsh.openrtb.TestRequests;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -18,42 +12,30 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
 
 class CampaignIndexPropertyTest {
-    private static final List<String> COUNTRIES = List.of("US", "usa", "GBR", "gb", "DEU");
-    private static final List<String> DOMAINS = List.of("a.example", "A.Example", "b.example", "c.example", "com.app");
-    private static final List<String> SEGMENTS = List.of("s1", "S1", "s2", "s3", "s4", "s5", "segment-with-long-id");
-    private static final List<String> DEALS = List.of("d1", "D1", "d2");
-    private static final List<String> CATEGORIES = List.of("IAB1", "IAB1-1", "IAB1-10", "IAB10", "IAB10-1", "IAB2");
-    private static final List<String> MIME_TYPES = List.of("video/mp4", "VIDEO/MP4", "video/webm");
-    private static final List<Integer> NUMBERS = List.of(1, 2, 3, 4);
-
     private SplittableRandom random;
-    private int priceRange;
-    private int maxListSize;
+    private RandomMarket market;
 
     @Property(tries = 16, seed = "1", shrinking = ShrinkingMode.OFF)
     void agreesWithBruteForceUnderEditsAndClockJumps(@ForAll long seed) {
         random = new SplittableRandom(seed);
-        priceRange = drawElement(List.of(1, 5, 1000));
-        maxListSize = drawElement(List.of(0, 2, 2, 12));
+        market = new RandomMarket(random);
         var index = new CampaignIndex(seed);
         var exhausted = new BitSet();
-        var campaigns = new Campaign[drawElement(List.of(5, 50, 4000, 4000))];
+        var campaigns = new Campaign[market.drawElement(List.of(5, 50, 4000, 4000))];
         for (int campaignIndex = 0; campaignIndex < campaigns.length; campaignIndex++) {
-            campaigns[campaignIndex] = drawCampaign();
+            campaigns[campaignIndex] = market.drawCampaign();
             index.put(campaignIndex, campaigns[campaignIndex]);
         }
         for (int step = 0; step < 100; step++) {
             for (int edit = 0; edit < 40; edit++) {
                 int campaignIndex = random.nextInt(campaigns.length);
                 if (random.nextBoolean()) {
-                    campaigns[campaignIndex] = drawCampaign();
+                    campaigns[campaignIndex] = market.drawCampaign();
                     index.put(campaignIndex, campaigns[campaignIndex]);
                 } else {
                     exhausted.set(campaignIndex, random.nextBoolean());
@@ -65,7 +47,7 @@ class CampaignIndexPropertyTest {
     }
 
     private void checkRandomRequest(CampaignIndex index, Campaign[] campaigns, BitSet exhausted) {
-        Request request = drawRequest();
+        Request request = market.drawRequest();
         Instant now = Instant.ofEpochMilli(random.nextInt(10));
         List<Match> eligible = new ArrayList<>();
         for (int campaignIndex = 0; campaignIndex < campaigns.length; campaignIndex++) {
@@ -90,81 +72,5 @@ class CampaignIndexPropertyTest {
         actual.sort(Comparator.comparingInt(Match::campaignIndex));
         assertThat(actual).isEqualTo(expected);
         assertThat(cursor.hasExhaustedMatch()).isEqualTo(eligible.size() > expected.size());
-    }
-
-    private Campaign drawCampaign() {
-        long priceMicros = 1 + random.nextLong(priceRange);
-        return new Campaign(
-                "campaign",
-                "advertiser",
-                random.nextInt(10) == 0 ? Campaign.Status.PAUSED : Campaign.Status.ACTIVE,
-                0,
-                priceMicros,
-                priceMicros + random.nextInt(priceRange + 1),
-                drawTime(0),
-                drawTime(5),
-                new Targeting(
-                        drawTargets(DEALS),
-                        drawTargets(COUNTRIES),
-                        drawTargets(DOMAINS),
-                        drawTargets(NUMBERS),
-                        drawTargets(SEGMENTS)),
-                Stream.generate(this::drawCreative).limit(random.nextInt(1, 4)).toList());
-    }
-
-    private Instant drawTime(int minMillis) {
-        return random.nextInt(4) == 0 ? Instant.ofEpochMilli(minMillis).plusNanos(500_000L * random.nextInt(10)) : null;
-    }
-
-    private Creative drawCreative() {
-        return new Creative(
-                "creative",
-                drawElement(List.of(Creative.Format.values())),
-                drawElement(NUMBERS),
-                1,
-                drawElement(NUMBERS),
-                drawElement(MIME_TYPES),
-                "",
-                drawElement(DOMAINS),
-                drawList(2, () -> drawElement(CATEGORIES)));
-    }
-
-    private Request drawRequest() {
-        var video = new Video(
-                random.nextInt(3),
-                random.nextInt(5),
-                drawList(2, () -> drawElement(NUMBERS)),
-                drawList(2, () -> drawElement(MIME_TYPES)));
-        var impression = new Impression(
-                drawFloorMicros(),
-                drawList(4, () -> new Size(drawElement(NUMBERS), 1)),
-                random.nextBoolean() ? video : null,
-                random.nextInt(4) == 0,
-                drawList(4, () -> new Deal(drawElement(DEALS), drawFloorMicros())));
-        return new Request(
-                random.nextInt(20) > 0,
-                impression,
-                drawList(2, () -> drawElement(DOMAINS)),
-                random.nextInt(5) == 0 ? "" : drawElement(COUNTRIES),
-                random.nextInt(5),
-                drawList(5, () -> drawElement(SEGMENTS)),
-                drawList(2, () -> drawElement(CATEGORIES)),
-                drawList(1, () -> drawElement(DOMAINS)));
-    }
-
-    private long drawFloorMicros() {
-        return random.nextInt(20) == 0 ? Long.MAX_VALUE : Math.max(0, random.nextInt(-priceRange, 2 * priceRange + 1));
-    }
-
-    private <T> List<T> drawTargets(List<T> values) {
-        return drawList(maxListSize, () -> drawElement(values));
-    }
-
-    private <T> List<T> drawList(int maxSize, Supplier<T> supplier) {
-        return Stream.generate(supplier).limit(random.nextInt(maxSize + 1)).toList();
-    }
-
-    private <T> T drawElement(List<T> values) {
-        return values.get(random.nextInt(values.size()));
     }
 }

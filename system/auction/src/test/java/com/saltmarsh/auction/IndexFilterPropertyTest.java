@@ -64,7 +64,7 @@ class IndexFilterPropertyTest {
         Campaign campaign = drawCampaign(isActive);
         index.put(campaignIndex, campaign);
         activeCampaigns.compute(
-                campaignIndex, (_, _) -> isActive ? IndexedCampaign.of(campaignIndex, campaign, terms) : null);
+                campaignIndex, (_, _) -> isActive ? IndexedCampaign.of(campaignIndex, 0, campaign, terms) : null);
     }
 
     private int checkRandomRequest() {

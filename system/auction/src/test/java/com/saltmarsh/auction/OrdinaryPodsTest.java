@@ -63,7 +63,7 @@ class OrdinaryPodsTest {
                         "{'id': %d, 'video': {'mimes': ['video/mp4'], 'podid': 1, %s}}".formatted(index, fields))
                 .toList();
         var checkCount = new AtomicInteger(); // One check for each 10,000 steps.
-        INDEX.setDeadlineCheck(() -> checkCount.incrementAndGet() > 20);
+        INDEX.getWriterSearcher().setDeadlineCheck(() -> checkCount.incrementAndGet() > 20);
 
         INDEX.loadRequest(TestRequests.parseRequest("{'id': 'r', 'imp': %s}".formatted(impressions)), 0);
 
