@@ -5,7 +5,7 @@ import com.saltmarsh.http.ApiJson;
 import com.saltmarsh.http.HttpExchange;
 import com.saltmarsh.http.HttpProblem;
 import com.saltmarsh.protocol.ledger.AdminCommand;
-import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.receipt.finance.ArchiveOwnership;
 import com.saltmarsh.receipt.replication.ArchiveCoordinator;
@@ -37,7 +37,7 @@ final class ArchiveEndpoint {
         boolean allowIncomplete = Exchanges.getBoolean(exchange, "allow_incomplete");
         boolean adoptLegacyKeys = Exchanges.getBoolean(exchange, "adopt_legacy_keys");
         scans.sendResult(exchange, context -> {
-            Ledger ledger = ledgerClient.copyLedger();
+            LedgerView ledger = ledgerClient.copyLedger();
             AdminCommand.UpdateArchive change;
             try {
                 change = createRescan(ledgerClient, ledger, context.clients(), exchange)
@@ -59,7 +59,7 @@ final class ArchiveEndpoint {
 
     /** Returns a rescan of the keys that {@code ledger} owns, which ends when the caller of {@code exchange} disconnects. */
     static ArchiveRescan createRescan(
-            LedgerClient ledgerClient, Ledger ledger, StoreClients clients, HttpExchange exchange) {
+            LedgerClient ledgerClient, LedgerView ledger, StoreClients clients, HttpExchange exchange) {
         long clusterId = ledgerClient.getHistory().findClusterId(ledger);
         return new ArchiveRescan(ledger, ArchiveOwnership.fetchOwnedKeys(ledger, clusterId, clients), clients, () -> {
             // Not an IOException, which a restore would take for an unavailable archive.

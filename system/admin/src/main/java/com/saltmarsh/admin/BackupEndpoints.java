@@ -8,6 +8,7 @@ import com.saltmarsh.protocol.Clock;
 import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.LedgerSnapshot;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
 import com.saltmarsh.receipt.finance.DivergedBackupException;
@@ -39,7 +40,7 @@ final class BackupEndpoints {
 
     void getBackup(HttpExchange exchange) throws IOException {
         long timeMillis = clock.getEpochMillis();
-        LedgerSnapshot snapshot = ledgerClient.readLedger(Ledger::captureSnapshot);
+        LedgerSnapshot snapshot = ledgerClient.readLedger(LedgerView::captureSnapshot);
         if (snapshot.pendingRestore().isPending()) {
             throw new HttpProblem(
                     409,
@@ -52,7 +53,7 @@ final class BackupEndpoints {
     void finishRestore(HttpExchange exchange) throws IOException {
         boolean isDryRun = Exchanges.getBoolean(exchange, "dry_run");
         boolean allowIncomplete = Exchanges.getBoolean(exchange, "allow_incomplete");
-        Ledger restoredLedger = copyRestoredLedger();
+        LedgerView restoredLedger = copyRestoredLedger();
         // These overrides are the operator's judgement of one restore, and must not finish a later one.
         if (exchange.getHeader("If-Match") != null
                 || (!isDryRun && (allowIncomplete || exchange.getQueryParameter("confirm_gateways") != null))) {

@@ -10,7 +10,7 @@ import com.saltmarsh.protocol.ledger.CampaignState;
 import com.saltmarsh.protocol.ledger.CampaignTable;
 import com.saltmarsh.protocol.ledger.CommandResult.CampaignsPut;
 import com.saltmarsh.protocol.ledger.DecreaseLog.Outcome;
-import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -91,7 +91,7 @@ final class BindingWaiter {
         return results;
     }
 
-    private static List<Progress> readBatch(Ledger ledger, List<Progress> batch) {
+    private static List<Progress> readBatch(LedgerView ledger, List<Progress> batch) {
         long passedMillis = ledger.getLeaseTable().getLeases().stream()
                 .mapToLong(lease -> lease.getProgress().asOfMillis())
                 .min()
@@ -102,7 +102,7 @@ final class BindingWaiter {
     }
 
     /** The time of every cell has reached {@code passedMillis}, so no cell bids for a definition that ended before it. */
-    private static Progress readProgress(Ledger ledger, Progress update, long passedMillis) {
+    private static Progress readProgress(LedgerView ledger, Progress update, long passedMillis) {
         CampaignTable campaigns = ledger.getCampaigns();
         CampaignState state = update.state();
         int index = state.campaignIndex();

@@ -3,7 +3,7 @@ package com.saltmarsh.admin;
 import com.saltmarsh.campaign.CampaignCodec;
 import com.saltmarsh.protocol.ledger.AdvertiserHistory;
 import com.saltmarsh.protocol.ledger.DailySpend;
-import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.model.DailyRow;
 import com.saltmarsh.protocol.model.Receipt;
 import java.util.List;
@@ -15,7 +15,7 @@ final class CampaignAdvertisers {
     private final List<DailySpend.FormerAdvertiser> formerAdvertisers;
     private final AdvertiserHistory history;
 
-    CampaignAdvertisers(Ledger ledger) {
+    CampaignAdvertisers(LedgerView ledger) {
         currentIds = IntStream.range(0, ledger.getCampaigns().size())
                 .mapToObj(index -> CampaignCodec.decodeAdvertiserId(
                         ledger.getCampaigns().getDefinition(index).matchingBytes()))

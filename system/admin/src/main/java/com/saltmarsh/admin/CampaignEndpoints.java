@@ -16,7 +16,7 @@ import com.saltmarsh.protocol.ledger.AdminCommand.CampaignChange;
 import com.saltmarsh.protocol.ledger.CampaignState;
 import com.saltmarsh.protocol.ledger.CampaignTable;
 import com.saltmarsh.protocol.ledger.CommandResult.CampaignsPut;
-import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.ledger.WriteVersion;
 import java.util.List;
 import java.util.Map;
@@ -59,7 +59,7 @@ final class CampaignEndpoints {
         int pageSize = Exchanges.getPageSize(exchange);
         long readStartMillis = clock.getEpochMillis();
         Map<Long, Long> overdueLeases = reportAges.findOverdueLeases(LedgerClient.TIMEOUT);
-        Ledger ledger = ledgerClient.copyLedger();
+        LedgerView ledger = ledgerClient.copyLedger();
         CampaignTable campaigns = ledger.getCampaigns();
         ObjectNode body = JsonNodeFactory.instance.objectNode();
         body.put("list_version", CampaignPreconditions.formatListVersion(campaigns));

@@ -3,7 +3,7 @@ package com.saltmarsh.admin;
 import com.saltmarsh.http.HttpProblem;
 import com.saltmarsh.protocol.Clock;
 import com.saltmarsh.protocol.ledger.AdminCommand;
-import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.receipt.finance.RecordedCampaigns;
 import com.saltmarsh.receipt.replication.StoreClients;
 import java.io.IOException;
@@ -34,7 +34,7 @@ final class CampaignRecovery {
 
     /** Synchronized, because it can hold every campaign in memory. */
     private synchronized void applyLatestCopy() {
-        Ledger ledger = ledgerClient.copyLedger();
+        LedgerView ledger = ledgerClient.copyLedger();
         if (!ledger.getPendingRestore().isPending()) {
             return;
         }

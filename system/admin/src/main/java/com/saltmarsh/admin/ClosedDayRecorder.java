@@ -1,6 +1,6 @@
 package com.saltmarsh.admin;
 
-import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.receipt.finance.RecordedDays;
 import com.saltmarsh.receipt.finance.RestoreTable;
 import com.saltmarsh.receipt.replication.StoreClients;
@@ -24,12 +24,12 @@ final class ClosedDayRecorder {
     }
 
     /** Returns whether a gateway has stored the closed days of {@code ledger}, a private copy. */
-    boolean copyTable(Ledger ledger) throws InterruptedException {
+    boolean copyTable(LedgerView ledger) throws InterruptedException {
         return GatewayRecorder.isRecordable(ledger)
                 && copier.copyTable(getTable(ledger), ledger) == TableCopier.Result.STORED;
     }
 
-    private synchronized RestoreTable getTable(Ledger ledger) {
+    private synchronized RestoreTable getTable(LedgerView ledger) {
         int firstOpenDay = ledger.getDailySpend().closedDays().firstOpenDay();
         long restoreId = ledger.getLeaseTable().getRestoreId();
         if (table == null || firstOpenDay != tableOpenDay || restoreId != tableRestoreId) {

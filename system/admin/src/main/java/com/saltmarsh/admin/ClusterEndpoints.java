@@ -9,7 +9,7 @@ import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.CellLease;
 import com.saltmarsh.protocol.ledger.CommandResult;
-import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.model.NodeInfo;
 import java.time.Instant;
 import java.util.LinkedHashMap;
@@ -41,7 +41,7 @@ final class ClusterEndpoints {
     }
 
     private ObjectNode describeCluster() {
-        Ledger ledger = ledgerClient.copyLedger();
+        LedgerView ledger = ledgerClient.copyLedger();
         ObjectNode body = JsonNodeFactory.instance
                 .objectNode()
                 .put("leader", wallet.findLeaderName().orElse(null))
@@ -98,7 +98,7 @@ final class ClusterEndpoints {
         applyCommand(exchange, new AdminCommand.RemoveNode(name, keepsLastGateway, node.incarnation()));
     }
 
-    static String formatRestoreVersion(Ledger ledger) {
+    static String formatRestoreVersion(LedgerView ledger) {
         return Long.toUnsignedString(ledger.getLeaseTable().getRestoreId());
     }
 
@@ -139,7 +139,7 @@ final class ClusterEndpoints {
         return result;
     }
 
-    private static void describeLease(CellLease lease, Ledger ledger, ObjectNode description) {
+    private static void describeLease(CellLease lease, LedgerView ledger, ObjectNode description) {
 
         ArrayNode bidders = description
                 .put("id", lease.getId())

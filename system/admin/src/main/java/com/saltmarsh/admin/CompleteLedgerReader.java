@@ -2,6 +2,7 @@ package com.saltmarsh.admin;
 
 import com.saltmarsh.http.HttpProblem;
 import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerView;
 
 /** Copies the ledger for a scan of receipts, together with the closed streams that have left it. */
 final class CompleteLedgerReader {
@@ -11,7 +12,7 @@ final class CompleteLedgerReader {
         this.ledgerClient = ledgerClient;
     }
 
-    Ledger copyLedger() {
+    LedgerView copyLedger() {
         Ledger ledger = ledgerClient.copyLedger();
         if (ledger.getPendingRestore().isPending()) {
             throw new HttpProblem(

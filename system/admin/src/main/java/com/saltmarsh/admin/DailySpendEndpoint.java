@@ -5,7 +5,7 @@ import com.saltmarsh.admin.format.ExportFormat;
 import com.saltmarsh.http.HttpExchange;
 import com.saltmarsh.http.HttpProblem;
 import com.saltmarsh.protocol.ledger.DailySpend;
-import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.model.DailyRow;
 import com.saltmarsh.protocol.model.DailyTotals;
 import com.saltmarsh.receipt.finance.UncoveredSpend;
@@ -69,7 +69,7 @@ final class DailySpendEndpoint {
         tryCloseDays(toDay);
         reportWaiter.awaitReports(toDay * DailyRow.DAY_MILLIS, allowIncomplete);
 
-        Ledger ledger = ledgerReader.copyLedger();
+        LedgerView ledger = ledgerReader.copyLedger();
         DailySpend spend = ledger.getDailySpend();
         if (!allowIncomplete && spend.completeFromMillis() > Math.max(0, fromDay * DailyRow.DAY_MILLIS)) {
             throw new HttpProblem(
@@ -142,7 +142,7 @@ final class DailySpendEndpoint {
         }
     }
 
-    private DailyTotals sumOpenRows(Ledger ledger, boolean allowIncomplete) throws IOException {
+    private DailyTotals sumOpenRows(LedgerView ledger, boolean allowIncomplete) throws IOException {
         UncoveredSpend uncovered = scans.runScan(_ -> {}, context -> new UncoveredSpend(ledger, context));
         if (!allowIncomplete) {
             SpendRollup.requireComplete(uncovered, "set allow_incomplete");

@@ -8,6 +8,7 @@ import com.saltmarsh.protocol.Clock;
 import com.saltmarsh.protocol.ledger.Accounts;
 import com.saltmarsh.protocol.ledger.Accounts.Field;
 import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.ledger.SpendReport;
 import java.time.Duration;
 import java.time.Instant;
@@ -41,7 +42,7 @@ final class DeliveryMonitor {
             var sample = new Sample(
                     clock.getNanos(),
                     ledgerClient
-                            .readLedger(Ledger::captureQuerySnapshot)
+                            .readLedger(LedgerView::captureQuerySnapshot)
                             .campaigns()
                             .accounts());
             addSample(sample);
@@ -67,7 +68,7 @@ final class DeliveryMonitor {
 
     /** Returns a function from a campaign and its index to its description. See {@link Ledger#getSpendReport} for the parameters. */
     synchronized BiFunction<Campaign, Integer, ObjectNode> createDescriber(
-            Ledger ledger, long readStartMillis, Map<Long, Long> overdueLeases) {
+            LedgerView ledger, long readStartMillis, Map<Long, Long> overdueLeases) {
         long nowMillis = clock.getEpochMillis();
         long nowNanos = clock.getNanos();
         Sample oldest = samples.peekFirst();

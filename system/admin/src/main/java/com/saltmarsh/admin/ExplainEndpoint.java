@@ -7,7 +7,7 @@ import com.saltmarsh.campaign.Campaign;
 import com.saltmarsh.http.ApiJson;
 import com.saltmarsh.http.HttpExchange;
 import com.saltmarsh.protocol.Clock;
-import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.ledger.SpendReport;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -48,7 +48,7 @@ final class ExplainEndpoint {
         List<byte[]> requests = wallet.requestSamples().join();
         long nowMillis = clock.getEpochMillis();
         Map<Long, Long> overdueLeases = reportAges.findOverdueLeases(LedgerClient.TIMEOUT);
-        Ledger ledger = ledgerClient.copyLedger();
+        LedgerView ledger = ledgerClient.copyLedger();
         Campaign campaign = ledger.getCampaigns().getCampaign(index);
         SpendReport report = ledger.getSpendReport(index, nowMillis, overdueLeases);
         boolean isStale = report.isStale(clock.getEpochMillis());

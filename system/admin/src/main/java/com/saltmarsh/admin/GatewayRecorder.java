@@ -5,6 +5,7 @@ import com.saltmarsh.protocol.Clock;
 import com.saltmarsh.protocol.ledger.CellLease;
 import com.saltmarsh.protocol.ledger.ClusterHistory;
 import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.ledger.PrunedReceipts.LogBound;
 import com.saltmarsh.protocol.model.DailyRow;
 import com.saltmarsh.protocol.model.NodeInfo;
@@ -67,11 +68,11 @@ final class GatewayRecorder implements RestoreRecorder {
 
     /** Starts threads that run until the process exits, and work while {@code isLeader} holds. */
     void startLeaderTasks(BooleanSupplier isLeader) {
-        startTask("membership", isLeader, ROUND_INTERVAL, Ledger::getClusterHistory, clients -> {
+        startTask("membership", isLeader, ROUND_INTERVAL, LedgerView::getClusterHistory, clients -> {
             runMembershipRound(clients);
             return true;
         });
-        startTask("campaigns", isLeader, ROUND_INTERVAL, Ledger::getClusterHistory, _ -> copyCampaigns());
+        startTask("campaigns", isLeader, ROUND_INTERVAL, LedgerView::getClusterHistory, _ -> copyCampaigns());
         startTask(
                 "settlements",
                 isLeader,
@@ -88,7 +89,7 @@ final class GatewayRecorder implements RestoreRecorder {
     public void recordCampaigns() throws InterruptedException {
         long deadlineNanos = clock.getNanos() + RECORD_TIMEOUT.toNanos();
         while (!copyCampaigns()) {
-            Ledger ledger = copyLocalLedger();
+            LedgerView ledger = copyLocalLedger();
             if (ledger.getPendingRestore().isPending()) {
                 throw new HttpProblem(
                         503,
@@ -113,7 +114,7 @@ final class GatewayRecorder implements RestoreRecorder {
     }
 
     /** Returns the gateways that a restore requires. It may not know of the others. */
-    static List<NodeInfo> listAdmittedGateways(Ledger ledger) {
+    static List<NodeInfo> listAdmittedGateways(LedgerView ledger) {
         ClusterHistory history = ledger.getClusterHistory();
         return ledger.getNodes().stream()
                 .filter(node -> node.role() == NodeInfo.Role.GATEWAY
@@ -122,7 +123,7 @@ final class GatewayRecorder implements RestoreRecorder {
     }
 
     /** Returns whether a gateway knows the restore from which {@code ledger} descends, if there was one. */
-    private boolean publishRestore(Ledger ledger) {
+    private boolean publishRestore(LedgerView ledger) {
         long restoreId = ledger.getLeaseTable().getRestoreId();
         if (restoreId != publishedRestoreId) {
             try (StoreClients clients = clientFactory.get()) {
@@ -178,7 +179,7 @@ final class GatewayRecorder implements RestoreRecorder {
         TableCopier.Result result = TableCopier.Result.OUTDATED;
         for (int attempt = 0; attempt < MAX_ATTEMPTS && result == TableCopier.Result.OUTDATED; attempt++) {
             Thread.sleep(POLL_INTERVAL.multipliedBy(attempt));
-            Ledger ledger = copyLocalLedger();
+            LedgerView ledger = copyLocalLedger();
             RestoreTable table = RecordedCampaigns.createTable(ledger);
             result = isRecordable(ledger) && publishRestore(ledger)
                     ? campaignCopier.copyTable(table, ledger)
@@ -189,14 +190,14 @@ final class GatewayRecorder implements RestoreRecorder {
 
     /** A restore needs the settlements and the campaigns that the closed days refer to, so a later state of those is copied first. */
     private boolean copySettlementsAndDays(StoreClients clients) throws InterruptedException {
-        Ledger ledger = copyLocalLedger();
+        LedgerView ledger = copyLocalLedger();
         return copySettlements(clients)
                 && (ledger.getDailySpend().closedDays().firstOpenDay() == 0
                         || (copyCampaigns() && closedDays.copyTable(ledger)));
     }
 
     private synchronized boolean copySettlements(StoreClients clients) throws InterruptedException {
-        Ledger ledger = copyLocalLedger();
+        LedgerView ledger = copyLocalLedger();
         // Older totals would restore presumed spend that the settlements have since confirmed.
         if (!isRecordable(ledger) || !presumedSpend.copyTable(ledger)) {
             return false;
@@ -207,19 +208,23 @@ final class GatewayRecorder implements RestoreRecorder {
                 == TableCopier.Result.STORED;
     }
 
-    static boolean isRecordable(Ledger ledger) {
+    static boolean isRecordable(LedgerView ledger) {
         return !ledger.getPendingRestore().isPending()
                 && ledger.getClusterHistory().clusterId() != 0;
     }
 
     /** Needs no read barrier, because a store keeps the later of two states. */
-    private Ledger copyLocalLedger() {
-        return new Ledger(ledgerClient.readLocalLedger(Ledger::captureQuerySnapshot));
+    private LedgerView copyLocalLedger() {
+        return new Ledger(ledgerClient.readLocalLedger(LedgerView::captureQuerySnapshot));
     }
 
     /** Runs {@code round} once in each {@code interval}, and when the leases, the nodes or the result of {@code trigger} change. */
     private void startTask(
-            String name, BooleanSupplier isLeader, Duration interval, Function<Ledger, Object> trigger, Round round) {
+            String name,
+            BooleanSupplier isLeader,
+            Duration interval,
+            Function<LedgerView, Object> trigger,
+            Round round) {
         Thread.ofPlatform().daemon().name("record-" + name).start(() -> {
             List<Object> recordedState = List.of();
             long nextRoundNanos = System.nanoTime();

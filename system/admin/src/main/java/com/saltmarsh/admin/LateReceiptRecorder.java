@@ -2,6 +2,7 @@ package com.saltmarsh.admin;
 
 import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
 import com.saltmarsh.receipt.finance.LateReceiptFinder;
@@ -50,7 +51,7 @@ final class LateReceiptRecorder {
 
     /** Needs no read barrier, because the ledger selects the new receipts again at the commit. */
     void recordReceipts(ScanContext context) throws IOException {
-        var ledger = new Ledger(ledgerClient.readLocalLedger(Ledger::captureQuerySnapshot));
+        var ledger = new Ledger(ledgerClient.readLocalLedger(LedgerView::captureQuerySnapshot));
         // The end of a restore commits the late receipts, together with the settlements that they depend on.
         if (ledger.getPendingRestore().isPending()) {
             return;

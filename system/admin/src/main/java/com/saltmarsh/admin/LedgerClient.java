@@ -5,6 +5,7 @@ import com.saltmarsh.http.HttpProblem;
 import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.raft.RaftRequestException;
 import java.time.Duration;
 import java.util.Objects;
@@ -24,14 +25,14 @@ public final class LedgerClient {
     }
 
     /** Reads linearizably. {@code reader} runs on the wallet's event loop, so it must be brief and must not throw. */
-    public <T> T readLedger(Function<Ledger, T> reader) {
+    public <T> T readLedger(Function<LedgerView, T> reader) {
         awaitReadBarrier(TIMEOUT);
         return readLocalLedger(reader);
     }
 
     /** Returns a linearizable private copy, which the calling thread may read for any length of time. */
     public Ledger copyLedger() {
-        return new Ledger(readLedger(Ledger::captureQuerySnapshot));
+        return new Ledger(readLedger(LedgerView::captureQuerySnapshot));
     }
 
     /** Waits for {@code proposal}, and returns whether the ledger refused it for {@code reason}. */
@@ -50,7 +51,7 @@ public final class LedgerClient {
         CallerAuthorization.repeatCheck();
     }
 
-    <T> T readLocalLedger(Function<Ledger, T> reader) {
+    <T> T readLocalLedger(Function<LedgerView, T> reader) {
         return wallet.readLedger(reader).join();
     }
 

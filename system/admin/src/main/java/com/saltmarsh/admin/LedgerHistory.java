@@ -9,6 +9,7 @@ import com.saltmarsh.protocol.ledger.Command;
 import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.LedgerSnapshot;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.model.DailyRow;
 import com.saltmarsh.wire.Codec;
 import com.saltmarsh.wire.Codecs;
@@ -54,7 +55,7 @@ public final class LedgerHistory {
     }
 
     /** Stores what {@code command}, which {@code ledger} has just applied, moves out of it. */
-    public void onCommandApplied(Ledger ledger, Command command, CommandResult result) {
+    public void onCommandApplied(LedgerView ledger, Command command, CommandResult result) {
         if (command instanceof AdminCommand.StoreDaySegment(var rows)
                 && result instanceof CommandResult.Opened(long segmentId)) {
             daySegments.writeRows(segmentId, rows, Function.identity());
@@ -81,7 +82,7 @@ public final class LedgerHistory {
      * Returns the cluster id of {@code ledger}, a private copy, or 0 if it has none. Releases before 0.3.0 drew no id, so their
      * cluster has the time of its first audit entry, which its backups have too.
      */
-    long findClusterId(Ledger ledger) {
+    long findClusterId(LedgerView ledger) {
         ClusterHistory history = ledger.getClusterHistory();
         AuditLog auditLog = ledger.getCampaigns().getAuditLog();
         return history.clusterId() != 0 || history.isComplete() || auditLog.getLastVersion() == 0

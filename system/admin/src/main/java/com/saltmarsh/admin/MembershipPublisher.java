@@ -2,7 +2,7 @@ package com.saltmarsh.admin;
 
 import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.ClusterHistory;
-import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.receipt.replication.StoreClients;
 import com.saltmarsh.receipt.replication.StoreMessage;
@@ -28,7 +28,7 @@ final class MembershipPublisher {
     }
 
     /** Sends the membership of {@code ledger}, a private copy, and returns the names of the nodes that stored it. */
-    Set<String> publishMembership(Ledger ledger, StoreClients clients) {
+    Set<String> publishMembership(LedgerView ledger, StoreClients clients) {
         if (!GatewayRecorder.isRecordable(ledger)) {
             return Set.of();
         }
@@ -41,7 +41,7 @@ final class MembershipPublisher {
                 .collect(Collectors.toSet());
     }
 
-    void runRound(Ledger ledger, StoreClients clients) {
+    void runRound(LedgerView ledger, StoreClients clients) {
         if (ledger.getPendingRestore().isPending()) {
             return;
         }
@@ -62,7 +62,7 @@ final class MembershipPublisher {
         }
     }
 
-    private long selectClusterId(Ledger ledger) {
+    private long selectClusterId(LedgerView ledger) {
         long clusterId = 0;
         try {
             clusterId = ledgerClient.getHistory().findClusterId(ledger);

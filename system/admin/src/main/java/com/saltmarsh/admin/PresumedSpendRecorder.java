@@ -1,6 +1,7 @@
 package com.saltmarsh.admin;
 
 import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.receipt.finance.RecordedPresumedSpend;
 import com.saltmarsh.receipt.replication.StoreClients;
 import java.time.Duration;
@@ -32,7 +33,7 @@ final class PresumedSpendRecorder {
     }
 
     /** Returns whether a gateway has stored the presumed spend of {@code ledger}, a private copy. */
-    boolean copyTable(Ledger ledger) throws InterruptedException {
+    boolean copyTable(LedgerView ledger) throws InterruptedException {
         return copier.copyTable(RecordedPresumedSpend.createTable(ledger), ledger) == TableCopier.Result.STORED;
     }
 
@@ -58,7 +59,7 @@ final class PresumedSpendRecorder {
             return waitEnd;
         }
         checkedState = state;
-        var ledger = new Ledger(ledgerClient.readLocalLedger(Ledger::captureQuerySnapshot));
+        var ledger = new Ledger(ledgerClient.readLocalLedger(LedgerView::captureQuerySnapshot));
         Map<Integer, Long> amounts = RecordedPresumedSpend.mapPresumedMicros(ledger);
         currentAmounts = amounts;
 
@@ -69,7 +70,7 @@ final class PresumedSpendRecorder {
         return waitEnd;
     }
 
-    private void runAttempt(Ledger ledger, Map<Integer, Long> amounts) {
+    private void runAttempt(LedgerView ledger, Map<Integer, Long> amounts) {
         try {
             if (copyTable(ledger)) {
                 markStored(amounts);

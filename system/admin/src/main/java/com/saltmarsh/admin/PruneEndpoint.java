@@ -5,7 +5,7 @@ import com.saltmarsh.http.ApiJson;
 import com.saltmarsh.http.HttpExchange;
 import com.saltmarsh.http.HttpProblem;
 import com.saltmarsh.protocol.Clock;
-import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.receipt.finance.ChargedReceipts;
 import com.saltmarsh.receipt.finance.DeletedRows;
 import com.saltmarsh.receipt.finance.ExportDigest;
@@ -49,7 +49,7 @@ final class PruneEndpoint {
         boolean allowIncomplete = Exchanges.getBoolean(exchange, "allow_incomplete");
         boolean includesScope = Exchanges.getBoolean(exchange, "include_scope");
         PresentedDigest presented = parseDigest(exchange);
-        Ledger ledger = new CompleteLedgerReader(ledgerClient).copyLedger();
+        LedgerView ledger = new CompleteLedgerReader(ledgerClient).copyLedger();
         if (beforeMillis > clock.getEpochMillis()) {
             throw new HttpProblem(
                     400,

@@ -7,7 +7,7 @@ import com.saltmarsh.http.ApiJson;
 import com.saltmarsh.http.HttpExchange;
 import com.saltmarsh.http.HttpProblem;
 import com.saltmarsh.protocol.ledger.InvoiceDays;
-import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.ledger.PrunedReceipts;
 import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.protocol.model.Receipt;
@@ -63,7 +63,7 @@ final class ReceiptEndpoints {
         int campaignIndex =
                 campaignId == null ? ReceiptFilter.ANY_CAMPAIGN : ledgerClient.requireCampaignIndex(campaignId);
         reportWaiter.awaitReports(timeRange.toMillis(), allowIncomplete);
-        Ledger ledger = ledgerReader.copyLedger();
+        LedgerView ledger = ledgerReader.copyLedger();
         if (!allowIncomplete) {
             requireUnpruned(timeRange, ledger.getPrunedReceipts());
         }
@@ -124,7 +124,7 @@ final class ReceiptEndpoints {
     }
 
     void getReplicationStatus(HttpExchange exchange) throws IOException {
-        Ledger ledger = ledgerClient.getHistory().addArchivedStreams(ledgerClient.copyLedger());
+        LedgerView ledger = ledgerClient.getHistory().addArchivedStreams(ledgerClient.copyLedger());
         scans.sendResult(
                 exchange,
                 context -> ApiJson.MAPPER.valueToTree(ReplicationStatus.fetchStatus(
@@ -134,7 +134,7 @@ final class ReceiptEndpoints {
     }
 
     void reconcileReceipts(HttpExchange exchange) throws IOException {
-        Ledger ledger = ledgerReader.copyLedger();
+        LedgerView ledger = ledgerReader.copyLedger();
         scans.sendResult(
                 exchange, context -> ApiJson.MAPPER.valueToTree(Reconciliation.reconcileReceipts(ledger, context)));
     }

@@ -4,6 +4,7 @@ import com.saltmarsh.http.HttpProblem;
 import com.saltmarsh.protocol.Clock;
 import com.saltmarsh.protocol.ledger.CellLease;
 import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.ledger.SpendReport;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -106,7 +107,7 @@ final class ReportAgeMonitor {
     }
 
     /** Runs on the ledger's thread, so that samples are recorded in the order of the log. */
-    private synchronized List<OverdueLease> recordSample(Ledger ledger, long barrierNanos) {
+    private synchronized List<OverdueLease> recordSample(LedgerView ledger, long barrierNanos) {
         Map<Long, Progress> sample = new HashMap<>();
         for (CellLease lease : ledger.getLeaseTable().getLeases()) {
             long asOfMillis = lease.getProgress().asOfMillis();

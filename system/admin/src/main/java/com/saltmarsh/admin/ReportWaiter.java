@@ -3,7 +3,7 @@ package com.saltmarsh.admin;
 import com.saltmarsh.http.HttpProblem;
 import com.saltmarsh.protocol.Clock;
 import com.saltmarsh.protocol.ledger.CellLease;
-import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.model.DailyRow;
 import java.time.Duration;
 import java.time.Instant;
@@ -96,7 +96,7 @@ final class ReportWaiter {
     }
 
     /** A pending restore has no lease to wait for, and refuses every export itself. */
-    private static boolean isClosed(Ledger ledger, long toMillis) {
+    private static boolean isClosed(LedgerView ledger, long toMillis) {
         return ledger.getPendingRestore().isPending()
                 || toMillis <= ledger.getDailySpend().closedDays().firstOpenDay() * DailyRow.DAY_MILLIS;
     }
@@ -104,7 +104,7 @@ final class ReportWaiter {
     private void awaitLedgerTime(long toMillis, boolean allowIncomplete) {
         long deadlineNanos =
                 clock.getNanos() + MAX_END_DELAY.plus(RECOVERY_TIMEOUT).toNanos();
-        while (ledgerClient.readLedger(Ledger::getTimeMillis) < toMillis) {
+        while (ledgerClient.readLedger(LedgerView::getTimeMillis) < toMillis) {
             if (clock.getNanos() - deadlineNanos > 0) {
                 if (allowIncomplete) {
                     return;

@@ -2,7 +2,7 @@ package com.saltmarsh.admin;
 
 import com.saltmarsh.http.HttpProblem;
 import com.saltmarsh.protocol.ledger.AdminCommand;
-import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.TokenTable;
 import com.saltmarsh.receipt.finance.RestoreGateways;
@@ -39,7 +39,7 @@ public final class RestoredTokens {
     private final LedgerClient ledgerClient;
     private final WalletAccess wallet;
     private final Transport transport;
-    private final Function<Ledger, RestoreGateways> gatewayFetcher;
+    private final Function<LedgerView, RestoreGateways> gatewayFetcher;
     private final Set<NodeInfo> answeredGateways = new HashSet<>();
     private Set<String> lastMissingNames = Set.of();
     private volatile boolean hasSeenPendingRestore;
@@ -57,7 +57,7 @@ public final class RestoredTokens {
         });
     }
 
-    RestoredTokens(WalletAccess wallet, Transport transport, Function<Ledger, RestoreGateways> gatewayFetcher) {
+    RestoredTokens(WalletAccess wallet, Transport transport, Function<LedgerView, RestoreGateways> gatewayFetcher) {
         this.gatewayFetcher = gatewayFetcher;
         this.ledgerClient = new LedgerClient(wallet);
         this.wallet = wallet;
@@ -125,7 +125,7 @@ public final class RestoredTokens {
         return missingNames.isEmpty();
     }
 
-    private static LedgerState readState(Ledger ledger) {
+    private static LedgerState readState(LedgerView ledger) {
         boolean isRestored = ledger.getLeaseTable().getRestoreId() != 0;
         return new LedgerState(
                 isRestored,
@@ -139,7 +139,7 @@ public final class RestoredTokens {
 
     /** After the restore has finished, a gateway's copy may be arbitrarily old, so it can only revoke tokens. */
     private void mergeCopy(TokenTable copy, boolean isRestorePending) {
-        TokenTable tokens = ledgerClient.readLocalLedger(Ledger::getTokens);
+        TokenTable tokens = ledgerClient.readLocalLedger(LedgerView::getTokens);
         if (copy.equals(TokenTable.EMPTY) || copy.isFromOtherCluster(tokens)) {
             return;
         }

@@ -9,6 +9,7 @@ import com.saltmarsh.http.HttpExchange;
 import com.saltmarsh.http.HttpProblem;
 import com.saltmarsh.protocol.Clock;
 import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.ledger.SpendReport;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -49,7 +50,7 @@ final class SpendEndpoints {
             long completeUntilMillis,
             Map<Long, Long> overdueLeases,
             @Nullable HttpProblem failure) {
-        SpendReport readReport(Ledger ledger, int campaignIndex) {
+        SpendReport readReport(LedgerView ledger, int campaignIndex) {
             return ledger.getSpendReport(campaignIndex, completeUntilMillis, overdueLeases);
         }
 
@@ -113,7 +114,7 @@ final class SpendEndpoints {
     void listReports(HttpExchange exchange) throws IOException {
         AllowStale allowStale = parseAllowStale(exchange);
         Barrier barrier = awaitBarrier(allowStale);
-        var ledger = new Ledger(ledgerClient.readLocalLedger(Ledger::captureQuerySnapshot));
+        var ledger = new Ledger(ledgerClient.readLocalLedger(LedgerView::captureQuerySnapshot));
         if (ledger.getCampaigns().size() == 0) {
             // An empty list has no line to mark as stale.
             barrier.requireQuorum();
@@ -163,7 +164,7 @@ final class SpendEndpoints {
     }
 
     /** Returns the latest leader timestamp in the ledger. Its entry follows all that were committed before that time. */
-    private static long findLastReportMillis(Ledger ledger) {
+    private static long findLastReportMillis(LedgerView ledger) {
         return ledger.getLeaseTable().getLeases().stream()
                 .mapToLong(lease -> lease.getProgress().asOfMillis())
                 .max()

@@ -6,7 +6,7 @@ import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.DailySpend;
 import com.saltmarsh.protocol.ledger.DailySpend.ClosedDays;
-import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.ledger.ReceiptLoss;
 import com.saltmarsh.protocol.model.DailyRow;
 import com.saltmarsh.protocol.model.DailyTotals;
@@ -70,7 +70,7 @@ final class SpendRollup {
      */
     synchronized int runRollup(ScanContext context, @Nullable ReceiptLoss plannedLoss) throws IOException {
         while (true) {
-            Ledger ledger = ledgerReader.copyLedger();
+            LedgerView ledger = ledgerReader.copyLedger();
             var uncovered = new UncoveredSpend(ledger, context);
             if (plannedLoss == null) {
                 requireComplete(uncovered, "accept the loss with `saltmarsh receipts prune --allow-incomplete`");
@@ -93,7 +93,7 @@ final class SpendRollup {
      * Returns the day that ledger time and the reports of all leases have reached, or that release 0.3.0 had reached. It only
      * keeps a day open until its bids are in, so a wrong time cannot change a closed day.
      */
-    static int findReportedDay(Ledger ledger) {
+    static int findReportedDay(LedgerView ledger) {
         long reportedMillis = ledger.getLeaseTable().getLeases().stream()
                 .mapToLong(lease -> lease.getProgress().asOfMillis())
                 .reduce(ledger.getTimeMillis(), Math::min);
@@ -155,14 +155,15 @@ final class SpendRollup {
         boolean isClosed = false;
         while (!isClosed) {
             int reportedDay = runRollup(context, null);
-            DailySpend rollup = ledgerClient.readLedger(Ledger::getDailySpend);
+            DailySpend rollup = ledgerClient.readLedger(LedgerView::getDailySpend);
             int lastDay = rollup.segments().stream()
                     .mapToInt(segment -> (int) segment.epochDay())
                     .filter(epochDay -> epochDay < reportedDay)
                     .reduce(Math.min(requestedBeforeDay, reportedDay) - 1, Math::max);
             isClosed = lastDay < rollup.closedDays().firstOpenDay() || tryCommit(new AdminCommand.CloseDay(lastDay));
         }
-        ClosedDays closedDays = ledgerClient.readLedger(Ledger::getDailySpend).closedDays();
+        ClosedDays closedDays =
+                ledgerClient.readLedger(LedgerView::getDailySpend).closedDays();
         if (closedDays.finalBeforeDay() < closedDays.firstOpenDay() && recorder.recordClosedDays()) {
             LedgerClient.awaitProposal(
                     ledgerClient.startProposal(new AdminCommand.MarkDaysFinal(closedDays.firstOpenDay())));
@@ -185,7 +186,7 @@ final class SpendRollup {
             try (StoreClients clients = clientFactory.get()) {
                 if (isLeader.getAsBoolean()
                         && !ledgerClient
-                                .readLocalLedger(Ledger::getPendingRestore)
+                                .readLocalLedger(LedgerView::getPendingRestore)
                                 .isPending()) {
                     closeDays(new ScanContext(clients, _ -> {}), 0);
                 }

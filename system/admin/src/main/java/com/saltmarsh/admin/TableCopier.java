@@ -1,7 +1,7 @@
 package com.saltmarsh.admin;
 
 import com.saltmarsh.protocol.ledger.CellLease;
-import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.receipt.finance.RestoreTable;
 import com.saltmarsh.receipt.replication.RepairPlanner;
@@ -40,7 +40,7 @@ final class TableCopier {
     }
 
     /** Returns once one gateway has {@code table} on its disk, or all have failed. The other copies continue. */
-    Result copyTable(RestoreTable table, Ledger ledger) throws InterruptedException {
+    Result copyTable(RestoreTable table, LedgerView ledger) throws InterruptedException {
         List<Target> selectedTargets = selectTargets(ledger);
         BlockingQueue<Result> results = new LinkedBlockingQueue<>();
         selectedTargets.forEach(target -> Thread.startVirtualThread(() -> results.add(target.copyTable(table))));
@@ -53,7 +53,7 @@ final class TableCopier {
     }
 
     /** Prefers gateways with an open lease. The order by name keeps the choice stable, because a new target needs the whole table. */
-    private synchronized List<Target> selectTargets(Ledger ledger) {
+    private synchronized List<Target> selectTargets(LedgerView ledger) {
         List<NodeInfo> gateways = GatewayRecorder.listAdmittedGateways(ledger);
         List<NodeInfo> leaseHolders = ledger.getLeaseTable().getLeases().stream()
                 .filter(CellLease::isOpen)

@@ -10,7 +10,7 @@ import com.saltmarsh.http.HttpExchange;
 import com.saltmarsh.http.HttpProblem;
 import com.saltmarsh.http.Router;
 import com.saltmarsh.protocol.ledger.AdminCommand;
-import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.TokenTable;
 import com.saltmarsh.security.Scope;
@@ -58,7 +58,7 @@ public final class TokenApi {
         Map<String, Reply> replies = queryNodes(listNodes());
         ObjectNode body = JsonNodeFactory.instance.objectNode();
         ArrayNode tokens = body.putArray("tokens");
-        TokenTable table = ledgerClient.readLedger(Ledger::getTokens);
+        TokenTable table = ledgerClient.readLedger(LedgerView::getTokens);
         for (TokenTable.Entry token : table.entries()) {
             ObjectNode description =
                     describeToken(token.name(), Scope.parse(token.scope())).put("secret_sha256", token.digest());
@@ -104,8 +104,8 @@ public final class TokenApi {
         }
         List<NodeInfo> nodes = listNodes();
         commitCommand(new AdminCommand.RevokeToken(
-                name, ledgerClient.readLocalLedger(Ledger::getTokens).getRevocationCount(name)));
-        TokenTable tokens = ledgerClient.readLocalLedger(Ledger::getTokens);
+                name, ledgerClient.readLocalLedger(LedgerView::getTokens).getRevocationCount(name)));
+        TokenTable tokens = ledgerClient.readLocalLedger(LedgerView::getTokens);
         if (!tokens.revokedNames().contains(name)) {
             throw new HttpProblem(404, "no token has name=" + name);
         }

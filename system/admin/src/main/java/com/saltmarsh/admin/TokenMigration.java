@@ -1,7 +1,7 @@
 package com.saltmarsh.admin;
 
 import com.saltmarsh.protocol.ledger.AdminCommand;
-import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.model.TokenTable;
 import com.saltmarsh.raft.ChecksummedFile;
 import com.saltmarsh.raft.ClusterIdentity;
@@ -120,7 +120,7 @@ public final class TokenMigration {
             var _ = LedgerClient.awaitProposal(
                     ledgerClient.startProposal(new AdminCommand.InitializeTokens(fileTokens)));
         }
-        TokenTable tokens = ledgerClient.readLocalLedger(Ledger::getTokens);
+        TokenTable tokens = ledgerClient.readLocalLedger(LedgerView::getTokens);
         if (tokens.equals(TokenTable.EMPTY)) {
             return;
         }

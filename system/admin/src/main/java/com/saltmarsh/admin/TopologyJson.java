@@ -3,7 +3,7 @@ package com.saltmarsh.admin;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.saltmarsh.protocol.ledger.CellLease;
-import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.ledger.Topology;
 import com.saltmarsh.protocol.model.CopyFloor;
 import com.saltmarsh.protocol.model.NodeInfo;
@@ -17,7 +17,7 @@ import java.util.stream.Collectors;
 final class TopologyJson {
     private TopologyJson() {}
 
-    static void writeTopology(Ledger ledger, ObjectNode body) {
+    static void writeTopology(LedgerView ledger, ObjectNode body) {
         Topology topology = ledger.getTopology();
         ObjectNode floors = body.putObject("floor");
         writeFloor(topology.getBidFloor(), floors.putObject("bids"));

@@ -2,7 +2,7 @@ package com.saltmarsh.admin;
 
 import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.CommandResult;
-import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -24,7 +24,7 @@ public interface WalletAccess {
     long getLastQuorumMillis();
 
     /** Runs {@code reader} on the thread that owns this replica's ledger, without a barrier. */
-    <T> CompletableFuture<T> readLedger(Function<Ledger, T> reader);
+    <T> CompletableFuture<T> readLedger(Function<LedgerView, T> reader);
 
     /** Collects the bodies of recent bid requests from the gateways. */
     CompletableFuture<List<byte[]>> requestSamples();

@@ -7,7 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.saltmarsh.admin.ApiCaller.Reply;
 import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.LeaderCommand;
-import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.model.NodeInfo;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -162,7 +162,7 @@ class AbandonedWriteTest extends AdminApiFixture {
         sendDelayed(Delay.BEFORE_COMMIT, () -> admin.importCampaigns("", file, Exchanges.NDJSON), this::pauseSale)
                 .expectStatus(412);
 
-        var campaigns = wallet.readLedger(Ledger::captureSnapshot).join().campaigns();
+        var campaigns = wallet.readLedger(LedgerView::captureSnapshot).join().campaigns();
         assertThat(campaigns.catalog().size()).isOne();
         assertThat(campaigns.stagedImports()).isEmpty();
     }

@@ -7,7 +7,7 @@ import com.saltmarsh.admin.DailySpendAssertions.Totals;
 import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.LeaderCommand;
-import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.message.BidderMessage;
 import com.saltmarsh.protocol.model.DailyRow;
 import com.saltmarsh.protocol.model.NodeInfo;
@@ -194,7 +194,7 @@ class ClosedDayPropertyTest extends ReceiptApiFixture {
         sendPost(FINISH_RESTORE, 200);
         // A restore undoes a correction that followed its backup.
         wallet.epochMillis = Math.max(
-                wallet.epochMillis, wallet.readLedger(Ledger::getTimeMillis).join());
+                wallet.epochMillis, wallet.readLedger(LedgerView::getTimeMillis).join());
         wallet.stampTime();
         receiptApi.getRestoreRecorder().recordLeases();
         startLease();

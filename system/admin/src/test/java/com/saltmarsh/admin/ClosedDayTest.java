@@ -12,6 +12,7 @@ import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.DailySpend;
 import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.ledger.ReceiptLoss;
 import com.saltmarsh.protocol.ledger.RetiredCommand;
 import com.saltmarsh.protocol.model.DailyRow;
@@ -37,7 +38,7 @@ class ClosedDayTest extends ReceiptApiFixture {
     }
 
     private DailySpend getRollup() {
-        return wallet.readLedger(Ledger::getDailySpend).join();
+        return wallet.readLedger(LedgerView::getDailySpend).join();
     }
 
     private List<Boolean> fetchFinalFlags() {
@@ -191,8 +192,9 @@ class ClosedDayTest extends ReceiptApiFixture {
     void keepsDayThatPreviousReleaseShowedAsFinal() throws Exception {
         gateway.appendBids(STREAM_ID, 10, 11);
         recoverStream(List.of(new RecoveredReceipt(Kind.PRESUMED, createReceipt(STREAM_ID, 10))));
-        wallet.readLedger(ledger -> ledger.applyCommand(
-                        ledger.getAppliedIndex() + 1, 1, 3, new RetiredCommand.SetLeaderDay(FIRST_DAY + 1)))
+        wallet.readLedger(ledger -> ((Ledger) ledger)
+                        .applyCommand(
+                                ledger.getAppliedIndex() + 1, 1, 3, new RetiredCommand.SetLeaderDay(FIRST_DAY + 1)))
                 .join();
         runLateReceiptRound();
 

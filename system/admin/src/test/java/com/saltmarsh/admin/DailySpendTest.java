@@ -10,7 +10,7 @@ import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.DailySpend;
 import com.saltmarsh.protocol.ledger.LeaderCommand;
-import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.ledger.ReceiptLoss;
 import com.saltmarsh.protocol.message.BidderMessage;
 import com.saltmarsh.protocol.model.DailyRow;
@@ -44,7 +44,7 @@ class DailySpendTest extends ReceiptApiFixture {
     }
 
     private DailySpend getRollup() {
-        return wallet.readLedger(Ledger::getDailySpend).join();
+        return wallet.readLedger(LedgerView::getDailySpend).join();
     }
 
     @Test
@@ -200,7 +200,7 @@ class DailySpendTest extends ReceiptApiFixture {
         try (var _ = startLogOfUnknownLease(newLeaseId)) {
             sendPrune("before=" + getBidTime(5), 200);
         }
-        assertThat(wallet.readLedger(Ledger::getPrunedReceipts).join().mapPositionsByLease())
+        assertThat(wallet.readLedger(LedgerView::getPrunedReceipts).join().mapPositionsByLease())
                 .doesNotContainKey(newLeaseId);
         assertThat(getRollup().logs()).noneMatch(log -> log.leaseId() == newLeaseId);
     }

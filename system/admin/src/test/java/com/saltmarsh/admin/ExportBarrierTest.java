@@ -3,7 +3,7 @@ package com.saltmarsh.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.saltmarsh.protocol.ledger.LeaderCommand;
-import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.model.DailyRow;
 import java.time.Duration;
 import java.util.List;
@@ -106,7 +106,7 @@ class ExportBarrierTest extends ReceiptApiFixture {
         wallet.clockStep = Duration.ZERO;
         wallet.ledgerListener = _ -> wallet.advanceClock(100);
         assertThat(exportBids("to=" + getBidTime(2900))).hasSize(10);
-        assertThat(wallet.readLedger(Ledger::getTimeMillis).join())
+        assertThat(wallet.readLedger(LedgerView::getTimeMillis).join())
                 .isGreaterThanOrEqualTo(getBidTime(2900).toEpochMilli());
     }
 

@@ -8,6 +8,7 @@ import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.LeaderCommand;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.LedgerSnapshot;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.message.CellMessage;
 import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.LeaseTerms;
@@ -201,7 +202,7 @@ final class InMemoryWallet implements WalletAccess, Clock {
     }
 
     @Override
-    public synchronized <T> CompletableFuture<T> readLedger(Function<Ledger, T> reader) {
+    public synchronized <T> CompletableFuture<T> readLedger(Function<LedgerView, T> reader) {
         T result = reader.apply(ledger);
         readListener.accept(result);
         return CompletableFuture.completedFuture(result);

@@ -14,8 +14,8 @@ import com.saltmarsh.protocol.ledger.AdminCommand.PutCampaigns;
 import com.saltmarsh.protocol.ledger.AuditLog;
 import com.saltmarsh.protocol.ledger.CampaignTable;
 import com.saltmarsh.protocol.ledger.CommandCodec;
-import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.LedgerSnapshot;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.model.CampaignDefinition;
 import com.saltmarsh.protocol.model.LongColumn;
 import com.saltmarsh.wire.WireWriter;
@@ -88,7 +88,7 @@ class LargeInputTest extends AdminApiFixture {
 
     @Test
     void refusesCampaignThatBiddersCannotIndex() {
-        CampaignTable campaigns = wallet.readLedger(Ledger::getCampaigns).join();
+        CampaignTable campaigns = wallet.readLedger(LedgerView::getCampaigns).join();
         var last = CampaignDefinition.of(CampaignJson.parse(formatCampaign("last", DOMAIN, 1, 1)));
         campaigns.getCatalog().putDefinition(CampaignIndex.MAX_CAMPAIGN_COUNT - 1, last);
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.saltmarsh.protocol.ledger.LeaderCommand;
 import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.message.BidderMessage;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.Receipt;
@@ -93,7 +94,7 @@ class PresumedBidsTest extends ReceiptApiFixture {
         recoverStream(createPresumedBids(10));
         var command = new LeaderCommand.RecoverStream(new BidderMessage.RecoveryReport(
                 STREAM_ID, 1, 1, List.of(new RecoveredReceipt(Kind.CONFIRMED, createReceipt(STREAM_ID, 10)))));
-        var ledger = new Ledger(wallet.readLedger(Ledger::captureSnapshot).join());
+        var ledger = new Ledger(wallet.readLedger(LedgerView::captureSnapshot).join());
 
         var _ = ledger.applyCommand(ledger.getAppliedIndex() + 1, 1, 3, command);
         assertThat(ledger.getRecoveredReceipts())
@@ -124,7 +125,7 @@ class PresumedBidsTest extends ReceiptApiFixture {
                         .toString())
                 .contains("could still confirm 1 presumed");
         sendPrune("before=" + getBidTime(100), 200);
-        assertThat(wallet.readLedger(Ledger::getPrunedReceipts)
+        assertThat(wallet.readLedger(LedgerView::getPrunedReceipts)
                         .join()
                         .mapPositionsByLease()
                         .get(LEASE_ID))

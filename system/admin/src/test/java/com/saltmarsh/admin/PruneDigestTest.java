@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.LeaderCommand;
-import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;
@@ -169,7 +169,7 @@ class PruneDigestTest extends ReceiptApiFixture {
         recoverBidAtFixedTime(10);
         String export = fetchExport("allow_incomplete=true");
         sendPrune(BEFORE_ALL, 200, export);
-        wallet.restoreSnapshot(wallet.readLedger(Ledger::captureSnapshot).join());
+        wallet.restoreSnapshot(wallet.readLedger(LedgerView::captureSnapshot).join());
         recoverBidAtFixedTime(11);
 
         String newExport = fetchExport("allow_incomplete=true");

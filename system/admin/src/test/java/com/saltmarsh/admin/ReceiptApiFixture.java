@@ -18,8 +18,8 @@ import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.CellLease;
 import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.LeaderCommand;
-import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.LedgerSnapshot;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.ledger.PendingRestore;
 import com.saltmarsh.protocol.message.BidderMessage;
 import com.saltmarsh.protocol.message.CellMessage;
@@ -269,7 +269,7 @@ abstract class ReceiptApiFixture {
 
     byte[] createBackup() throws IOException {
         var output = new ByteArrayOutputStream();
-        LedgerSnapshot snapshot = wallet.readLedger(Ledger::captureSnapshot).join();
+        LedgerSnapshot snapshot = wallet.readLedger(LedgerView::captureSnapshot).join();
         new WalletBackup(wallet.epochMillis, snapshot, wallet.history.listBackupFiles(snapshot)).write(output);
         return output.toByteArray();
     }

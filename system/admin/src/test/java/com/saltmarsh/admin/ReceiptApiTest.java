@@ -11,6 +11,7 @@ import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.LeaderCommand;
 import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
@@ -133,7 +134,7 @@ class ReceiptApiTest extends ReceiptApiFixture {
 
         gateway.node.close();
         backup.node.startRepair(() -> Optional.of(
-                new Ledger(wallet.readLedger(Ledger::captureSnapshot).join())));
+                new Ledger(wallet.readLedger(LedgerView::captureSnapshot).join())));
         waitUntil(() -> Stream.of("gateway", "backup")
                 .allMatch(name ->
                         root.resolve(name + "/receipts/lease-1").toFile().list().length == 0));

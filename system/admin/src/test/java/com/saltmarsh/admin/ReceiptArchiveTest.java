@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.ArchiveLayout;
-import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.message.CellMessage.LogOrigin;
 import com.saltmarsh.protocol.message.CellMessage.LogReport;
 import com.saltmarsh.protocol.model.NodeInfo;
@@ -358,7 +358,7 @@ class ReceiptArchiveTest extends ReceiptApiFixture {
     private void convertToLegacyKeys() throws IOException {
         Files.move(getScopedDirectory("archive"), getLegacyDirectory());
         wallet.applyCommand(new AdminCommand.UpdateArchive(
-                wallet.readLedger(Ledger::getArchivedExtents).join(), List.of(), 0, 0, List.of()));
+                wallet.readLedger(LedgerView::getArchivedExtents).join(), List.of(), 0, 0, List.of()));
         assertThat(getStatus().required("legacy_archived_records"))
                 .isEqualTo(getStatus().required("archived_records"));
     }
@@ -566,7 +566,7 @@ class ReceiptArchiveTest extends ReceiptApiFixture {
 
         sendPrune("before=" + getBidTime(1000), 200);
         wallet.applyCommand(new AdminCommand.UpdateArchive(
-                List.of(), wallet.readLedger(Ledger::getArchivedExtents).join(), 0, 0, List.of()));
+                List.of(), wallet.readLedger(LedgerView::getArchivedExtents).join(), 0, 0, List.of()));
         receiptApi.runArchiveRound();
         assertThat(directory).isEmptyDirectory();
     }
@@ -627,7 +627,7 @@ class ReceiptArchiveTest extends ReceiptApiFixture {
         restoreBackup(createBackup());
         restartGateway();
         sendPost(FINISH_RESTORE, 200);
-        assertThat(wallet.readLedger(Ledger::getArchivedExtents).join()).isEmpty();
+        assertThat(wallet.readLedger(LedgerView::getArchivedExtents).join()).isEmpty();
         assertThat(exportBids("")).isEqualTo(listConfirmedBids(0, BID_COUNT));
     }
 

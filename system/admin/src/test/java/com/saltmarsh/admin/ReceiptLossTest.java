@@ -8,7 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.LeaderCommand;
-import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.message.BidderMessage;
 import com.saltmarsh.protocol.message.CellMessage;
 import com.saltmarsh.protocol.model.Amounts;
@@ -151,7 +151,7 @@ class ReceiptLossTest extends ReceiptApiFixture {
         gateway.appendBids(STREAM_ID, 10, 20);
         reportRange(20, 10_000);
         sendPrune("before=" + getBidTime(1000), 200);
-        assertThat(wallet.readLedger(Ledger::getPrunedReceipts)
+        assertThat(wallet.readLedger(LedgerView::getPrunedReceipts)
                         .join()
                         .mapPositionsByLease()
                         .get(LEASE_ID))
@@ -221,7 +221,7 @@ class ReceiptLossTest extends ReceiptApiFixture {
             admin.sendGet("/v1/receipts").expectStatus(200);
             assertThat(acceptLoss("2000-01-01").path("uninvoiced_micros").asLong())
                     .isEqualTo(10_000);
-            assertThat(wallet.readLedger(Ledger::getDailySpend)
+            assertThat(wallet.readLedger(LedgerView::getDailySpend)
                             .join()
                             .acceptedLoss()
                             .leaseIds())

@@ -10,6 +10,7 @@ import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.LeaderCommand;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.LedgerSnapshot;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -117,7 +118,7 @@ class RefusedDecreaseTest extends AdminApiFixture {
 
     @Test
     void replaysFormatVersion2WithoutUndoOrAuditEntry() {
-        Ledger ledger = wallet.readLedger(current -> current).join();
+        var ledger = (Ledger) wallet.readLedger(current -> current).join();
         var decrease = new CampaignChange(ledger.getCampaigns().getDefinition(0), 20_000, CampaignChange.ANY_VERSION);
         ledger.applyCommand(100, 1, 2, new PutCampaigns(0, 0, List.of(decrease), "other", 0));
         wallet.applyReport(30_000, 10_000, 0);
@@ -156,7 +157,7 @@ class RefusedDecreaseTest extends AdminApiFixture {
     /** Restarts the ledger from a snapshot first, so that every test also covers the stored state. */
     private CommandResult recallSlice() {
         byte[] snapshot = LedgerSnapshot.CODEC.encode(
-                wallet.readLedger(Ledger::captureSnapshot).join());
+                wallet.readLedger(LedgerView::captureSnapshot).join());
         wallet.restoreSnapshot(LedgerSnapshot.CODEC.decode(snapshot));
         wallet.applyReport(30_000, 10_000, 0);
         CommandResult result = lowerBudgets();

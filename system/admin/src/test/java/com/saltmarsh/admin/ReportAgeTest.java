@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.LeaderCommand;
-import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.LedgerSnapshot;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.ledger.PendingRestore;
 import com.saltmarsh.protocol.model.LedgerTime;
 import java.time.Duration;
@@ -87,7 +87,7 @@ class ReportAgeTest extends AdminApiFixture {
     void refusesReportOfPendingRestoreWhateverItsTimestamp(long skewMillis) {
         applyReport(skewMillis);
         long backupMillis = wallet.epochMillis;
-        LedgerSnapshot backup = wallet.readLedger(Ledger::captureSnapshot).join();
+        LedgerSnapshot backup = wallet.readLedger(LedgerView::captureSnapshot).join();
         wallet.restoreSnapshot(PendingRestore.prepareSnapshot(backup, backupMillis + skewMillis, 1));
         wallet.advanceClock(1_000);
 

@@ -10,6 +10,7 @@ import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.LedgerSnapshot;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.message.CellMessage;
 import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.protocol.model.NodeInfo;
@@ -233,7 +234,7 @@ class RestoreEvidenceTest extends RestoreFixture {
     @Test
     void keepsRemovalThatOutdatedLeaderLacks() throws Exception {
         byte[] bytes = createBackup();
-        LedgerSnapshot outdated = wallet.readLedger(Ledger::captureSnapshot).join();
+        LedgerSnapshot outdated = wallet.readLedger(LedgerView::captureSnapshot).join();
         gateway.close();
         removeNode("gateway");
         wallet.restoreSnapshot(outdated);

@@ -6,6 +6,7 @@ import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.LeaderCommand;
 import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.message.BidderMessage;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.Receipt;
@@ -68,7 +69,7 @@ abstract class RestoreFixture extends ReceiptApiFixture {
     }
 
     Ledger copyLedger() {
-        return new Ledger(wallet.readLedger(Ledger::captureSnapshot).join());
+        return new Ledger(wallet.readLedger(LedgerView::captureSnapshot).join());
     }
 
     long getSpentMicros(String campaignId) {

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.LeaderCommand;
-import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.LedgerSnapshot;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.message.CellMessage.CellPhase;
 import com.saltmarsh.protocol.message.CellMessage.CellProgress;
 import com.saltmarsh.protocol.message.CellMessage.CellReport;
@@ -33,7 +33,7 @@ class StreamArchiveTest extends ReceiptApiFixture {
     @Test
     void keepsLessThanOneSegmentInSnapshot() {
         LedgerSnapshot.Leases leases =
-                wallet.readLedger(Ledger::captureSnapshot).join().leases();
+                wallet.readLedger(LedgerView::captureSnapshot).join().leases();
         assertThat(leases.streamArchive().segmentCount()).isEqualTo(4);
         assertThat(leases.closedStreams())
                 .hasSize(10_001 - 4 * 2048)
@@ -59,7 +59,8 @@ class StreamArchiveTest extends ReceiptApiFixture {
 
     @Test
     void remembersBackupPositionOfArchivedStreams() {
-        var archive = wallet.readLedger(Ledger::captureSnapshot).join().leases().streamArchive();
+        var archive =
+                wallet.readLedger(LedgerView::captureSnapshot).join().leases().streamArchive();
         assertThat(archive.backupPositions())
                 .singleElement()
                 .satisfies(log -> assertThat(log.position()).isEqualTo(gateway.backedUpPosition));

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.saltmarsh.http.Router;
 import com.saltmarsh.protocol.ledger.LeaderCommand;
-import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.model.LedgerTime;
 import com.saltmarsh.protocol.wallet.ClockOffsets;
 import java.util.Map;
@@ -84,7 +84,7 @@ class TimeApiTest extends AdminApiFixture {
     }
 
     private LedgerTime getTime() {
-        return wallet.readLedger(Ledger::getTime).join();
+        return wallet.readLedger(LedgerView::getTime).join();
     }
 
     private CompletableFuture<ClockOffsets> measureOffsets() {

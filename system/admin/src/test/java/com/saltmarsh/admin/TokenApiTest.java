@@ -14,6 +14,7 @@ import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.LedgerSnapshot;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.ledger.PendingRestore;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.TokenTable;
@@ -264,7 +265,8 @@ class TokenApiTest {
     @Test
     void refusesRevokedTokenOnRemovedReplicaThatIsCutOff() throws Exception {
         var removedWallet = new InMemoryWallet();
-        removedWallet.restoreSnapshot(wallet.readLedger(Ledger::captureSnapshot).join());
+        removedWallet.restoreSnapshot(
+                wallet.readLedger(LedgerView::captureSnapshot).join());
         var removedTokens = new NodeTokens();
         removedWallet.ledgerListener = ledger -> removedTokens.setTokens(ledger.getTokens());
         Duration leaseTtl = Duration.ofMillis(300);
@@ -305,7 +307,7 @@ class TokenApiTest {
     @Test
     void confirmsNoTokenAfterRestoreUntilTheRemainingGatewayHasSuppliedTheRotation() throws IOException {
         startNode("gateway-1", new NodeTokens()).close();
-        LedgerSnapshot backup = wallet.readLedger(Ledger::captureSnapshot).join();
+        LedgerSnapshot backup = wallet.readLedger(LedgerView::captureSnapshot).join();
         addToken("name=exchange&scope=bid", 201);
         revokeToken("bid", 503);
         gatewaySocket.close();
@@ -321,7 +323,7 @@ class TokenApiTest {
     @Test
     void revivesNoTokenIfARemovedGatewayAnswersFirstAfterRestore() throws IOException {
         ServerSocket removedSocket = startNode("gateway-1", gatewayTokens);
-        LedgerSnapshot backup = wallet.readLedger(Ledger::captureSnapshot).join();
+        LedgerSnapshot backup = wallet.readLedger(LedgerView::captureSnapshot).join();
         revokeToken("read-only", 200);
         removedSocket.close();
         wallet.applyCommand(new AdminCommand.RemoveNode("gateway-1"));
@@ -346,7 +348,7 @@ class TokenApiTest {
     void waitsAfterRestoreForAnotherGatewayIfTheFirstHasLostItsCopy() throws IOException {
         restoreGateways = createRestoreGateways("gateway-0", "gateway-1");
         ServerSocket secondSocket = startNode("gateway-1", gatewayTokens);
-        LedgerSnapshot backup = wallet.readLedger(Ledger::captureSnapshot).join();
+        LedgerSnapshot backup = wallet.readLedger(LedgerView::captureSnapshot).join();
         revokeToken("bid", 200);
         gatewaySocket.close();
         secondSocket.close();
@@ -369,8 +371,8 @@ class TokenApiTest {
         var otherWallet = new InMemoryWallet();
         TokenTable otherTokens = NodeTokens.createTable(List.of(Token.generate("other", Scope.ADMIN)));
         otherWallet.applyCommand(new AdminCommand.InitializeTokens(otherTokens));
-        RestoredReplica restored =
-                restoreBackup(otherWallet.readLedger(Ledger::captureSnapshot).join());
+        RestoredReplica restored = restoreBackup(
+                otherWallet.readLedger(LedgerView::captureSnapshot).join());
         var restartedTokens = new NodeTokens();
         startNode("gateway-0", restartedTokens);
 

@@ -3,7 +3,7 @@ package com.saltmarsh.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.saltmarsh.protocol.ledger.AdminCommand;
-import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.model.TokenTable;
 import com.saltmarsh.raft.ChecksummedFile;
 import com.saltmarsh.security.Scope;
@@ -133,7 +133,7 @@ class TokenMigrationTest {
     }
 
     private List<String> listTokens() {
-        TokenTable tokens = wallet.readLedger(Ledger::getTokens).join();
+        TokenTable tokens = wallet.readLedger(LedgerView::getTokens).join();
         return tokens.entries().stream()
                 .map(token -> token.name() + " " + token.scope())
                 .toList();

@@ -1,7 +1,7 @@
 package com.saltmarsh.receipt;
 
 import com.saltmarsh.protocol.cell.ReceiptLog;
-import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.receipt.archive.ArchiveConfig;
 import com.saltmarsh.receipt.replication.ReplicationRepair;
@@ -123,7 +123,7 @@ public final class ReceiptNode implements AutoCloseable {
     }
 
     /** Starts a wallet replica's re-replication. {@code leaderLedger} gives a private copy while the replica leads. */
-    public void startRepair(Supplier<Optional<Ledger>> leaderLedger) {
+    public void startRepair(Supplier<Optional<LedgerView>> leaderLedger) {
         var repair = ReplicationRepair.start(transport, leaderLedger);
         metrics.addGauge(
                 "under_replicated_records",

@@ -15,6 +15,7 @@ import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.LeaderCommand;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.LedgerSnapshot;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.message.Message;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.TokenTable;
@@ -137,13 +138,13 @@ final class ReplicatedWallet implements WalletAccess {
     }
 
     /** Returns a copy of the ledger with every commit, or nothing unless this replica leads and has a quorum. Blocks. */
-    Optional<Ledger> readLeaderLedger() {
+    Optional<LedgerView> readLeaderLedger() {
         return log.isLeading()
                         && requestReadBarrier(LEADER_READ_TIMEOUT)
                                 .handle((_, failure) -> failure == null)
                                 .join()
                 ? Optional.of(
-                        new Ledger(readLedger(Ledger::captureQuerySnapshot).join()))
+                        new Ledger(readLedger(LedgerView::captureQuerySnapshot).join()))
                 : Optional.empty();
     }
 
@@ -214,7 +215,7 @@ final class ReplicatedWallet implements WalletAccess {
     }
 
     @Override
-    public <T> CompletableFuture<T> readLedger(Function<Ledger, T> reader) {
+    public <T> CompletableFuture<T> readLedger(Function<LedgerView, T> reader) {
         return CompletableFuture.supplyAsync(() -> reader.apply(replica.getLedger()), loop);
     }
 

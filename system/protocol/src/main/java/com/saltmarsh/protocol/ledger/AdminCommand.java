@@ -198,7 +198,7 @@ public sealed interface AdminCommand extends Command {
             @Since(4) List<Extent> scopedExtents)
             implements AdminCommand {
         /** Creates an update from what was uploaded and deleted after {@code ledger} was read. */
-        public UpdateArchive(Ledger ledger, List<Extent> addedExtents, List<Extent> removedExtents) {
+        public UpdateArchive(LedgerView ledger, List<Extent> addedExtents, List<Extent> removedExtents) {
             this(
                     addedExtents,
                     removedExtents,
@@ -208,7 +208,7 @@ public sealed interface AdminCommand extends Command {
         }
 
         /** Creates the update that gives {@code ledger} the entries that {@code source} has for {@code extents}. */
-        public static UpdateArchive copyEntries(Ledger ledger, ArchiveIndex source, List<Extent> extents) {
+        public static UpdateArchive copyEntries(LedgerView ledger, ArchiveIndex source, List<Extent> extents) {
             return new UpdateArchive(
                     extents,
                     List.of(),

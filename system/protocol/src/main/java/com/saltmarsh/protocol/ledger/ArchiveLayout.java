@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 public record ArchiveLayout(long clusterId, List<Extent> legacyExtents) {
     public static final ArchiveLayout NONE = new ArchiveLayout(0, List.of());
 
-    public static ArchiveLayout of(Ledger ledger) {
+    public static ArchiveLayout of(LedgerView ledger) {
         ArchiveIndex index = ledger.getArchiveIndex();
         return new ArchiveLayout(
                 index.clusterId() != 0

@@ -60,7 +60,7 @@ public final class InvoiceDays {
     /** Until that rollup, the bids that were recovered after the upgrade. */
     private final Set<BidId> bidsSinceUpgrade = new HashSet<>();
 
-    public InvoiceDays(Ledger ledger) {
+    public InvoiceDays(LedgerView ledger) {
         this(ledger.getDailySpend());
         if (closedDays.inheritedOpenDay() == 0) {
             return;

@@ -25,7 +25,7 @@ public final class PruneRules {
      * The logged receipts below a stream's bound never change, and each change of the recovered ones raises this count. So an
      * equal count at the commit proves that the prune deletes exactly the rows that were compared with the exports.
      */
-    public static int countCoveredReceipts(Ledger ledger, List<StreamBound> sortedStreams, long beforeMillis) {
+    public static int countCoveredReceipts(LedgerView ledger, List<StreamBound> sortedStreams, long beforeMillis) {
         return (int) ledger.getRecoveredReceipts().stream()
                 .filter(recovered -> recovered.kind() == RecoveredReceipt.Kind.ADJUSTMENT
                         ? recovered.receipt().timeMillis() < beforeMillis

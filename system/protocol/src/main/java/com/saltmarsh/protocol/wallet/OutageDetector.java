@@ -3,6 +3,7 @@ package com.saltmarsh.protocol.wallet;
 import com.saltmarsh.protocol.Ticker;
 import com.saltmarsh.protocol.ledger.CellLease;
 import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.ledger.SpendReport;
 import com.saltmarsh.protocol.message.CellMessage.CellPhase;
 import java.time.Duration;
@@ -26,7 +27,7 @@ public final class OutageDetector {
     }
 
     /** Returns whether cells hold leases, and none with a bidder has a current report. A follower can evaluate this too. */
-    public static boolean areCellsRecovering(Ledger ledger, long nowMillis) {
+    public static boolean areCellsRecovering(LedgerView ledger, long nowMillis) {
         Collection<CellLease> leases = ledger.getLeaseTable().getLeases();
         return ledger.getCampaigns().size() > 0
                 && !leases.isEmpty()

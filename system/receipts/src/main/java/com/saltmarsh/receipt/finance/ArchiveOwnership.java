@@ -1,6 +1,6 @@
 package com.saltmarsh.receipt.finance;
 
-import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.receipt.replication.ArchiveRescan.OwnedKeys;
 import com.saltmarsh.receipt.replication.StoreClients;
@@ -20,7 +20,7 @@ public final class ArchiveOwnership {
      *
      * @param clusterId that of {@code ledger}, or 0 if it has none
      */
-    public static OwnedKeys fetchOwnedKeys(Ledger ledger, long clusterId, StoreClients clients) {
+    public static OwnedKeys fetchOwnedKeys(LedgerView ledger, long clusterId, StoreClients clients) {
         List<Extent> legacyExtents = ledger.getArchiveIndex().listOwnedLegacyExtents();
         if (!ledger.getPendingRestore().isPending()) {
             return new OwnedKeys(clusterId, legacyExtents);

@@ -4,7 +4,7 @@ import com.saltmarsh.protocol.ledger.CellLease;
 import com.saltmarsh.protocol.ledger.ClosedStream;
 import com.saltmarsh.protocol.ledger.CoveredRanges;
 import com.saltmarsh.protocol.ledger.DailySpend.CoveredRange;
-import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.ledger.PrunedReceipts;
 import com.saltmarsh.protocol.model.AdvertiserCutoff;
 import com.saltmarsh.protocol.model.Extent;
@@ -73,18 +73,18 @@ public final class ChargedReceipts {
     private final Map<Long, NavigableSet<Long>> recoveredSequencesByStream = new HashMap<>();
 
     /** Asks the stores what they hold. */
-    public ChargedReceipts(Ledger ledger, ScanContext context) {
+    public ChargedReceipts(LedgerView ledger, ScanContext context) {
         this(ledger, context, fetchInventory(ledger, context));
     }
 
     /** {@code inventory} must be newer than {@code ledger}. */
-    public ChargedReceipts(Ledger ledger, ScanContext context, Inventory inventory) {
+    public ChargedReceipts(LedgerView ledger, ScanContext context, Inventory inventory) {
         this(ledger, context, inventory, List.of(), List.of(), List.of(), List.of());
     }
 
     /** Omits the confirmed bids below {@code streams} and in {@code ranges}, reads each log after its position in {@code logs}, and splits sums at {@code cutoffs}. */
     ChargedReceipts(
-            Ledger ledger,
+            LedgerView ledger,
             ScanContext context,
             Inventory inventory,
             List<PrunedReceipts.StreamBound> streams,
@@ -117,7 +117,7 @@ public final class ChargedReceipts {
         ledger.getRecoveredReceipts().forEach(this::addRecoveredReceipt);
     }
 
-    static Inventory fetchInventory(Ledger ledger, ScanContext context) {
+    static Inventory fetchInventory(LedgerView ledger, ScanContext context) {
         return context.clients().fetchInventory(ledger, INVENTORY_TIMEOUT);
     }
 

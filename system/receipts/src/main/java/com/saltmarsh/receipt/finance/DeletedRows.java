@@ -1,6 +1,6 @@
 package com.saltmarsh.receipt.finance;
 
-import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.ledger.PrunedReceipts.StreamBound;
 import com.saltmarsh.protocol.model.DailyRow;
 import com.saltmarsh.protocol.model.Receipt;
@@ -18,7 +18,7 @@ import java.util.TreeMap;
 
 /** Sums the rows that an export returns before a prune, and no longer after it. */
 public final class DeletedRows {
-    private final Ledger ledger;
+    private final LedgerView ledger;
     private final long beforeMillis;
     private final ExportDigest digest = new ExportDigest();
     private final LongSummaryStatistics times = new LongSummaryStatistics();
@@ -28,7 +28,7 @@ public final class DeletedRows {
     private final List<String> unconfirmedHashes = new ArrayList<>();
     private long presumedCount;
 
-    DeletedRows(Ledger ledger, long beforeMillis) {
+    DeletedRows(LedgerView ledger, long beforeMillis) {
         this.ledger = ledger;
         this.beforeMillis = beforeMillis;
     }

@@ -1,7 +1,7 @@
 package com.saltmarsh.receipt.finance;
 
 import com.saltmarsh.protocol.ledger.ClosedStream;
-import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;
@@ -25,7 +25,7 @@ public final class LateReceiptFinder {
     private final Map<Long, Search> exhaustedSearches = new ConcurrentHashMap<>();
 
     /** Returns the receipts that {@code ledger}, a private copy, lacks. One without an outcome is presumed. */
-    public List<RecoveredReceipt> findReceipts(Ledger ledger, ScanContext context) throws IOException {
+    public List<RecoveredReceipt> findReceipts(LedgerView ledger, ScanContext context) throws IOException {
         Map<Long, List<ClosedStream>> streamsByLease = ledger.getLateReceiptRules().listUnconfirmedStreams().stream()
                 .collect(Collectors.groupingBy(ClosedStream::leaseId));
         exhaustedSearches.keySet().retainAll(streamsByLease.keySet());

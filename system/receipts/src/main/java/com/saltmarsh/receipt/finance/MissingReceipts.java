@@ -1,7 +1,7 @@
 package com.saltmarsh.receipt.finance;
 
 import com.saltmarsh.protocol.ledger.DailySpend;
-import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.ledger.PrunedReceipts;
 import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.receipt.replication.Inventory;
@@ -17,7 +17,7 @@ public final class MissingReceipts {
     private MissingReceipts() {}
 
     /** {@code receipts} must be those of {@code ledger}, a private copy. */
-    public static List<Extent> findExtents(Ledger ledger, ScanContext context, ChargedReceipts receipts)
+    public static List<Extent> findExtents(LedgerView ledger, ScanContext context, ChargedReceipts receipts)
             throws IOException {
         DailySpend rollup = ledger.getDailySpend();
         List<Extent> missing = receipts.listMissingExtents();
@@ -36,7 +36,7 @@ public final class MissingReceipts {
     }
 
     /** Like {@link #findExtents}, but reads receipts only if stopped nodes can hold every copy of the end of a log. */
-    public static List<Extent> findUnreachableExtents(Ledger ledger, ScanContext context, Inventory inventory)
+    public static List<Extent> findUnreachableExtents(LedgerView ledger, ScanContext context, Inventory inventory)
             throws IOException {
         var receipts = new ChargedReceipts(ledger, context, inventory);
         return inventory.reachesBackupOfEveryRecord(ledger)

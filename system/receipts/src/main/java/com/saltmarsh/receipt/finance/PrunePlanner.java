@@ -4,7 +4,7 @@ import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.CellLease;
 import com.saltmarsh.protocol.ledger.ClosedStream;
 import com.saltmarsh.protocol.ledger.DailySpend;
-import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.ledger.PruneRules;
 import com.saltmarsh.protocol.ledger.PrunedReceipts;
 import com.saltmarsh.protocol.ledger.PrunedReceipts.LogBound;
@@ -56,13 +56,13 @@ public final class PrunePlanner {
     private final Map<Long, Long> prunedSequences = new TreeMap<>();
     private final Map<Long, Long> expiredSequences = new HashMap<>();
     private final Set<Long> incompleteStreamIds = new HashSet<>();
-    private final Ledger ledger;
+    private final LedgerView ledger;
     private final long beforeMillis;
     private final DeletedRows deletedRows;
     private final Predicate<Receipt> wasExpired;
     private final Map<Long, Long> previousExpiredSequences;
 
-    private PrunePlanner(Ledger ledger, long beforeMillis) {
+    private PrunePlanner(LedgerView ledger, long beforeMillis) {
         this.ledger = ledger;
         this.beforeMillis = beforeMillis;
         deletedRows = new DeletedRows(ledger, beforeMillis);
@@ -76,7 +76,11 @@ public final class PrunePlanner {
      * Without {@code allowIncomplete}, the plan is valid only if it reconciles.
      */
     public static Plan createPlan(
-            Ledger ledger, ScanContext context, ChargedReceipts receipts, long beforeMillis, boolean allowIncomplete)
+            LedgerView ledger,
+            ScanContext context,
+            ChargedReceipts receipts,
+            long beforeMillis,
+            boolean allowIncomplete)
             throws IOException {
         var planner = new PrunePlanner(ledger, beforeMillis);
         ReceiptLoss loss = allowIncomplete ? measureLoss(ledger, context, receipts) : ReceiptLoss.NONE;
@@ -116,7 +120,7 @@ public final class PrunePlanner {
                         .toList());
     }
 
-    private static ReceiptLoss measureLoss(Ledger ledger, ScanContext context, ChargedReceipts receipts)
+    private static ReceiptLoss measureLoss(LedgerView ledger, ScanContext context, ChargedReceipts receipts)
             throws IOException {
         ReceiptLoss loss = new UncoveredSpend(ledger, context, receipts.getInventory()).getLoss();
         return new ReceiptLoss(

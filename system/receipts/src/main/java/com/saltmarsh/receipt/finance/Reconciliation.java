@@ -2,7 +2,7 @@ package com.saltmarsh.receipt.finance;
 
 import com.saltmarsh.protocol.ledger.Accounts.Field;
 import com.saltmarsh.protocol.ledger.CampaignTable;
-import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.ledger.PrunedReceipts;
 import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.receipt.storage.ReceiptFilter;
@@ -38,18 +38,18 @@ public record Reconciliation(
             long receiptPresumedMicros) {}
 
     /** Reads every receipt. {@code ledger} must be a private copy. */
-    public static Reconciliation reconcileReceipts(Ledger ledger, ScanContext context) throws IOException {
+    public static Reconciliation reconcileReceipts(LedgerView ledger, ScanContext context) throws IOException {
         return reconcileReceipts(ledger, new ChargedReceipts(ledger, context));
     }
 
-    static Reconciliation reconcileReceipts(Ledger ledger, ChargedReceipts receipts) throws IOException {
+    static Reconciliation reconcileReceipts(LedgerView ledger, ChargedReceipts receipts) throws IOException {
         var totals = new ReceiptTotals();
         receipts.sumReceipts(
                 ReceiptFilter.ALL, _ -> Long.MAX_VALUE, totals::addReceipt, (summary, _) -> totals.addSummary(summary));
         return compareTotals(ledger, totals, receipts.listMissingExtents());
     }
 
-    static Reconciliation compareTotals(Ledger ledger, ReceiptTotals totals, List<Extent> missingExtents) {
+    static Reconciliation compareTotals(LedgerView ledger, ReceiptTotals totals, List<Extent> missingExtents) {
         CampaignTable campaigns = ledger.getCampaigns();
         PrunedReceipts pruned = ledger.getPrunedReceipts();
         List<Mismatch> mismatches = new ArrayList<>();
@@ -90,7 +90,7 @@ public record Reconciliation(
                 listWriteOffs(ledger));
     }
 
-    private static List<WriteOff> listWriteOffs(Ledger ledger) {
+    private static List<WriteOff> listWriteOffs(LedgerView ledger) {
         return sumWriteOffs(ledger, Long.MAX_VALUE).stream()
                 .filter(total -> total.micros() > 0)
                 .map(total -> new WriteOff(total.leaseId(), total.micros()))
@@ -98,7 +98,7 @@ public record Reconciliation(
     }
 
     /** Sums each written-off lease's adjustments that are pruned, or older than {@code beforeMillis}. */
-    static List<PrunedReceipts.WriteOffTotal> sumWriteOffs(Ledger ledger, long beforeMillis) {
+    static List<PrunedReceipts.WriteOffTotal> sumWriteOffs(LedgerView ledger, long beforeMillis) {
         Map<Long, Long> microsByLease = new TreeMap<>();
         ledger.getPrunedReceipts().writeOffs().forEach(total -> microsByLease.put(total.leaseId(), total.micros()));
         ledger.getLateReceiptRules().listAdjustments().stream()

@@ -9,8 +9,8 @@ import com.saltmarsh.protocol.ledger.AdminCommand.CampaignChange;
 import com.saltmarsh.protocol.ledger.CampaignState;
 import com.saltmarsh.protocol.ledger.CampaignTable;
 import com.saltmarsh.protocol.ledger.DailySpend.FormerAdvertiser;
-import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.LedgerSnapshot;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.ledger.PendingRestore;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.receipt.replication.StoreClients;
@@ -52,7 +52,7 @@ public final class RecordedCampaigns {
     private int changedCount;
 
     /** {@code ledger} has a pending restore. */
-    RecordedCampaigns(Ledger ledger, RestoreEvidence evidence, RestoreTable.Copy copy) {
+    RecordedCampaigns(LedgerView ledger, RestoreEvidence evidence, RestoreTable.Copy copy) {
         campaigns = ledger.getCampaigns();
         long sharedVersion = evidence.findSharedVersion(copy.restoreId());
         PendingRestore restore = ledger.getPendingRestore();
@@ -98,7 +98,7 @@ public final class RecordedCampaigns {
     }
 
     /** Returns the table of the campaigns of {@code ledger}, a private copy. */
-    public static RestoreTable createTable(Ledger ledger) {
+    public static RestoreTable createTable(LedgerView ledger) {
         CampaignTable campaigns = ledger.getCampaigns();
         Map<Integer, List<FormerAdvertiser>> advertisersByIndex = ledger.getDailySpend().formerAdvertisers().stream()
                 .collect(Collectors.groupingBy(FormerAdvertiser::campaignIndex));
@@ -121,7 +121,7 @@ public final class RecordedCampaigns {
 
     /** Returns the command that applies what the reachable stores have recorded and {@code ledger}, a private copy with a pending restore, lacks. */
     public static Optional<AdminCommand.RestoreCampaigns> createCommand(
-            Ledger ledger, long clusterId, StoreClients clients, long nowMillis) throws StoreUnavailableException {
+            LedgerView ledger, long clusterId, StoreClients clients, long nowMillis) throws StoreUnavailableException {
         Map<NodeInfo, StoreMessage.Logs> logsByStore =
                 RestorePlanner.fetchLogs(ledger, clients, Long.MAX_VALUE, MEMBERSHIP_TIMEOUT);
         RestoreEvidence evidence = RestorePlanner.collectEvidence(ledger, clusterId, logsByStore);

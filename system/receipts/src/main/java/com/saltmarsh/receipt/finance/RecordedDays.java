@@ -3,8 +3,8 @@ package com.saltmarsh.receipt.finance;
 import com.saltmarsh.protocol.ledger.DailySpend;
 import com.saltmarsh.protocol.ledger.DailySpend.ClosedDays;
 import com.saltmarsh.protocol.ledger.DailySpend.DaySegment;
-import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.LedgerSnapshot;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.model.DailyRow;
 import com.saltmarsh.protocol.model.DailyTotals;
 import com.saltmarsh.protocol.model.NodeInfo;
@@ -58,7 +58,7 @@ public final class RecordedDays {
      * ledger can be lost before it has made its own copy, so the ledgers of all earlier restores count.
      */
     static RecordedDays readDays(
-            Ledger ledger, RestoreEvidence evidence, Collection<NodeInfo> stores, StoreClients clients)
+            LedgerView ledger, RestoreEvidence evidence, Collection<NodeInfo> stores, StoreClients clients)
             throws StoreUnavailableException {
         int backupOpenDay = ledger.getDailySpend().closedDays().firstOpenDay();
         long maxGroup = 2L * backupOpenDay;
@@ -101,7 +101,7 @@ public final class RecordedDays {
     }
 
     /** Returns the table of {@code ledger}, a private copy with a closed day. {@code segmentReader} returns the rows of a segment id. */
-    public static RestoreTable createTable(Ledger ledger, LongFunction<List<DailyRow>> segmentReader) {
+    public static RestoreTable createTable(LedgerView ledger, LongFunction<List<DailyRow>> segmentReader) {
         DailySpend rollup = ledger.getDailySpend();
         int firstOpenDay = rollup.closedDays().firstOpenDay();
         NavigableMap<Long, List<DaySegment>> segmentsByDay = rollup.segments().stream()

@@ -2,8 +2,8 @@ package com.saltmarsh.receipt.finance;
 
 import com.saltmarsh.protocol.ledger.Accounts;
 import com.saltmarsh.protocol.ledger.Accounts.Field;
-import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.LedgerSnapshot;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.ledger.PrunedReceipts.StreamBound;
 import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.LongColumn;
@@ -51,11 +51,11 @@ public final class RecordedPresumedSpend {
     }
 
     /** Returns the nonzero presumed spend of {@code ledger}, a private copy, by campaign index. */
-    public static Map<Integer, Long> mapPresumedMicros(Ledger ledger) {
+    public static Map<Integer, Long> mapPresumedMicros(LedgerView ledger) {
         return listBalances(ledger).stream().collect(Collectors.toMap(Balance::campaignIndex, Balance::presumedMicros));
     }
 
-    private static List<Balance> listBalances(Ledger ledger) {
+    private static List<Balance> listBalances(LedgerView ledger) {
         Accounts accounts = ledger.getCampaigns().getAccounts();
         return IntStream.range(0, ledger.getCampaigns().size())
                 .filter(index -> accounts.get(index, Field.PRESUMED) != 0)
@@ -64,7 +64,7 @@ public final class RecordedPresumedSpend {
                 .toList();
     }
 
-    public static RestoreTable createTable(Ledger ledger) {
+    public static RestoreTable createTable(LedgerView ledger) {
         var state =
                 new State(listBalances(ledger), ledger.getLeaseTable().getLastId(), Membership.listOpenStreams(ledger));
         var entry = new ChangeFile.Entry(0, ledger.getAppliedIndex(), CODEC.encode(state));

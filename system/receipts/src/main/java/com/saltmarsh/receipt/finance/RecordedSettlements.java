@@ -4,6 +4,7 @@ import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.ClosedStream;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.LedgerSnapshot;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.ledger.PendingRestore;
 import com.saltmarsh.protocol.ledger.PrunedReceipts.LogBound;
 import com.saltmarsh.protocol.ledger.RetiredExports;
@@ -72,7 +73,7 @@ public final class RecordedSettlements {
     private final List<ClosedStream> replicatedStreams;
 
     /** {@code ledger} has a pending restore, and has charged each stream up to its {@code chargedSequences}. */
-    RecordedSettlements(Ledger ledger, Map<Long, Long> chargedSequences, RestoreTable.Copy copy) {
+    RecordedSettlements(LedgerView ledger, Map<Long, Long> chargedSequences, RestoreTable.Copy copy) {
         State state = decodeState(copy);
 
         PendingRestore restore = ledger.getPendingRestore();
@@ -126,7 +127,7 @@ public final class RecordedSettlements {
      * Returns, without their ids, the adjustments that committing {@link #lateReceipts} creates. The lost ledger has created
      * them too, so its copies must not be charged.
      */
-    private List<Receipt> listLateAdjustments(Ledger ledger, Set<RecoveredReceipt> backupReceipts) {
+    private List<Receipt> listLateAdjustments(LedgerView ledger, Set<RecoveredReceipt> backupReceipts) {
         var copy = new Ledger(ledger.captureQuerySnapshot());
         var _ = copy.applyCommand(copy.getAppliedIndex(), 0, new AdminCommand.RecordLateReceipts(lateReceipts));
         return copy.getRecoveredReceipts().stream()
@@ -148,7 +149,7 @@ public final class RecordedSettlements {
     }
 
     /** Returns the table of {@code ledger}, a private copy. Its entries are parts of one {@link State}. */
-    public static RestoreTable createTable(Ledger ledger, List<LogBound> logEnds) {
+    public static RestoreTable createTable(LedgerView ledger, List<LogBound> logEnds) {
         Set<Long> recoveredStreamIds = ledger.getRecoveredReceipts().stream()
                 .map(recovered -> recovered.receipt().streamId())
                 .collect(Collectors.toSet());
@@ -186,7 +187,7 @@ public final class RecordedSettlements {
     }
 
     /** Returns the {@link State#logEnds}. One can be too low if its stores are lost, which the membership's confirmed spend reveals. {@code ledger} precedes {@code inventory}. */
-    public static List<LogBound> findLogEnds(Ledger ledger, Inventory inventory) {
+    public static List<LogBound> findLogEnds(LedgerView ledger, Inventory inventory) {
 
         Map<Long, LogBound> logEnds = new TreeMap<>();
         for (Inventory.Part part : inventory.listParts(ledger)) {

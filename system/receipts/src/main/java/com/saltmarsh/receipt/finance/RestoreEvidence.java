@@ -2,7 +2,7 @@ package com.saltmarsh.receipt.finance;
 
 import com.saltmarsh.protocol.ledger.ClusterHistory;
 import com.saltmarsh.protocol.ledger.ClusterHistory.Restore;
-import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.receipt.storage.LedgerIdentity;
@@ -22,7 +22,7 @@ import java.util.stream.Stream;
 
 /** What the memberships on the reachable stores prove about the cluster since a backup. */
 final class RestoreEvidence {
-    private final Ledger ledger;
+    private final LedgerView ledger;
     private final long clusterId;
     private final Membership backup;
     private final Membership latest;
@@ -35,7 +35,7 @@ final class RestoreEvidence {
     private final Map<Long, Membership.Log> logsByLeaseId = new TreeMap<>();
 
     /** {@code ledger} has a pending restore. {@code clusterId} is that of its backup, or 0 if that has none. */
-    RestoreEvidence(Ledger ledger, long clusterId, Map<String, List<Membership>> membershipsByNodeName) {
+    RestoreEvidence(LedgerView ledger, long clusterId, Map<String, List<Membership>> membershipsByNodeName) {
         this.ledger = ledger;
         this.clusterId = clusterId;
         backup = Membership.of(ledger);

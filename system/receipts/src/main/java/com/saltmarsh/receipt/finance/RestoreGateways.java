@@ -1,6 +1,6 @@
 package com.saltmarsh.receipt.finance;
 
-import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.receipt.replication.StoreClients;
 import com.saltmarsh.receipt.replication.StoreMessage;
@@ -19,7 +19,7 @@ public record RestoreGateways(Set<String> requiredNames, Set<String> reachableNa
     private static final Duration MEMBERSHIP_TIMEOUT = Duration.ofSeconds(2);
 
     /** {@code ledger} has a pending restore. {@code clusterId} is that of its backup, or 0 if that has none. */
-    public static RestoreGateways fetch(Ledger ledger, long clusterId, StoreClients clients) {
+    public static RestoreGateways fetch(LedgerView ledger, long clusterId, StoreClients clients) {
         Map<NodeInfo, StoreMessage.Logs> logsByStore =
                 RestorePlanner.fetchLogs(ledger, clients, Long.MAX_VALUE, MEMBERSHIP_TIMEOUT);
         RestoreEvidence evidence = RestorePlanner.collectEvidence(ledger, clusterId, logsByStore);

@@ -7,6 +7,7 @@ import com.saltmarsh.protocol.ledger.AdminCommand.CampaignChange;
 import com.saltmarsh.protocol.ledger.ClosedStream;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.LedgerSnapshot;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.ledger.PendingRestore;
 import com.saltmarsh.protocol.ledger.PrunedReceipts.StreamBound;
 import com.saltmarsh.protocol.model.Extent;
@@ -144,7 +145,7 @@ public final class RestorePlanner {
     }
 
     static RestoreEvidence collectEvidence(
-            Ledger ledger, long clusterId, Map<NodeInfo, StoreMessage.Logs> logsByStore) {
+            LedgerView ledger, long clusterId, Map<NodeInfo, StoreMessage.Logs> logsByStore) {
         return new RestoreEvidence(
                 ledger,
                 clusterId,
@@ -155,7 +156,7 @@ public final class RestorePlanner {
     }
 
     static Map<NodeInfo, StoreMessage.Logs> fetchLogs(
-            Ledger ledger, StoreClients clients, long firstLeaseId, Duration timeout) {
+            LedgerView ledger, StoreClients clients, long firstLeaseId, Duration timeout) {
         return clients.sendRequests(
                 ledger.getNodes(), _ -> new StoreMessage.ListLogs(firstLeaseId), StoreMessage.Logs.class, timeout);
     }

@@ -1,6 +1,6 @@
 package com.saltmarsh.receipt.finance;
 
-import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.receipt.replication.StoreClient;
 import com.saltmarsh.receipt.replication.StoreClients;
@@ -31,7 +31,7 @@ public record RestoreTable(String fileName, long version, LongFunction<Iterator<
     /** The last whole state of a table in the ledger of {@code restoreId}, ordered by key. */
     record Copy(long restoreId, long version, List<Entry> entries) {}
 
-    static String formatFileName(String tableName, Ledger ledger) {
+    static String formatFileName(String tableName, LedgerView ledger) {
         return formatFileName(
                 tableName,
                 ledger.getClusterHistory().clusterId(),

@@ -9,7 +9,7 @@ import com.saltmarsh.protocol.ledger.DailySpend;
 import com.saltmarsh.protocol.ledger.DailySpend.CoveredAmount;
 import com.saltmarsh.protocol.ledger.DailySpend.CoveredRange;
 import com.saltmarsh.protocol.ledger.InvoiceDays;
-import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.ledger.PrunedReceipts.LogBound;
 import com.saltmarsh.protocol.ledger.PrunedReceipts.StreamBound;
 import com.saltmarsh.protocol.ledger.ReceiptLoss;
@@ -32,7 +32,7 @@ import java.util.stream.Stream;
 
 /** The receipts of one state of the ledger that its {@link DailySpend} does not cover, summed by invoice day. */
 public final class UncoveredSpend {
-    private final Ledger ledger;
+    private final LedgerView ledger;
     private final ChargedReceipts receipts;
     private final InvoiceDays invoiceDays;
     private final AdvertiserHistory advertisers;
@@ -56,11 +56,11 @@ public final class UncoveredSpend {
     private final Set<Long> lateStreamIds = new HashSet<>();
 
     /** Reads the ends of the logs. {@code ledger} must be a private copy. */
-    public UncoveredSpend(Ledger ledger, ScanContext context) throws IOException {
+    public UncoveredSpend(LedgerView ledger, ScanContext context) throws IOException {
         this(ledger, context, ChargedReceipts.fetchInventory(ledger, context));
     }
 
-    UncoveredSpend(Ledger ledger, ScanContext context, Inventory inventory) throws IOException {
+    UncoveredSpend(LedgerView ledger, ScanContext context, Inventory inventory) throws IOException {
         this.ledger = ledger;
         DailySpend rollup = ledger.getDailySpend();
         invoiceDays = new InvoiceDays(ledger);

@@ -3,7 +3,7 @@ package com.saltmarsh.receipt.replication;
 import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.ArchiveLayout;
 import com.saltmarsh.protocol.ledger.CellLease;
-import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.receipt.replication.Inventory.Part;
@@ -37,7 +37,7 @@ public final class ArchiveCoordinator {
     private List<Extent> deletedExtents = List.of();
 
     /** Returns the change to commit, if any. {@code ledger} must be a private copy. */
-    public Optional<AdminCommand.UpdateArchive> runRound(Ledger ledger, StoreClients clients) {
+    public Optional<AdminCommand.UpdateArchive> runRound(LedgerView ledger, StoreClients clients) {
         Inventory inventory = clients.fetchInventory(ledger, REQUEST_TIMEOUT);
         List<NodeInfo> stores = sortByHealth(inventory);
         if (stores.isEmpty()
@@ -77,12 +77,12 @@ public final class ArchiveCoordinator {
                 .keySet();
     }
 
-    static List<Extent> listUnprunedExtents(Ledger ledger) {
+    static List<Extent> listUnprunedExtents(LedgerView ledger) {
         return Extent.subtractExtents(
                 ledger.getArchivedExtents(), ledger.getPrunedReceipts().listExtents());
     }
 
-    static List<Extent> listLatestExtents(Ledger ledger) {
+    static List<Extent> listLatestExtents(LedgerView ledger) {
         return Extent.subtractExtents(
                         ledger.getArchiveIndex().latestExtents(),
                         ledger.getPrunedReceipts().listExtents())
@@ -93,7 +93,7 @@ public final class ArchiveCoordinator {
     }
 
     private Optional<AdminCommand.UpdateArchive> runTasks(
-            Ledger ledger, Inventory inventory, StoreClients clients, ArchiveEvidence evidence) {
+            LedgerView ledger, Inventory inventory, StoreClients clients, ArchiveEvidence evidence) {
         List<NodeInfo> stores = sortByHealth(inventory);
         Map<NodeInfo, List<SegmentArchiver.Upload>> uploads = planUploads(ledger, inventory, stores);
         List<Extent> evictions = ledger.excludeOpeningRecords(previousArchivedExtents);
@@ -138,7 +138,7 @@ public final class ArchiveCoordinator {
     }
 
     private static Map<NodeInfo, List<SegmentArchiver.Upload>> planUploads(
-            Ledger ledger, Inventory inventory, List<NodeInfo> stores) {
+            LedgerView ledger, Inventory inventory, List<NodeInfo> stores) {
         Map<Long, Long> lastPositions = inventory.findLastPositions();
         Map<NodeInfo, List<SegmentArchiver.Upload>> uploads = new HashMap<>();
         for (Part part : inventory.listParts(ledger)) {
@@ -166,7 +166,7 @@ public final class ArchiveCoordinator {
     }
 
     /** Returns the pruned start of each log of which the archive can still have something. */
-    private List<Extent> listPrunedExtents(Ledger ledger) {
+    private List<Extent> listPrunedExtents(LedgerView ledger) {
         Map<Long, Long> prunedPositions = ledger.getPrunedReceipts().mapPositionsByLease();
         return Extent.subtractExtents(
                         ledger.getPrunedReceipts().listExtents(),

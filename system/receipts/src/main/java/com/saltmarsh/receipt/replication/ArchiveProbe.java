@@ -1,7 +1,7 @@
 package com.saltmarsh.receipt.replication;
 
 import com.saltmarsh.protocol.ledger.ArchiveLayout;
-import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.model.CopyPlacement;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.receipt.storage.ArchiveEvidence;
@@ -23,7 +23,7 @@ record ArchiveProbe(StoreClients clients, NodeInfo writer, String name) implemen
     private static final int MAX_WRITER_COUNT = 3;
 
     /** Returns a probe that most stores with an archive have found, or nothing if they share no storage. */
-    static Optional<ArchiveProbe> createSharedProbe(Ledger ledger, Inventory inventory, StoreClients clients) {
+    static Optional<ArchiveProbe> createSharedProbe(LedgerView ledger, Inventory inventory, StoreClients clients) {
         List<NodeInfo> stores = new ArrayList<>(inventory.listArchiveStores());
         // An unreachable store can have an archive too.
         int requiredHostCount = Math.min(

@@ -3,7 +3,7 @@ package com.saltmarsh.receipt.replication;
 import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.ArchiveIndex;
 import com.saltmarsh.protocol.ledger.ArchiveLayout;
-import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.receipt.storage.ArchiveEvidence;
@@ -22,13 +22,13 @@ public final class ArchiveRescan {
 
     private record Contents(List<Extent> scopedExtents, List<Extent> legacyExtents) {}
 
-    private final Ledger ledger;
+    private final LedgerView ledger;
     private final OwnedKeys ownedKeys;
     private final StoreClients clients;
     private final Runnable cancellationCheck;
 
     /** {@code ledger} must be a private copy. {@code cancellationCheck} runs before each page, and throws to end the rescan. */
-    public ArchiveRescan(Ledger ledger, OwnedKeys ownedKeys, StoreClients clients, Runnable cancellationCheck) {
+    public ArchiveRescan(LedgerView ledger, OwnedKeys ownedKeys, StoreClients clients, Runnable cancellationCheck) {
         this.ledger = ledger;
         this.ownedKeys = ownedKeys;
         this.clients = clients;

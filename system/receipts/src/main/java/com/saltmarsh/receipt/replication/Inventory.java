@@ -3,7 +3,7 @@ package com.saltmarsh.receipt.replication;
 import com.saltmarsh.protocol.ledger.ArchiveLayout;
 import com.saltmarsh.protocol.ledger.CellLease;
 import com.saltmarsh.protocol.ledger.ClosedStream;
-import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.model.CopyPlacement;
 import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.protocol.model.NodeInfo;
@@ -54,7 +54,7 @@ public record Inventory(Map<NodeInfo, StoreMessage.Extents> extentsByStore) {
      * or a missing end, that {@code ledger} relies on and has not accepted as lost.
      * The ledger must have been read before this inventory.
      */
-    public List<Part> listParts(Ledger ledger) {
+    public List<Part> listParts(LedgerView ledger) {
         Map<Long, List<StoredExtent>> storedByLease = new HashMap<>();
         extentsByStore.forEach((store, extents) -> {
             for (Extent extent : extents.stored()) {
@@ -135,7 +135,7 @@ public record Inventory(Map<NodeInfo, StoreMessage.Extents> extentsByStore) {
     }
 
     /** The ledger's backupPosition lags, so the backups can hold later records that bidders have released. */
-    public boolean reachesBackupOfEveryRecord(Ledger ledger) {
+    public boolean reachesBackupOfEveryRecord(LedgerView ledger) {
         List<NodeInfo> unreachableStores = ledger.getNodes().stream()
                 .filter(store -> !extentsByStore.containsKey(store))
                 .toList();
@@ -144,7 +144,7 @@ public record Inventory(Map<NodeInfo, StoreMessage.Extents> extentsByStore) {
     }
 
     /** Returns the closed leases for which the ledger received every receipt that the backup had not acknowledged. */
-    private static Set<Long> findRecoveredLeaseIds(Ledger ledger) {
+    private static Set<Long> findRecoveredLeaseIds(LedgerView ledger) {
         Set<Long> recoveredIds = new HashSet<>();
         Set<Long> excludedIds = new HashSet<>();
         for (ClosedStream stream : ledger.getLeaseTable().getClosedStreams()) {

@@ -1,6 +1,6 @@
 package com.saltmarsh.receipt.replication;
 
-import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.model.CopyPlacement;
 import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.protocol.model.NodeInfo;
@@ -26,7 +26,7 @@ public final class RepairPlanner {
     record Transfer(NodeInfo source, List<Extent> extents) {}
 
     /** The ledger keeps no terms of closed leases, so all records follow the most demanding of the others. */
-    public static int computeHostCount(Ledger ledger) {
+    public static int computeHostCount(LedgerView ledger) {
         return ledger.getLeaseTable().getLeases().stream()
                 .mapToInt(
                         lease -> CopyPlacement.computeHostCount(lease.getTerms().witnesses()))

@@ -1,7 +1,7 @@
 package com.saltmarsh.receipt.replication;
 
 import com.saltmarsh.protocol.ledger.CellLease;
-import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.receipt.replication.Inventory.Part;
@@ -46,14 +46,14 @@ public final class ReplicationRepair implements AutoCloseable {
         clients = new StoreClients(transport);
     }
 
-    public static ReplicationRepair start(Transport transport, Supplier<Optional<Ledger>> leaderLedger) {
+    public static ReplicationRepair start(Transport transport, Supplier<Optional<LedgerView>> leaderLedger) {
         var repair = new ReplicationRepair(transport);
         Thread.ofPlatform().daemon().name("receipt-repair").start(() -> repair.runLoop(leaderLedger));
         return repair;
     }
 
     /** Tells the reachable {@code stores} to delete what {@code ledger} records as pruned. */
-    private void deletePrunedRecords(Ledger ledger, Collection<NodeInfo> stores) {
+    private void deletePrunedRecords(LedgerView ledger, Collection<NodeInfo> stores) {
         List<Extent> extents =
                 ledger.excludeOpeningRecords(ledger.getPrunedReceipts().listExtents());
         if (!extents.isEmpty()) {
@@ -73,7 +73,7 @@ public final class ReplicationRepair implements AutoCloseable {
         return unreachableCount;
     }
 
-    private void runLoop(Supplier<Optional<Ledger>> leaderLedger) {
+    private void runLoop(Supplier<Optional<LedgerView>> leaderLedger) {
         try (clients) {
             while (!isClosed) {
                 long nextRoundNanos = System.nanoTime() + ROUND_INTERVAL.toNanos();
@@ -96,7 +96,7 @@ public final class ReplicationRepair implements AutoCloseable {
         unreachableCount = 0;
     }
 
-    void runRound(Ledger ledger) {
+    void runRound(LedgerView ledger) {
         Inventory inventory = clients.fetchInventory(ledger, REQUEST_TIMEOUT);
         Set<NodeInfo> stores = inventory.extentsByStore().keySet();
         if (!ledger.getPendingRestore().isPending()) {
@@ -138,7 +138,7 @@ public final class ReplicationRepair implements AutoCloseable {
      * A restarted gateway takes any copy that reaches its lease's backup position for a backup, and compares its log with it.
      * Until a real backup answers, a new copy would let a log that was rolled back confirm itself.
      */
-    private boolean awaitsComparison(Part part, List<Part> allParts, Ledger ledger) {
+    private boolean awaitsComparison(Part part, List<Part> allParts, LedgerView ledger) {
         CellLease lease = ledger.getLeaseTable().findLease(part.extent().leaseId());
         if (lease == null
                 || lease.getProgress().reportSequence()

@@ -1,7 +1,7 @@
 package com.saltmarsh.receipt.replication;
 
 import com.saltmarsh.protocol.ledger.CellLease;
-import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.protocol.model.NodeInfo;
 import java.io.IOException;
@@ -28,7 +28,7 @@ public record ReplicationStatus(
 
     /** Asks the stores about the records that exist at the call, and waits briefly for the backups to get the newest. */
     public static ReplicationStatus fetchStatus(
-            Ledger ledger, StoreClients clients, IOFunction<Inventory, List<Extent>> missingExtentFinder)
+            LedgerView ledger, StoreClients clients, IOFunction<Inventory, List<Extent>> missingExtentFinder)
             throws IOException {
         Inventory inventory = clients.fetchInventory(ledger, REQUEST_TIMEOUT);
         Map<Long, Long> lastPositions = inventory.findLastPositions();
@@ -66,7 +66,7 @@ public record ReplicationStatus(
     }
 
     private static List<Extent> listUnderReplicatedExtents(
-            Ledger ledger, Inventory inventory, Map<Long, Long> lastPositions) {
+            LedgerView ledger, Inventory inventory, Map<Long, Long> lastPositions) {
         int hostCount = RepairPlanner.computeHostCount(ledger);
         List<NodeInfo> stores = listRequiredStores(ledger, inventory);
         return inventory.listParts(ledger).stream()
@@ -81,7 +81,7 @@ public record ReplicationStatus(
      * unregistered only after this status has passed without it, so one that is stopped, has no lease and is the only
      * unreachable node does not count.
      */
-    private static List<NodeInfo> listRequiredStores(Ledger ledger, Inventory inventory) {
+    private static List<NodeInfo> listRequiredStores(LedgerView ledger, Inventory inventory) {
         List<NodeInfo> stores = new ArrayList<>(inventory.extentsByStore().keySet());
         List<NodeInfo> unreachable = inventory.listUnreachableStores(ledger.getNodes());
         boolean isRemoval = unreachable.size() == 1
@@ -97,7 +97,7 @@ public record ReplicationStatus(
         return stores;
     }
 
-    private static boolean isAwaitingBackup(Ledger ledger, Extent extent) {
+    private static boolean isAwaitingBackup(LedgerView ledger, Extent extent) {
         CellLease lease = ledger.getLeaseTable().findOpenLease(extent.leaseId());
         return lease != null && extent.lastPosition() > lease.getProgress().backupPosition();
     }

@@ -1,6 +1,6 @@
 package com.saltmarsh.receipt.replication;
 
-import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.receipt.storage.LedgerIdentity;
 import com.saltmarsh.transport.Addressee;
@@ -35,7 +35,7 @@ public final class StoreClients implements AutoCloseable {
     }
 
     /** Asks the stores of {@code ledger} what they hold. One that belongs to another ledger counts as unreachable. */
-    public Inventory fetchInventory(Ledger ledger, Duration timeout) {
+    public Inventory fetchInventory(LedgerView ledger, Duration timeout) {
         var request = new StoreMessage.ListLedgerExtents(LedgerIdentity.of(ledger));
         return new Inventory(sendRequests(ledger.getNodes(), _ -> request, StoreMessage.Extents.class, timeout));
     }

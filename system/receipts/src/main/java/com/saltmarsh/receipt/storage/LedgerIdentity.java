@@ -1,11 +1,11 @@
 package com.saltmarsh.receipt.storage;
 
 import com.saltmarsh.protocol.ledger.ClusterHistory;
-import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerView;
 
 /** Names the ledger on whose behalf a store is changed, because lease ids repeat between clusters. */
 public record LedgerIdentity(long clusterId, boolean isHistoryComplete, long restoreId, long lastId) {
-    public static LedgerIdentity of(Ledger ledger) {
+    public static LedgerIdentity of(LedgerView ledger) {
         ClusterHistory history = ledger.getClusterHistory();
         return new LedgerIdentity(
                 history.clusterId(),

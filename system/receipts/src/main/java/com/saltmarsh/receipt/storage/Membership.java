@@ -4,7 +4,7 @@ import com.saltmarsh.protocol.ledger.Accounts;
 import com.saltmarsh.protocol.ledger.CellLease;
 import com.saltmarsh.protocol.ledger.ClusterHistory;
 import com.saltmarsh.protocol.ledger.LeaseTable;
-import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.ledger.PrunedReceipts.StreamBound;
 import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.protocol.model.NodeInfo;
@@ -53,7 +53,7 @@ public record Membership(
         }
     }
 
-    public static Membership of(Ledger ledger) {
+    public static Membership of(LedgerView ledger) {
         LeaseTable leases = ledger.getLeaseTable();
         Map<Long, Long> positions = new TreeMap<>();
         leases.getClosedStreams().forEach(stream -> positions.merge(stream.leaseId(), stream.logPosition(), Math::max));
@@ -88,14 +88,14 @@ public record Membership(
     }
 
     /** Returns the reported sequence of each open stream. */
-    public static List<StreamBound> listOpenStreams(Ledger ledger) {
+    public static List<StreamBound> listOpenStreams(LedgerView ledger) {
         return ledger.getLeaseTable().getLeases().stream()
                 .flatMap(lease -> lease.getStreams().stream())
                 .map(stream -> new StreamBound(stream.getId(), stream.getReportedSequence()))
                 .toList();
     }
 
-    public static long sumConfirmedMicros(Ledger ledger) {
+    public static long sumConfirmedMicros(LedgerView ledger) {
         Accounts accounts = ledger.getCampaigns().getAccounts();
         return IntStream.range(0, ledger.getCampaigns().size())
                 .mapToLong(index ->
