@@ -19,10 +19,12 @@ import java.util.function.Supplier;
 
 /** Opens and accepts framed mutual TLS connections. Each starts with a {@link Handshake}, which verifies its addressee. */
 public final class Transport {
-    private static final int CONNECT_TIMEOUT_MILLIS = 1000;
+    /** A dial of a node's previous address can last this long, which delays the next lookup. TCP would resend a SYN after 1 s. */
+    private static final int CONNECT_TIMEOUT_MILLIS = 500;
+
     private static final int CLOSE_TIMEOUT_MILLIS = 100;
 
-    /** Resolves names, which can block. */
+    /** Resolves names and probes their addresses, which can block. */
     private static final Executor SETUP_EXECUTOR = Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("connection-setup").factory());
 
@@ -99,8 +101,9 @@ public final class Transport {
         });
         channel.pipeline().addLast(createTlsHandler(tls.clientContext(), channel), handler);
         connection.registerChannel(() -> SETUP_EXECUTOR.execute(() -> Address.tryParse(addressee.address())
+                .flatMap(AddressSelector::selectAddress)
                 .ifPresentOrElse(
-                        parsed -> channel.connect(parsed.resolve()).addListener(ChannelFutureListener.CLOSE_ON_FAILURE),
+                        selected -> channel.connect(selected).addListener(ChannelFutureListener.CLOSE_ON_FAILURE),
                         connection::close)));
         connection.send(handshake.encodeHello(service, addressee));
         return connection;
