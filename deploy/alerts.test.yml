@@ -47,6 +47,18 @@ tests:
 
   - interval: 1m
     input_series:
+      - series: saltmarsh_certificate_current{instance="a",certificate="https"}
+        values: 1x20 0x20
+    alert_rule_test:
+      - {alertname: SaltmarshCertificateUnusable, eval_time: 20m, exp_alerts: []}
+      - alertname: SaltmarshCertificateUnusable
+        eval_time: 34m
+        exp_alerts:
+          - exp_labels: {instance: a, certificate: https, severity: warning}
+            exp_annotations: {summary: A node cannot load its changed certificate files}
+
+  - interval: 1m
+    input_series:
       - series: saltmarsh_gateway_ready{instance="a"}
         values: 1x20 0x20
     alert_rule_test:

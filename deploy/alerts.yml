@@ -19,6 +19,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: A certificate expires within 21 days}
 
+      - alert: SaltmarshCertificateUnusable
+        expr: saltmarsh_certificate_current == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: A node cannot load its changed certificate files}
+
       - alert: SaltmarshGatewayNotReady
         expr: saltmarsh_gateway_ready == 0
         for: 1m

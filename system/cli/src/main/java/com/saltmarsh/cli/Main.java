@@ -34,6 +34,7 @@ public final class Main {
         LoadCommand.class,
         VerifyCommand.class,
         InitCommand.class,
+        CertificateCommand.class,
         GatewayCommand.class,
         BidderCommand.class,
         TokenCommand.class,

@@ -3,7 +3,7 @@ package com.saltmarsh.cli;
 import java.nio.file.Path;
 import picocli.CommandLine.Option;
 
-/** The option of the commands that create a cluster. */
+/** The option of the commands that create a cluster or its certificates. */
 final class SecretsDirectoryOption {
     @Option(
             names = "--secrets-dir",

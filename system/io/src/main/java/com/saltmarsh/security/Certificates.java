@@ -45,7 +45,7 @@ public final class Certificates {
     }
 
     /** Returns the time at which the first certificate of a chain expires. */
-    public static Instant readExpiry(Path chainFile) throws IOException {
+    static Instant readExpiry(Path chainFile) throws IOException {
         return PemReader.readChain(chainFile)[0].getNotAfter().toInstant();
     }
 

@@ -12,10 +12,11 @@ import java.security.KeyFactory;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.Arrays;
 import java.util.Base64;
 
 /**
- * Mutual TLS 1.3 between nodes. Each end trusts only the cluster's certificate authority. The certificate proves
+ * Mutual TLS 1.3 between nodes. Each end trusts only the cluster's certificate authority, or two during a {@link CertificateRotation}. The certificate proves
  * membership of the cluster and names no host, so host names are not verified.
  */
 public record ClusterTls(SslContext serverContext, SslContext clientContext) {
@@ -23,27 +24,34 @@ public record ClusterTls(SslContext serverContext, SslContext clientContext) {
         Path authorityFile = SecretsDirectory.requireFile(secretsDirectory, SecretsDirectory.AUTHORITY_CERTIFICATE);
         Path certificateFile = SecretsDirectory.requireFile(secretsDirectory, SecretsDirectory.NODE_CERTIFICATE);
         Path keyFile = SecretsDirectory.requireFile(secretsDirectory, SecretsDirectory.NODE_KEY);
-        X509Certificate authority = Certificates.readValidChain(authorityFile)[0];
+        X509Certificate[] authorities = Certificates.readValidChain(authorityFile);
         X509Certificate certificate = Certificates.readValidChain(certificateFile)[0];
         PrivateKey key = readPrivateKey(keyFile);
         Certificates.requireMatchingKey(certificate, certificateFile, key, keyFile);
-        try {
-            certificate.verify(authority.getPublicKey());
-        } catch (GeneralSecurityException exception) {
-            throw new IOException(
-                    "certificate %s is not signed by %s".formatted(certificateFile, authorityFile), exception);
+        if (Arrays.stream(authorities).noneMatch(authority -> isSignedBy(certificate, authority))) {
+            throw new IOException("certificate %s is not signed by %s".formatted(certificateFile, authorityFile));
         }
         return new ClusterTls(
-                buildContext(SslContextBuilder.forServer(key, certificate).clientAuth(ClientAuth.REQUIRE), authority),
+                buildContext(SslContextBuilder.forServer(key, certificate).clientAuth(ClientAuth.REQUIRE), authorities),
                 buildContext(
                         SslContextBuilder.forClient()
                                 .keyManager(key, certificate)
                                 .endpointIdentificationAlgorithm(null),
-                        authority));
+                        authorities));
     }
 
-    private static SslContext buildContext(SslContextBuilder builder, X509Certificate authority) throws IOException {
-        return builder.trustManager(authority)
+    private static boolean isSignedBy(X509Certificate certificate, X509Certificate authority) {
+        try {
+            certificate.verify(authority.getPublicKey());
+            return true;
+        } catch (GeneralSecurityException _) {
+            return false;
+        }
+    }
+
+    private static SslContext buildContext(SslContextBuilder builder, X509Certificate[] authorities)
+            throws IOException {
+        return builder.trustManager(authorities)
                 .sslProvider(SslProvider.OPENSSL)
                 .protocols("TLSv1.3")
                 .build();

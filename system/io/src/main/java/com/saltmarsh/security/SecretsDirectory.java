@@ -9,8 +9,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
+import java.util.UUID;
 
 /**
  * The directory that holds a cluster's certificates. The certificate authority's key is discarded once it has signed the
@@ -27,11 +27,9 @@ public final class SecretsDirectory {
 
     private SecretsDirectory() {}
 
-    /** Returns the time at which the node's certificate or its authority expires. */
-    public static Instant readExpiry(Path directory) throws IOException {
-        return Collections.min(List.of(
-                Certificates.readExpiry(directory.resolve(AUTHORITY_CERTIFICATE)),
-                Certificates.readExpiry(directory.resolve(NODE_CERTIFICATE))));
+    /** Returns the files of the trusted authorities and of the node's certificate. */
+    public static List<Path> listCertificateFiles(Path directory) throws IOException {
+        return List.of(requireFile(directory, AUTHORITY_CERTIFICATE), requireFile(directory, NODE_CERTIFICATE));
     }
 
     /**
@@ -74,7 +72,7 @@ public final class SecretsDirectory {
         return file;
     }
 
-    private static X509Bundle createNodeCertificate() throws IOException {
+    static X509Bundle createNodeCertificate() throws IOException {
         Instant now = Instant.now();
         CertificateBuilder template = new CertificateBuilder()
                 .ecp256()
@@ -82,7 +80,8 @@ public final class SecretsDirectory {
                 .notAfter(now.plus(VALIDITY));
         try {
             X509Bundle authority = template.copy()
-                    .subject("CN=Saltmarsh cluster CA")
+                    // Two authorities are trusted during a rotation, and a certificate names its issuer.
+                    .subject("CN=Saltmarsh cluster CA " + UUID.randomUUID())
                     .setKeyUsage(true, KeyUsage.keyCertSign)
                     .setIsCertificateAuthority(true)
                     .buildSelfSigned();

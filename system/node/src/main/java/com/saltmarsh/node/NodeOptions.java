@@ -1,10 +1,10 @@
 package com.saltmarsh.node;
 
-import com.saltmarsh.http.HttpBinding;
 import com.saltmarsh.process.UsageException;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.security.Certificates;
 import com.saltmarsh.transport.Address;
+import io.netty.handler.ssl.SslContext;
 import io.netty.util.NetUtil;
 import java.io.File;
 import java.io.IOException;
@@ -95,7 +95,7 @@ public final class NodeOptions {
     @Option(
             names = "--https-certificate",
             paramLabel = "FILE",
-            description = "Serve HTTPS with this PEM certificate chain.")
+            description = "Serve HTTPS with this PEM certificate chain, which is loaded again when it changes.")
     private @Nullable File httpsCertificate;
 
     @Option(names = "--https-key", paramLabel = "FILE", description = "The PEM private key of --https-certificate.")
@@ -229,14 +229,20 @@ public final class NodeOptions {
     /** Runs {@link #validate}, and reads the HTTPS certificate and key. */
     public void validateWithCertificate() throws IOException {
         validate();
-        var _ = createHttpBinding(/* offersHttp2= */ false);
+        if (httpsCertificate != null) {
+            var _ = createHttpsContext(/* offersHttp2= */ false);
+        }
     }
 
-    HttpBinding createHttpBinding(boolean offersHttp2) throws IOException {
-        return new HttpBinding(
-                new Address(listenHost, httpPort),
-                httpsCertificate == null || httpsKey == null
-                        ? null
-                        : Certificates.createHttpsContext(httpsCertificate.toPath(), httpsKey.toPath(), offersHttp2));
+    Address getHttpListenAddress() {
+        return new Address(listenHost, httpPort);
+    }
+
+    /** Requires {@code --https-certificate}. */
+    SslContext createHttpsContext(boolean offersHttp2) throws IOException {
+        return Certificates.createHttpsContext(
+                Objects.requireNonNull(httpsCertificate).toPath(),
+                Objects.requireNonNull(httpsKey).toPath(),
+                offersHttp2);
     }
 }
