@@ -944,7 +944,7 @@ components:
           type: array
           items:
             type: object
-            required: [id, gateway, state, receipt_durability, held_micros, catalog_version, as_of, bidders]
+            required: [id, gateway, state, receipt_durability, held_micros, catalog_version, as_of, bidders, embedded_bidder]
             properties:
               id: {type: integer}
               gateway: {type: string}
@@ -956,7 +956,18 @@ components:
                 description: What a write-off would charge now. Absent while the lease is open
               catalog_version: {type: integer}
               as_of: {$ref: "#/components/schemas/Time"}
-              bidders: {type: array, items: {type: string}}
+              bidders: {type: array, items: {type: string}, description: The standalone bidders}
+              embedded_bidder:
+                type: object
+                required: [state, required_witnesses, witnesses]
+                properties:
+                  state:
+                    enum: [enabled, lacks_witnesses, "off"]
+                    description: >-
+                      Unless it is `enabled`, standalone bidders run all auctions of the cell. `lacks_witnesses`: the
+                      cell has bidders on fewer than `required_witnesses` usable hosts.
+                  required_witnesses: {type: integer, description: "Each needs its own host, other than the gateway's"}
+                  witnesses: {type: array, items: {type: string}}
     RaftAddress: {type: string, description: "HOST:PORT of a replica's Raft port"}
     Replica:
       type: object

@@ -91,7 +91,7 @@ class ArchitectureTest {
             protocol,         protocol.model protocol.message
             protocol.ledger,  protocol.model protocol.message protocol wire campaign
             protocol.wallet,  protocol.model protocol.message protocol protocol.ledger
-            protocol.cell,    protocol.model protocol.message protocol
+            protocol.cell,    protocol.model protocol.message protocol protocol.bidder
             protocol.bidder,  protocol.model protocol.message protocol campaign openrtb auction
             security,         os
             os,               os

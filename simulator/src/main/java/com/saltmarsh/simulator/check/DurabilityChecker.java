@@ -3,11 +3,15 @@ package com.saltmarsh.simulator.check;
 import com.saltmarsh.protocol.cell.Caller;
 import com.saltmarsh.protocol.ledger.ClosedStream;
 import com.saltmarsh.protocol.ledger.ClosedStream.Closer;
+import com.saltmarsh.protocol.ledger.Command;
+import com.saltmarsh.protocol.ledger.CommandResult;
+import com.saltmarsh.protocol.ledger.LeaderCommand.ApplyReport;
 import com.saltmarsh.protocol.ledger.LeaseTable;
 import com.saltmarsh.protocol.message.Message;
 import com.saltmarsh.protocol.message.StreamMessage.StreamHello;
 import com.saltmarsh.protocol.message.StreamMessage.StreamSwitched;
 import com.saltmarsh.protocol.model.LeaseTerms.Durability;
+import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;
 import com.saltmarsh.simulator.cluster.CheckFailure;
@@ -34,6 +38,7 @@ public final class DurabilityChecker implements ClusterObserver {
     private final List<SentBid> sentBids = new ArrayList<>();
     private final Map<Long, SimulatedProcess> biddersByStreamId = new HashMap<>();
     private final Set<SimulatedProcess> crashedProcesses = new HashSet<>();
+    private final Map<Long, List<NodeInfo>> witnessesByEmbeddedStreamId = new HashMap<>();
     private boolean isLossForbidden;
 
     public DurabilityChecker(SimulatedCluster cluster) {
@@ -47,6 +52,18 @@ public final class DurabilityChecker implements ClusterObserver {
             biddersByStreamId.put(hello.streamId(), sender);
         } else if (message instanceof StreamSwitched switched) {
             biddersByStreamId.put(switched.streamId(), sender);
+        }
+    }
+
+    @Override
+    public void onCommit(Command command, CommandResult result) {
+        if (command instanceof ApplyReport apply
+                && !apply.report().successorRequests().isEmpty()) {
+            leases.getLeases().stream()
+                    .flatMap(lease -> lease.getStreams().stream())
+                    .filter(stream -> stream.getBidder().isEmbedded())
+                    .forEach(stream -> witnessesByEmbeddedStreamId.putIfAbsent(
+                            stream.getId(), stream.getWitnesses().listAwaited()));
         }
     }
 
@@ -106,12 +123,24 @@ public final class DurabilityChecker implements ClusterObserver {
         return closed == null || receipt.sequence() < closed.reportedSequence();
     }
 
+    /** An embedded bidder's offers survive the loss of its gateway and of one witness fewer than acknowledge each. */
+    private boolean haveOfferHoldersCrashed(long streamId) {
+        List<NodeInfo> witnesses = witnessesByEmbeddedStreamId.get(streamId);
+        if (witnesses == null) {
+            return crashedProcesses.contains(biddersByStreamId.get(streamId));
+        }
+        return crashedProcesses.stream()
+                        .filter(process -> witnesses.contains(process.getInfo()))
+                        .count()
+                > cluster.getConfig().witnesses().ackCount();
+    }
+
     private boolean wereCopiesDestroyed(SentBid bid) {
         // Under quorum durability the ledger, not the bidder, holds the second copy until the backup does.
         ClosedStream closed = leases.findClosedStream(bid.receipt().streamId());
         boolean isBidderCopyLost = cluster.getConfig().durability() == Durability.LOCAL
                 && (closed == null || closed.closer() != Closer.WITNESSES)
-                && crashedProcesses.contains(biddersByStreamId.get(bid.receipt().streamId()));
+                && haveOfferHoldersCrashed(bid.receipt().streamId());
         return bid.gateway().getDisk().hasLostRecords(bid.leaseId())
                 && (isBidderCopyLost
                         || cluster.listNodes().stream()

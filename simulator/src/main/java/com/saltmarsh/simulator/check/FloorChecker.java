@@ -1,8 +1,10 @@
 package com.saltmarsh.simulator.check;
 
 import com.saltmarsh.protocol.cell.Caller;
+import com.saltmarsh.protocol.ledger.CellLease;
 import com.saltmarsh.protocol.ledger.Command;
 import com.saltmarsh.protocol.ledger.CommandResult;
+import com.saltmarsh.protocol.ledger.LeaderCommand;
 import com.saltmarsh.protocol.message.BidderMessage.StreamRelease;
 import com.saltmarsh.protocol.message.CellMessage.ReportReply;
 import com.saltmarsh.protocol.message.Message;
@@ -66,16 +68,35 @@ public final class FloorChecker implements ClusterObserver {
     @Override
     public void onCommit(Command command, CommandResult result) {
         floors.onCommit(command, result);
+        if (command instanceof LeaderCommand.ApplyReport apply
+                && !apply.report().successorRequests().isEmpty()) {
+            addEmbeddedChains(apply.report().leaseId());
+        }
+    }
+
+    /** An embedded bidder's messages to its gateway are not observable, so each of its streams is a chain of its own. */
+    private void addEmbeddedChains(long leaseId) {
+        CellLease lease = cluster.getLedger().getLeaseTable().findLease(leaseId);
+        if (lease != null) {
+            lease.getStreams().stream()
+                    .filter(stream -> stream.getBidder().isEmbedded())
+                    .forEach(stream ->
+                            chainsByStreamId.computeIfAbsent(stream.getId(), _ -> createChain(stream.getBidder())));
+        }
+    }
+
+    private static Chain createChain(NodeInfo bidder) {
+        return new Chain(
+                bidder,
+                new PriorityQueue<>(
+                        Comparator.comparingLong(bid -> bid.receipt().sequence())));
     }
 
     @Override
     public void onMessageSent(SimulatedProcess sender, Message message) {
         switch (message) {
             case StreamHello hello -> {
-                var chain = new Chain(
-                        sender.getInfo(),
-                        new PriorityQueue<>(
-                                Comparator.comparingLong(bid -> bid.receipt().sequence())));
+                Chain chain = createChain(sender.getInfo());
                 chainsByBidder.put(sender, chain);
                 chainsByStreamId.put(hello.streamId(), chain);
             }

@@ -23,8 +23,32 @@ public record ClusterConfig(
         Latencies latencies,
         LongFunction<Matcher> matcherFactory,
         boolean encodesMessages,
-        WitnessPolicy witnesses) {
-    /** Creates settings with the default witnesses. */
+        WitnessPolicy witnesses,
+        boolean embedsBidder) {
+    /** Creates settings without embedded bidders. */
+    public ClusterConfig(
+            int walletCount,
+            Durability durability,
+            GrantMode grantMode,
+            Duration deadline,
+            Timeouts timeouts,
+            Latencies latencies,
+            LongFunction<Matcher> matcherFactory,
+            boolean encodesMessages,
+            WitnessPolicy witnesses) {
+        this(
+                walletCount,
+                durability,
+                grantMode,
+                deadline,
+                timeouts,
+                latencies,
+                matcherFactory,
+                encodesMessages,
+                witnesses,
+                /* embedsBidder= */ false);
+    }
+    /** Creates settings with the default witnesses, and without embedded bidders. */
     public ClusterConfig(
             int walletCount,
             Durability durability,

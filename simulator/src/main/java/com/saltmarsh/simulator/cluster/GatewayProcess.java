@@ -19,7 +19,12 @@ public final class GatewayProcess extends SimulatedProcess {
         ClusterConfig config = cluster.getConfig();
         var terms = new LeaseTerms(info, config.durability(), config.grantMode(), config.witnesses());
         log = new SimulatedReceiptLog(this);
-        cell = new Cell(new CellConfig(terms, config.deadline(), config.timeouts()), clock, log, this::publishEvent);
+        cell = new Cell(
+                new CellConfig(terms, config.deadline(), config.timeouts()),
+                clock,
+                log,
+                this::publishEvent,
+                config.embedsBidder() ? config.matcherFactory().apply(info.incarnation()) : null);
     }
 
     @Override

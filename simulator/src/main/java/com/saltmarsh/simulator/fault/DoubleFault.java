@@ -68,7 +68,7 @@ final class DoubleFault {
 
     /** Returns the leader or the cell's bidders on one host, once for each acknowledgement that every bid has. */
     private List<SimulatedNode> selectOtherNodes() {
-        List<LedgerStream> streams = List.copyOf(lease.getStreams());
+        List<LedgerStream> streams = lease.listStandaloneStreams();
         int hostCount = streams.stream()
                 .filter(stream -> stream.getWitnesses().permitsBids())
                 .mapToInt(stream -> lease.getTerms()

@@ -1,6 +1,7 @@
 package com.saltmarsh.simulator.fault;
 
 import com.saltmarsh.protocol.Timeouts;
+import com.saltmarsh.protocol.cell.Caller;
 import com.saltmarsh.protocol.ledger.AdminCommand.ConfirmLog;
 import com.saltmarsh.protocol.ledger.AdminCommand.RecordLateReceipts;
 import com.saltmarsh.protocol.ledger.AdminCommand.WriteOffLease;
@@ -8,6 +9,7 @@ import com.saltmarsh.protocol.ledger.CellLease;
 import com.saltmarsh.protocol.ledger.Command;
 import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.LeaderCommand.FenceLease;
+import com.saltmarsh.protocol.ledger.LedgerStream;
 import com.saltmarsh.protocol.message.CellMessage.CellReport;
 import com.saltmarsh.protocol.message.Message;
 import com.saltmarsh.protocol.model.LeaseTerms.Durability;
@@ -87,18 +89,20 @@ public final class FaultSimulation {
                 Latencies.DEFAULT,
                 _ -> new SyntheticMatcher(),
                 random.nextInt(8) == 0,
-                scheduler.pickElement(WITNESS_POLICIES));
+                scheduler.pickElement(WITNESS_POLICIES),
+                /* embedsBidder= */ Math.floorMod(seed, 3) != 0);
         cluster = new SimulatedCluster(scheduler, config, List.of(formatZone(0), formatZone(1), formatZone(2)));
         Consumer<String> trace = _ -> {};
         if (traceOutput != null) {
             trace = line -> traceOutput.accept("%9d us %s".formatted(scheduler.getNanos() / 1000, line));
-            trace.accept("durability=%s grantMode=%s deadline=%s %s %s"
+            trace.accept("durability=%s grantMode=%s deadline=%s %s %s embedsBidder=%s"
                     .formatted(
                             config.durability(),
                             config.grantMode(),
                             config.deadline(),
                             config.timeouts(),
-                            config.witnesses()));
+                            config.witnesses(),
+                            config.embedsBidder()));
             cluster.addObserver(new Tracer(trace));
         }
         moneyChecker = new MoneyChecker(cluster);
@@ -116,6 +120,20 @@ public final class FaultSimulation {
     public Map<String, Long> runSeed() {
         Map<String, Long> counts = new TreeMap<>();
         cluster.addObserver(new ClusterObserver() {
+            @Override
+            public void onBid(GatewayProcess gateway, Caller.Bid bid) {
+                LedgerStream stream = cluster.getLedger()
+                        .getLeaseTable()
+                        .findOpenStream(bid.receipt().streamId());
+                if (stream != null && stream.getBidder().isEmbedded()) {
+                    counts.merge(
+                            "embedded bids with durability "
+                                    + cluster.getConfig().durability(),
+                            1L,
+                            Long::sum);
+                }
+            }
+
             @Override
             public void onMessageReceived(SimulatedProcess receiver, Message message) {
                 if (message instanceof CellReport report) {
@@ -157,6 +175,12 @@ public final class FaultSimulation {
                 remaining > 0;
                 remaining--) {
             addNode(Role.BIDDER, random.nextInt(6));
+        }
+        if (cluster.getConfig().embedsBidder() && random.nextBoolean()) {
+            // The hosts above rarely suffice for the witnesses of an embedded bidder.
+            for (int index = 0; index < 3 * gatewayCount; index++) {
+                addNode(Role.BIDDER, 3 + index % 4);
+            }
         }
         scheduler.runUntil(
                 "the campaigns exist",

@@ -45,7 +45,7 @@ final class SingleFault implements ClusterObserver {
         this.node = node;
         leases = List.copyOf(ledger.getLeaseTable().getLeases());
         streams = leases.stream()
-                .flatMap(lease -> lease.getStreams().stream())
+                .flatMap(lease -> lease.listStandaloneStreams().stream())
                 .filter(stream -> stream.getBidder().name().equals(node.getName()))
                 .toList();
         readyGateways = cluster.listNodes(Role.GATEWAY).stream()

@@ -9,9 +9,12 @@ import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.CellLease;
 import com.saltmarsh.protocol.ledger.CommandResult;
+import com.saltmarsh.protocol.ledger.LedgerStream;
 import com.saltmarsh.protocol.ledger.LedgerView;
+import com.saltmarsh.protocol.ledger.LedgerWitnesses;
 import com.saltmarsh.protocol.model.NodeInfo;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -55,7 +58,7 @@ final class ClusterEndpoints {
         Map<String, NodeInfo> biddersByName = new LinkedHashMap<>();
         for (CellLease lease : ledger.getLeaseTable().getLeases()) {
             describeLease(lease, ledger, leases.addObject());
-            lease.getStreams()
+            lease.listStandaloneStreams()
                     .forEach(stream -> biddersByName.put(stream.getBidder().name(), stream.getBidder()));
         }
         Stream.concat(ledger.getNodes().stream(), biddersByName.values().stream())
@@ -152,13 +155,34 @@ final class ClusterEndpoints {
                         "as_of",
                         Instant.ofEpochMilli(lease.getProgress().asOfMillis()).toString())
                 .putArray("bidders");
-        lease.getStreams().stream()
+        lease.listStandaloneStreams().stream()
                 .map(stream -> stream.getBidder().name())
                 .distinct()
                 .forEach(bidders::add);
+        describeEmbeddedBidder(lease, description.putObject("embedded_bidder"));
         if (!lease.isOpen()) {
             description.put("write_off_micros", ledger.computeWriteOffMicros(lease));
         }
+    }
+
+    private static void describeEmbeddedBidder(CellLease lease, ObjectNode description) {
+        Optional<LedgerWitnesses> witnesses = lease.getStreams().stream()
+                .filter(stream -> stream.getBidder().isEmbedded())
+                .max(Comparator.comparingLong(LedgerStream::getId))
+                .map(LedgerStream::getWitnesses);
+        ArrayNode names = description
+                .put(
+                        "state",
+                        witnesses
+                                .map(latest -> latest.permitsBids() ? "enabled" : "lacks_witnesses")
+                                .orElse("off"))
+                .put(
+                        "required_witnesses",
+                        lease.getTerms()
+                                .getWitnessPolicy(/* isEmbedded= */ true)
+                                .witnessCount())
+                .putArray("witnesses");
+        witnesses.ifPresent(latest -> latest.listAwaited().forEach(witness -> names.add(witness.name())));
     }
 
     private static long parseLeaseId(HttpExchange exchange) {

@@ -14,6 +14,7 @@ import com.saltmarsh.node.gateway.CellNode;
 import com.saltmarsh.node.gateway.GatewayNode;
 import com.saltmarsh.node.warmup.WarmUp;
 import com.saltmarsh.os.FileDescriptors;
+import com.saltmarsh.protocol.bidder.IndexMatcher;
 import com.saltmarsh.protocol.cell.CellConfig;
 import com.saltmarsh.protocol.model.LeaseTerms;
 import com.saltmarsh.protocol.model.LeaseTerms.Durability;
@@ -79,6 +80,15 @@ final class GatewayCommand implements NodeStartCommand {
     private GrantMode grantMode;
 
     @Option(
+            names = "--embedded-bidder",
+            arity = "1",
+            paramLabel = "true|false",
+            defaultValue = "true",
+            description =
+                    "Run auctions in this process while its cell has bidders on --witnesses + 1 other hosts. With false, standalone bidders run all of them. Default: ${DEFAULT-VALUE}.")
+    private boolean embedsBidder;
+
+    @Option(
             names = "--drain-grace-ms",
             paramLabel = "MS",
             defaultValue = "500",
@@ -124,7 +134,11 @@ final class GatewayCommand implements NodeStartCommand {
 
         ReceiptNode receipts =
                 ReceiptNode.open(nodeOptions.getDataDirectory(), archive, process.getTls(), process.getRegistry());
-        var cell = new CellNode(context, config, receipts::startLog);
+        var cell = new CellNode(
+                context,
+                config,
+                receipts::startLog,
+                embedsBidder ? new IndexMatcher(config.terms().gateway().incarnation()) : null);
         var tokenCopy = TokenCopy.open(nodeOptions.getDataDirectory(), process.getNodeTokens());
         tokenCopy.startWriting();
         context.tokenRequester().startRenewing();

@@ -102,7 +102,12 @@ final class InMemoryCluster implements Caller, ReceiptLog {
     }
 
     void startGateway() {
-        cell = new Cell(new CellConfig(createLeaseTerms(), deadline, Timeouts.DEFAULT), gatewayClock, this, listener);
+        cell = new Cell(
+                new CellConfig(createLeaseTerms(), deadline, Timeouts.DEFAULT),
+                gatewayClock,
+                this,
+                listener,
+                /* embeddedMatcher= */ null);
         connectGateway();
     }
 

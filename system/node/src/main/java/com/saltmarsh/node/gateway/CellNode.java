@@ -6,19 +6,24 @@ import com.saltmarsh.node.ProtocolDriver;
 import com.saltmarsh.node.StreamConnection;
 import com.saltmarsh.node.SystemClock;
 import com.saltmarsh.node.WalletDialer;
+import com.saltmarsh.protocol.bidder.Matcher;
 import com.saltmarsh.protocol.cell.Caller;
 import com.saltmarsh.protocol.cell.Cell;
 import com.saltmarsh.protocol.cell.CellConfig;
+import com.saltmarsh.protocol.cell.EmbeddedState;
 import com.saltmarsh.protocol.cell.ReceiptLog;
 import com.saltmarsh.protocol.message.CellMessage.LogReport;
 import com.saltmarsh.receipt.LogListener;
 import com.saltmarsh.transport.ConnectionListener;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.time.Duration;
+import java.util.Locale;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link Cell} connected to its bidders, the wallet replicas and a receipt log. */
 public final class CellNode implements AutoCloseable {
@@ -28,10 +33,18 @@ public final class CellNode implements AutoCloseable {
     private final ProtocolDriver driver;
     private final WalletDialer walletDialer;
 
-    /** {@code logFactory} creates a log that calls the given listener through the given executor. */
-    public CellNode(NodeContext context, CellConfig config, BiFunction<Executor, LogListener, ReceiptLog> logFactory) {
+    /** {@code logFactory} creates a log that calls the given listener through the given executor. {@code embeddedMatcher} is null if the gateway has no embedded bidder. */
+    public CellNode(
+            NodeContext context,
+            CellConfig config,
+            BiFunction<Executor, LogListener, ReceiptLog> logFactory,
+            @Nullable Matcher embeddedMatcher) {
         cell = new Cell(
-                config, new SystemClock(), logFactory.apply(this::executeOnLoop, new LogForwarder()), context.events());
+                config,
+                new SystemClock(),
+                logFactory.apply(this::executeOnLoop, new LogForwarder()),
+                context.events(),
+                embeddedMatcher);
         deadline = config.deadline();
         driver = new ProtocolDriver(context.loop(), cell);
         pacer = new LoopPacer(context.loop(), cell::canDelayEvents);
@@ -105,13 +118,25 @@ public final class CellNode implements AutoCloseable {
     }
 
     private void addGauges(PrometheusRegistry registry) {
+        GaugeWithCallback.builder()
+                .name("saltmarsh_gateway_embedded_bidder")
+                .help(
+                        "1 for the present state of the embedded bidder. Unless it is serving, standalone bidders get all requests")
+                .labelNames("state")
+                .callback(gauge -> {
+                    EmbeddedState present = driver.readState(cell::getEmbeddedState);
+                    for (EmbeddedState state : EmbeddedState.values()) {
+                        gauge.call(state == present ? 1 : 0, state.name().toLowerCase(Locale.ROOT));
+                    }
+                })
+                .register(registry);
         driver.addGauge(registry, "saltmarsh_gateway_ready", "1 if the gateway can bid", () -> cell.isReady() ? 1 : 0);
         driver.addGauge(registry, "saltmarsh_gateway_lease_id", "The current cell lease, or 0", () ->
                 (double) cell.getStatus().leaseId());
         driver.addGauge(
                 registry,
                 "saltmarsh_gateway_ready_bidders",
-                "Bidders that get requests",
+                "Standalone bidders that can take requests",
                 () -> cell.getStatus().readyBidderCount());
         driver.addGauge(
                 registry,

@@ -78,7 +78,8 @@ final class WarmUpCluster implements AutoCloseable {
         peerAddress = new Address(ANY_LOOPBACK_PORT.host(), peerSocket.getPort());
         var terms = new LeaseTerms(
                 createIdentity(Role.GATEWAY, peerAddress), durability, GrantMode.MEMORY, WitnessPolicy.DEFAULT);
-        cell = new CellNode(createContext(), new CellConfig(terms, deadline, TIMEOUTS), logFactory);
+        cell = new CellNode(
+                createContext(), new CellConfig(terms, deadline, TIMEOUTS), logFactory, /* embeddedMatcher= */ null);
         cell.joinCluster();
         for (int index = 0; index < bidderCount; index++) {
             String name = "bidder-" + index;

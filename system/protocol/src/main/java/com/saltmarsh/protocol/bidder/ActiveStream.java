@@ -157,9 +157,9 @@ final class ActiveStream {
         return answered;
     }
 
-    boolean isRecoveryDue() {
+    boolean isRecoveryDue(boolean witnessAwaitsOutcomes) {
         return fenced
-                && (retainedOffers.getDecidedSequence() == retainedOffers.getNextSequence()
+                && ((retainedOffers.isDecided() && !witnessAwaitsOutcomes)
                         || ticker.hasElapsed(fenceNanos, OUTCOME_TIMEOUT));
     }
 

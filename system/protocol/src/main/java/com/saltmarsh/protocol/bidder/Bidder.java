@@ -31,6 +31,7 @@ import com.saltmarsh.protocol.message.WitnessMessage.WitnessRequest;
 import com.saltmarsh.protocol.model.CatalogEntry;
 import com.saltmarsh.protocol.model.NodeInfo;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -69,6 +70,10 @@ public final class Bidder implements ProtocolNode {
     private final Map<Long, RetainedOffers> endedStreams = new TreeMap<>();
 
     private final Witness witness;
+
+    /** The requests for this witness's reports that wait for the end of {@link #stream}. */
+    private final List<WitnessRequest> deferredRequests = new ArrayList<>();
+
     private final UnreachableLeases unreachableLeases;
     private @Nullable ActiveStream stream;
     /** The highest stream that was assigned or reported. Ids only increase, so this also fences delayed assignments. */
@@ -164,6 +169,10 @@ public final class Bidder implements ProtocolNode {
             case AuctionBatch batch -> {
                 batchMillis = batch.timeMillis();
                 active.onMessage(batch);
+                if (node.isEmbedded() && batch.requests().isEmpty()) {
+                    // No offers follow, and a recovery presumes each offer whose outcome the witnesses lack.
+                    active.publisher.sendChanges(/* includeActive= */ true);
+                }
             }
             default -> active.onMessage(message);
         }
@@ -182,7 +191,18 @@ public final class Bidder implements ProtocolNode {
             when stream != null && stream.retainedOffers.getStreamIds().contains(request.streamId()) -> stream.fence();
             case RecoveryRequest(long streamId, int firstIndex) -> sendRecoveryReport(streamId, firstIndex);
             case Message.OutageNotice _ -> hasOutageNotice = true;
-            case WitnessRequest request -> sendWitnessReport(request);
+            case WitnessRequest request
+            when stream != null && request.leaseId() == stream.assignment.leaseId() -> {
+                // The report must cover every acknowledgement that the gateway can ever receive, so it follows the
+                // stream's end.
+                stream.fence();
+                witness.fenceCopy(request.streamId());
+                deferredRequests.add(request);
+            }
+            case WitnessRequest request -> {
+                wallet.send(witness.createReport(request, node.incarnation()));
+                sendStatus();
+            }
             case StopCopy stop -> witness.stopCopy(stop.streamId());
             case StreamRelease(long streamId) -> {
                 if (stream != null && streamId == getActiveStreamId()) {
@@ -192,6 +212,18 @@ public final class Bidder implements ProtocolNode {
             }
             default -> {}
         }
+    }
+
+    /**
+     * Starts a stream of a gateway's embedded bidder, which has no connection to the wallet. It forgets its earlier streams,
+     * which only their gateway, their witnesses or the log can close.
+     */
+    public void startEmbeddedStream(StreamAssignment assignment) {
+        if (stream != null) {
+            endStream(stream, "the gateway opened another");
+        }
+        endedStreams.clear();
+        onAssignment(assignment);
     }
 
     private void onAssignment(StreamAssignment assignment) {
@@ -255,7 +287,7 @@ public final class Bidder implements ProtocolNode {
     }
 
     private void runTick() {
-        if (stream != null && stream.isRecoveryDue()) {
+        if (stream != null && stream.isRecoveryDue(witness.awaitsOutcomes())) {
             endStream(stream, "its lease is fenced");
         } else if (stream != null && stream.isSilent(timeouts.streamTimeout())) {
             endStream(stream, "the gateway is silent");
@@ -353,13 +385,17 @@ public final class Bidder implements ProtocolNode {
         ended.close();
         witness.endCopies();
         streamIds.forEach(endedId -> endedStreams.put(endedId, ended.retainedOffers));
-        listener.onEvent(Event.STREAM_ENDED, "streamId=%d: %s".formatted(streamId, cause));
+        if (!node.isEmbedded()) { // Its cell publishes the same event.
+            listener.onEvent(Event.STREAM_ENDED, "streamId=%d: %s".formatted(streamId, cause));
+        }
         if (!ended.hasAnswered() || ended.isSilent(timeouts.streamTimeout())) {
             unreachableLeases.recordFailure(ended.assignment.leaseId());
         }
         if (ended.isFenced()) {
             streamIds.forEach(endedId -> sendRecoveryReport(endedId, 0));
         }
+        deferredRequests.forEach(request -> wallet.send(witness.createReport(request, node.incarnation())));
+        deferredRequests.clear();
         sendStatus();
     }
 
@@ -371,15 +407,6 @@ public final class Bidder implements ProtocolNode {
                 .computeIfAbsent(streamId, RetainedOffers::new)
                 .getRecoveryReport(streamId, node.incarnation())
                 .createPart(firstIndex));
-    }
-
-    private void sendWitnessReport(WitnessRequest request) {
-        // The report must cover every acknowledgement that the gateway can ever receive.
-        if (stream != null && request.leaseId() == stream.assignment.leaseId()) {
-            endStream(stream, "its lease is fenced");
-        }
-        wallet.send(witness.createReport(request, node.incarnation()));
-        sendStatus();
     }
 
     private BidderPhase getPhase() {

@@ -104,7 +104,7 @@ final class OfferPublisher {
         hasSentOffersInTick = false;
     }
 
-    private void sendChanges(boolean includeActive) {
+    void sendChanges(boolean includeActive) {
         cursors.forEach((connection, cursor) -> {
             if (!isActive(cursor)) {
                 Optional.ofNullable(offers.createRelease(cursor)).ifPresent(connection::send);

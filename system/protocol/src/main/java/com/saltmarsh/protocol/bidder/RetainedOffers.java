@@ -93,6 +93,11 @@ final class RetainedOffers {
         return decidedSequence;
     }
 
+    /** Returns whether every offer has its outcome. */
+    boolean isDecided() {
+        return decidedSequence == getNextSequence();
+    }
+
     void addOffer(String requestId, Offer offer, long timeMillis) {
         offers.addOffer(offer, requestId);
         outcomes.add(UNDECIDED);
@@ -144,6 +149,15 @@ final class RetainedOffers {
             timesMillis.add(timeMillis);
         }
         recordOutcomes(copy.outcomes());
+        logPosition = Math.max(logPosition, copy.logPosition());
+    }
+
+    /** Takes only the outcomes of the offers that are here already. */
+    void applyOutcomes(OfferCopy copy) {
+        releaseOffers(copy.releasedSequence());
+        recordOutcomes(copy.outcomes().stream()
+                .filter(outcome -> outcome.sequence() < getNextSequence())
+                .toList());
         logPosition = Math.max(logPosition, copy.logPosition());
     }
 

@@ -41,6 +41,7 @@ final class Witness {
         long dialNanos;
         long lastContactNanos;
         long relayEndNanos;
+        boolean isFenced;
 
         @Nullable
         CopyAck lastAck;
@@ -69,6 +70,18 @@ final class Witness {
         dialBidder(copy);
     }
 
+    /** From now on the copy takes only outcomes, which keep its last offers from being presumed if the gateway is running. */
+    void fenceCopy(long streamId) {
+        ActiveCopy copy = activeCopies.get(streamId);
+        if (copy != null) {
+            copy.isFenced = true;
+        }
+    }
+
+    boolean awaitsOutcomes() {
+        return activeCopies.values().stream().anyMatch(copy -> copy.isFenced && !copy.offers.isDecided());
+    }
+
     void stopCopy(long streamId) {
         endedCopies.remove(streamId);
         ActiveCopy copy = activeCopies.remove(streamId);
@@ -79,7 +92,9 @@ final class Witness {
 
     void onOfferCopy(Connection connection, OfferCopy message, long timeMillis) {
         ActiveCopy copy = byConnection.get(connection);
-        if (copy != null) {
+        if (copy != null && copy.isFenced) {
+            copy.offers.applyOutcomes(message);
+        } else if (copy != null) {
             copy.lastContactNanos = ticker.getRunningNanos();
             copy.offers.applyCopy(message, timeMillis);
             var ack =

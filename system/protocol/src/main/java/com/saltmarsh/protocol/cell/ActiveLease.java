@@ -12,6 +12,7 @@ import com.saltmarsh.protocol.model.Catalog;
 import com.saltmarsh.protocol.model.CatalogEntry;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Everything that a gateway has under one cell lease. A new lease starts with no money and no streams. */
 final class ActiveLease {
@@ -30,6 +31,7 @@ final class ActiveLease {
     private final Ticker ticker;
     private final Catalog catalog;
     private final SupersededEntries supersededEntries;
+    private final @Nullable EmbeddedBidder embeddedBidder;
     private CellPhase phase = CellPhase.SERVING;
     /** The wallet's catalog version when the lease began. No bidder gets requests with an older catalog. */
     private long requiredCatalogVersion = Long.MAX_VALUE;
@@ -41,8 +43,10 @@ final class ActiveLease {
             WalletLink link,
             Catalog catalog,
             ReceiptLog receiptLog,
-            EventListener listener) {
+            EventListener listener,
+            @Nullable EmbeddedBidder embeddedBidder) {
         this.id = id;
+        this.embeddedBidder = embeddedBidder;
         this.config = config;
         this.clock = clock;
         this.catalog = catalog;
@@ -104,7 +108,24 @@ final class ActiveLease {
         }
         if (isServing()) {
             streamTable.updateStreams(reply);
+            long embeddedStreamId = witnessTable.findEmbeddedStreamId(reply.successorIds());
+            if (embeddedBidder != null && embeddedStreamId != 0) {
+                streamTable.addEmbeddedStream(embeddedStreamId);
+                embeddedBidder.startStream(id, embeddedStreamId);
+            }
         }
+    }
+
+    /** The gateway must have an embedded bidder. */
+    EmbeddedState getEmbeddedState() {
+        BidderStream stream = streamTable.findEmbeddedStream();
+        if (stream == null || stream.state != BidderStream.State.READY) {
+            return EmbeddedState.STARTING;
+        }
+        if (router.isRoutable(stream)) {
+            return EmbeddedState.SERVING;
+        }
+        return stream.chain.getNextCopies().canCopyOffers() ? EmbeddedState.BLOCKED : EmbeddedState.LACKS_COPIES;
     }
 
     private void onWitnessed(PendingRequest request) {
@@ -128,6 +149,10 @@ final class ActiveLease {
         boolean ticked = ticker.tryTick();
         supersededEntries.setTime(log.getTimeMillis());
         long delayNanos = pipeline.runTimers(nowNanos);
+        if (embeddedBidder != null && embeddedBidder.deliverMessages()) {
+            // Its offers join this poll's sync, and may need grants.
+            delayNanos = pipeline.runTimers(clock.getNanos());
+        }
         delayNanos = Math.min(
                 delayNanos, witnessTable.selectActiveWitnesses(ticked, pipeline.getSwitchCostNanos(), nowNanos));
         // The disk and the bidders work while the responses are written.
@@ -148,6 +173,8 @@ final class ActiveLease {
         delayNanos = Math.min(delayNanos, router.sendBatchesIfDue(nowNanos));
         delayNanos = Math.min(
                 delayNanos, streamTable.sendUpdates(catalog, catalog.getVersion() >= requiredCatalogVersion, nowNanos));
+        witnessTable.setNeedsEmbeddedStream(
+                embeddedBidder != null && isServing() && streamTable.findEmbeddedStream() == null);
         CellPhase reportedPhase = warmingUp && isServing() ? CellPhase.WARMING_UP : phase;
         delayNanos = Math.min(delayNanos, reporter.sendReportIfDue(reportedPhase, catalog.getVersion(), nowNanos));
         return Math.min(delayNanos, ticker.getNanosUntilTick());

@@ -112,6 +112,11 @@ final class BidderStream {
         return Objects.requireNonNull(bidder);
     }
 
+    /** Returns whether the bidder has connected, and runs in this process. */
+    boolean isEmbedded() {
+        return bidder != null && bidder.isEmbedded();
+    }
+
     /** Returns whether the bidder is connected and stays. */
     boolean isActive() {
         return state == State.LOADING || state == State.READY;

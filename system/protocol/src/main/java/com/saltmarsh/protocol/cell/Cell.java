@@ -9,6 +9,7 @@ import com.saltmarsh.protocol.ProtocolNode;
 import com.saltmarsh.protocol.ReplicaProber;
 import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.WalletLink;
+import com.saltmarsh.protocol.bidder.Matcher;
 import com.saltmarsh.protocol.message.CellMessage.BackupAssignment;
 import com.saltmarsh.protocol.message.CellMessage.BudgetNotice;
 import com.saltmarsh.protocol.message.CellMessage.CellHello;
@@ -47,6 +48,7 @@ public final class Cell implements ProtocolNode {
     private final LogReporter logReporter;
     private final ReplicaProber prober;
     private final ReplicaLatencies replicaLatencies;
+    private final @Nullable EmbeddedBidder embeddedBidder;
     private @Nullable ActiveLease lease;
     private long highestCommitIndex;
     /** A second request to the same leader would fence the lease that the first one opens. */
@@ -61,7 +63,13 @@ public final class Cell implements ProtocolNode {
     /** The wallet lost commits. The gateway takes no further lease until it is restarted. */
     private boolean stopped;
 
-    public Cell(CellConfig config, Clock clock, ReceiptLog receiptLog, EventListener listener) {
+    /** {@code embeddedMatcher} is that of the gateway's embedded bidder, or null if it has none. */
+    public Cell(
+            CellConfig config,
+            Clock clock,
+            ReceiptLog receiptLog,
+            EventListener listener,
+            @Nullable Matcher embeddedMatcher) {
         this.config = config;
         this.clock = clock;
         this.receiptLog = receiptLog;
@@ -72,6 +80,8 @@ public final class Cell implements ProtocolNode {
         this.logReporter = new LogReporter(receiptLog, link);
         this.prober = new ReplicaProber(config.terms().gateway(), clock);
         this.replicaLatencies = new ReplicaLatencies(clock, link);
+        this.embeddedBidder =
+                embeddedMatcher == null ? null : new EmbeddedBidder(this, config, clock, embeddedMatcher, listener);
     }
 
     /** Starts an auction. The cell keeps {@code body}, and answers {@code caller} before the deadline. */
@@ -86,6 +96,9 @@ public final class Cell implements ProtocolNode {
 
     @Override
     public void onMessage(Connection connection, Message message) {
+        if (embeddedBidder != null && embeddedBidder.tryAcceptMessage(connection, message)) {
+            return;
+        }
         if (link.isLeader(connection)) {
             prober.onLeaderMessage(message);
         }
@@ -165,7 +178,8 @@ public final class Cell implements ProtocolNode {
             case LeaseOpened opened -> {
                 isLeaseRequested = false;
                 if (lease == null && canTakeLease()) {
-                    lease = new ActiveLease(opened.leaseId(), config, clock, link, catalog, receiptLog, listener);
+                    lease = new ActiveLease(
+                            opened.leaseId(), config, clock, link, catalog, receiptLog, listener, embeddedBidder);
                     listener.onEvent(Event.LEASE_OPENED, "leaseId=" + opened.leaseId());
                 }
             }
@@ -212,6 +226,9 @@ public final class Cell implements ProtocolNode {
         prober.onClosed(connection);
         catalogDownload.onClosed(connection);
         replicaLatencies.onClosed(connection);
+        if (embeddedBidder != null) {
+            embeddedBidder.onClosed(connection);
+        }
         if (lease != null) {
             lease.streamTable.onClosed(connection, clock.getNanos());
         }
@@ -229,6 +246,20 @@ public final class Cell implements ProtocolNode {
             awaitingDisk = false;
             sendHello();
         }
+        if (embeddedBidder == null) {
+            return pollLease();
+        }
+        var _ = embeddedBidder.deliverMessages();
+        long bidderDelayNanos = embeddedBidder.poll();
+        long delayNanos = pollLease();
+        while (embeddedBidder.deliverMessages()) {
+            bidderDelayNanos = embeddedBidder.poll();
+            delayNanos = pollLease();
+        }
+        return Math.min(delayNanos, bidderDelayNanos);
+    }
+
+    private long pollLease() {
         return lease == null ? Timeouts.TICK_NANOS : lease.poll(warmingUp);
     }
 
@@ -291,13 +322,20 @@ public final class Cell implements ProtocolNode {
         return lease != null && lease.isReady();
     }
 
+    public EmbeddedState getEmbeddedState() {
+        if (embeddedBidder == null) {
+            return EmbeddedState.OFF;
+        }
+        return lease == null ? EmbeddedState.STARTING : lease.getEmbeddedState();
+    }
+
     public CellStatus getStatus() {
         if (lease == null) {
             return new CellStatus(0, 0, 0, 0, 0, catalog.getVersion(), 0, 0);
         }
         return new CellStatus(
                 lease.id,
-                lease.router.countRoutableStreams(),
+                lease.router.countRoutableStreams() - (getEmbeddedState() == EmbeddedState.SERVING ? 1 : 0),
                 lease.witnessTable.countDegradedStreams(),
                 lease.router.countBlockedStreams(),
                 lease.pipeline.getInFlightCount(),

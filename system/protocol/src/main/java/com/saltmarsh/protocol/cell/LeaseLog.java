@@ -9,6 +9,7 @@ import java.time.Duration;
 final class LeaseLog {
     private static final Duration STALL_TIMEOUT = Duration.ofMillis(250);
 
+    private final long leaseId;
     private final ReceiptLog log;
     private final Ticker ticker;
     private final LedgerClock ledgerClock;
@@ -24,6 +25,7 @@ final class LeaseLog {
     LeaseLog(long leaseId, ReceiptLog log, Ticker ticker, LedgerClock ledgerClock) {
         this.ledgerClock = ledgerClock;
         this.log = log;
+        this.leaseId = leaseId;
         this.ticker = ticker;
         log.openLog(leaseId);
     }
@@ -74,6 +76,10 @@ final class LeaseLog {
 
     void onBackedUp(long position) {
         backedUpPosition = Math.max(backedUpPosition, position);
+    }
+
+    long getLeaseId() {
+        return leaseId;
     }
 
     long getSyncedPosition() {

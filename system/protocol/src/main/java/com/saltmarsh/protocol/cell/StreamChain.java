@@ -17,6 +17,8 @@ final class StreamChain {
     /** The streams whose close is not committed, oldest first. */
     final List<OfferStream> openStreams = new ArrayList<>();
 
+    final WitnessPolicy policy;
+
     /** The stream of the next offer. */
     OfferStream current;
 
@@ -54,6 +56,7 @@ final class StreamChain {
     private long bidderDecidedSequence;
 
     StreamChain(long firstStreamId, LeaseLog log, WitnessPolicy policy) {
+        this.policy = policy;
         current = new OfferStream(firstStreamId, log, StreamWitnesses.createEmpty());
         openStreams.add(current);
         permitsBids = policy.witnessCount() == 0;

@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The streams of one lease, from their assignment until they end. */
 final class StreamTable {
@@ -41,6 +42,7 @@ final class StreamTable {
     /** Keeps a delayed hello from reopening a stream whose close is reported. */
     private final LongOpenHashSet knownStreamIds = new LongOpenHashSet();
 
+    private @Nullable BidderStream embeddedStream;
     private long busyUntilNanos;
 
     StreamTable(
@@ -94,10 +96,27 @@ final class StreamTable {
 
     private void addStream(long streamId) {
         if (knownStreamIds.add(streamId)) {
-            var stream = new BidderStream(streamId, log, witnessTable.getPolicy());
-            stream.lastContactNanos = ticker.getRunningNanos();
-            streams.add(stream);
+            streams.add(createStream(streamId, /* isEmbedded= */ false));
         }
+    }
+
+    /** Puts the stream first, because the router prefers earlier ones. */
+    void addEmbeddedStream(long streamId) {
+        knownStreamIds.add(streamId);
+        embeddedStream = createStream(streamId, /* isEmbedded= */ true);
+        streams.addFirst(embeddedStream);
+    }
+
+    /** Returns the embedded bidder's connection, until the close of all its streams is committed. */
+    @Nullable
+    BidderStream findEmbeddedStream() {
+        return embeddedStream == null || embeddedStream.chain.openStreams.isEmpty() ? null : embeddedStream;
+    }
+
+    private BidderStream createStream(long streamId, boolean isEmbedded) {
+        var stream = new BidderStream(streamId, log, witnessTable.getPolicy(isEmbedded));
+        stream.lastContactNanos = ticker.getRunningNanos();
+        return stream;
     }
 
     /** Drops the messages of an ended stream, so a resumed bidder's offers are never sent. */
@@ -158,7 +177,8 @@ final class StreamTable {
             if (feed == null) {
                 continue;
             }
-            boolean isPaced = isBusy && stream.state == BidderStream.State.READY;
+            // The embedded bidder indexes on this thread, so it delays requests even while it is loading.
+            boolean isPaced = isBusy && (stream.state == BidderStream.State.READY || stream.isEmbedded());
             if (mayEncodeDelta && feed.getNanosUntilDelta(catalog, isPaced, nowNanos) == 0) {
                 feed.sendDelta(catalog, nowNanos);
                 // The next bidder is served after the requests that arrive meanwhile.

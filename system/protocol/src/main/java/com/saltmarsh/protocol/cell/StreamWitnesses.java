@@ -10,7 +10,7 @@ import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 
-/** The witnesses of one stream, which never change, and how far they have acknowledged it. Only {@code ackCount}
+/** The witnesses of one stream, which never change, and how far they have acknowledged it. Only {@code activeCount}
  * of them are active and get its offers. Another takes over, with the retained offers, when it would be faster. */
 final class StreamWitnesses implements OfferCopies {
     /** Leaves time for a new connection, and for a witness to dial again. */
@@ -58,7 +58,11 @@ final class StreamWitnesses implements OfferCopies {
 
     private final List<BidderStream> members;
     private final int ackCount;
+    private final int activeCount;
     private final Copy[] copies;
+
+    /** Scratch space of {@link #estimateDelayNanos}. */
+    private final long[] delaysNanos;
 
     private final PriorityQueue<WaitingRequest> waitingRequests =
             new PriorityQueue<>(Comparator.comparingLong(WaitingRequest::sequence));
@@ -78,11 +82,13 @@ final class StreamWitnesses implements OfferCopies {
     /** The witnesses that are silent toward the bidder too. */
     private int unreachableMask;
 
-    StreamWitnesses(List<BidderStream> members, int ackCount, boolean isIdle, long runningNanos) {
+    StreamWitnesses(List<BidderStream> members, int ackCount, int activeCount, boolean isIdle, long runningNanos) {
+        this.activeCount = activeCount;
         this.isIdle = isIdle;
         this.members = members;
         this.ackCount = ackCount;
         copies = new Copy[members.size()];
+        delaysNanos = new long[members.size()];
         for (int index = 0; index < copies.length; index++) {
             copies[index] = new Copy();
             copies[index].expectedNanos = runningNanos;
@@ -91,7 +97,7 @@ final class StreamWitnesses implements OfferCopies {
     }
 
     static StreamWitnesses createEmpty() {
-        return new StreamWitnesses(List.of(), 0, /* isIdle= */ false, 0);
+        return new StreamWitnesses(List.of(), 0, 0, /* isIdle= */ false, 0);
     }
 
     List<BidderStream> getMembers() {
@@ -138,11 +144,14 @@ final class StreamWitnesses implements OfferCopies {
 
     @Override
     public long estimateDelayNanos(long nowNanos) {
-        long delayNanos = 0;
+        int delayCount = 0;
         for (int index = 0; index < copies.length; index++) {
-            delayNanos = Math.max(delayNanos, isActive(index) ? copies[index].estimateDelayNanos(nowNanos) : 0);
+            if (isActive(index)) {
+                delaysNanos[delayCount++] = copies[index].estimateDelayNanos(nowNanos);
+            }
         }
-        return delayNanos;
+        Arrays.sort(delaysNanos, 0, delayCount);
+        return delayCount == 0 ? 0 : delaysNanos[ackCount - 1];
     }
 
     /** Returns how long {@code witness} has owed an acknowledgement; 0 if it is no member. */
@@ -201,6 +210,10 @@ final class StreamWitnesses implements OfferCopies {
         return receivedSequence > witnessedSequence;
     }
 
+    boolean hasStandby() {
+        return activeCount < copies.length;
+    }
+
     boolean hasEndedWitness() {
         return members.stream().anyMatch(member -> member.state == BidderStream.State.ENDED);
     }
@@ -212,7 +225,7 @@ final class StreamWitnesses implements OfferCopies {
     /** Activates the fastest witnesses, in place of any that are clearly slower. Returns whether that changed the mask. */
     boolean selectActiveWitnesses(long switchCostNanos, long nowNanos) {
         int newMask = 0;
-        for (int count = 0; count < ackCount; count++) {
+        for (int count = 0; count < activeCount; count++) {
             int bestIndex = -1;
             long bestNanos = Long.MAX_VALUE;
             for (int index = 0; index < copies.length; index++) {

@@ -21,8 +21,7 @@ final class WitnessSelector {
     private static final int STREAMS_PER_WITNESS = 16;
 
     private final List<BidderStream> streams;
-    private final int witnessCount;
-    private final int ackCount;
+
     private final NodeInfo gateway;
     private final Ticker ticker;
     private final Comparator<BidderStream> preference;
@@ -33,8 +32,7 @@ final class WitnessSelector {
     WitnessSelector(List<BidderStream> streams, LeaseTerms terms, Ticker ticker) {
         this.ticker = ticker;
         this.streams = streams;
-        this.witnessCount = terms.witnesses().witnessCount();
-        this.ackCount = terms.witnesses().ackCount();
+
         this.gateway = terms.gateway();
         this.preference = Comparator.<BidderStream>comparingInt(
                         candidate -> gateway.rankSharedFailure(candidate.getBidder()))
@@ -47,13 +45,19 @@ final class WitnessSelector {
         this.floor = floor;
     }
 
+    /** An embedded bidder's policy never shrinks, because standalone bidders make safer use of fewer hosts. */
+    boolean permitsBids(BidderStream stream, List<BidderStream> witnesses) {
+        return meetsFloor(stream, witnesses)
+                && (!stream.isEmbedded() || witnesses.size() == stream.chain.policy.witnessCount());
+    }
+
     /** Returns whether every bid of {@code stream} meets the floor, whichever of {@code witnesses} acknowledge it. */
-    boolean meetsFloor(BidderStream stream, List<BidderStream> witnesses) {
+    private boolean meetsFloor(BidderStream stream, List<BidderStream> witnesses) {
         return floor.isMetBy(gateway, stream.getBidder())
                 || witnesses.stream()
                                 .filter(witness -> !floor.isMetBy(gateway, witness.getBidder()))
                                 .count()
-                        < Math.min(ackCount, witnesses.size());
+                        < Math.min(stream.chain.policy.ackCount(), witnesses.size());
     }
 
     /**
@@ -62,7 +66,8 @@ final class WitnessSelector {
      */
     List<BidderStream> selectWitnesses(BidderStream stream) {
         List<BidderStream> selected = selectWitnesses(stream, candidate -> isEligible(candidate, stream));
-        return selected.size() >= ackCount
+        return selected.size()
+                        >= (stream.isEmbedded() ? stream.chain.policy.witnessCount() : stream.chain.policy.ackCount())
                 ? selected
                 : selectWitnesses(
                         stream,
@@ -85,7 +90,7 @@ final class WitnessSelector {
                 selected.add(witness);
             }
         }
-        while (selected.size() < witnessCount) {
+        while (selected.size() < stream.chain.policy.witnessCount()) {
             Optional<BidderStream> best = streams.stream()
                     .filter(canAdd)
                     .min(Comparator.comparing(stream.chain::isSlowWitness)
@@ -100,18 +105,21 @@ final class WitnessSelector {
     }
 
     /**
-     * A local bidder gets fewer than {@link #ackCount} local witnesses. Each bid then waits for a copy in another zone, and
+     * A local bidder gets fewer than {@code ackCount} local witnesses. Each bid then waits for a copy in another zone, and
      * the witnesses outside the gateway's zone suffice to close the stream. Unless the floor is two zones, there is no limit
      * while all of those are ineligible or slow.
      */
     private int computeLocalWitnessLimit(BidderStream stream) {
         boolean needsRemoteCopy = floor == CopyFloor.TWO_ZONES && isLocal(stream);
-        return needsRemoteCopy || hasEligibleRemoteCandidate(stream) ? ackCount - 1 : witnessCount;
+        return needsRemoteCopy || hasEligibleRemoteCandidate(stream)
+                ? stream.chain.policy.ackCount() - 1
+                : stream.chain.policy.witnessCount();
     }
 
     /** Makes all hosts eligible again once too few are left for the copies of a bid. */
     void retryHostsIfTooFew(BidderStream stream) {
-        if (!stream.chain.unreachableHosts.isEmpty() && selectWitnesses(stream).size() < ackCount) {
+        if (!stream.chain.unreachableHosts.isEmpty()
+                && selectWitnesses(stream).size() < stream.chain.policy.ackCount()) {
             stream.chain.unreachableHosts.clear();
         }
     }
@@ -162,7 +170,8 @@ final class WitnessSelector {
      * its witnesses. A witness that leaves needs a successor, so that its drain ends.
      */
     boolean canStayIdle(BidderStream stream) {
-        return !stream.chain.unreachableHosts.isEmpty()
+        return !stream.isEmbedded()
+                && !stream.chain.unreachableHosts.isEmpty()
                 && stream.chain.current.witnesses.getMembers().stream().allMatch(BidderStream::isActive)
                 && streams.stream().anyMatch(other -> !other.equals(stream) && canBidWithWitnesses(other));
     }
@@ -177,7 +186,7 @@ final class WitnessSelector {
                 && witnesses.getMembers().stream()
                                 .filter(witness -> isEligible(witness, stream))
                                 .count()
-                        >= ackCount;
+                        >= stream.chain.policy.ackCount();
     }
 
     boolean isEligible(BidderStream candidate, BidderStream stream) {

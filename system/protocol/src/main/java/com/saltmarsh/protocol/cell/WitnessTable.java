@@ -35,7 +35,7 @@ final class WitnessTable {
     private static final Duration REJOIN_TIMEOUT = Duration.ofMillis(120);
 
     private final List<BidderStream> streams;
-    private final WitnessPolicy policy;
+    private final LeaseTerms terms;
     private final WitnessSelector selector;
     private final long deadlineNanos;
     private final LeaseLog log;
@@ -45,6 +45,9 @@ final class WitnessTable {
 
     /** The connection of each open successor stream. */
     private final Long2ObjectOpenHashMap<BidderStream> bySuccessorId = new Long2ObjectOpenHashMap<>();
+
+    private boolean needsEmbeddedStream;
+    private boolean isEmbeddedStreamRequested;
 
     /** {@code continuation} gets each request that waited for its witnesses. */
     WitnessTable(
@@ -56,7 +59,7 @@ final class WitnessTable {
             Ticker ticker,
             Consumer<PendingRequest> continuation) {
         this.streams = streams;
-        this.policy = terms.witnesses();
+        this.terms = terms;
         this.selector = new WitnessSelector(streams, terms, ticker);
         this.deadlineNanos = deadlineNanos;
         this.log = log;
@@ -65,8 +68,8 @@ final class WitnessTable {
         this.continuation = continuation;
     }
 
-    WitnessPolicy getPolicy() {
-        return policy;
+    WitnessPolicy getPolicy(boolean isEmbedded) {
+        return terms.getWitnessPolicy(isEmbedded);
     }
 
     void onAck(BidderStream witness, CopyAck ack) {
@@ -102,7 +105,7 @@ final class WitnessTable {
     void applyFloor(BidderStream stream) {
         for (OfferStream offerStream : stream.chain.openStreams) {
             StreamWitnesses witnesses = offerStream.witnesses;
-            witnesses.isBelowFloor = witnesses.isIdle || !selector.meetsFloor(stream, witnesses.getMembers());
+            witnesses.isBelowFloor = witnesses.isIdle || !selector.permitsBids(stream, witnesses.getMembers());
         }
     }
 
@@ -117,11 +120,12 @@ final class WitnessTable {
                                                         && (stream.isActive() || stream.getDispatchCount() > 0)))));
     }
 
-    /** Returns the number of ready bidders whose bids wait for fewer witnesses than the policy asks for. */
+    /** Returns the number of ready standalone bidders whose bids wait for fewer witnesses than the policy asks for. */
     int countDegradedStreams() {
         return (int) streams.stream()
                 .filter(stream -> stream.state == BidderStream.State.READY
-                        && stream.chain.current.witnesses.getAckCount() < policy.ackCount())
+                        && !stream.isEmbedded()
+                        && stream.chain.current.witnesses.getAckCount() < stream.chain.policy.ackCount())
                 .count();
     }
 
@@ -172,8 +176,9 @@ final class WitnessTable {
         for (int index = 0; index < streams.size(); index++) {
             BidderStream stream = streams.get(index);
             for (OfferStream offerStream : stream.chain.openStreams) {
-                if (offerStream.witnesses.hasUnwitnessedOffers()
-                        || (includeIdle && offerStream.witnesses.hasEndedWitness())) {
+                if (offerStream.witnesses.hasStandby()
+                        && (offerStream.witnesses.hasUnwitnessedOffers()
+                                || (includeIdle && offerStream.witnesses.hasEndedWitness()))) {
                     updateActiveWitnesses(stream, offerStream, switchCostNanos, nowNanos);
                     delayNanos = StreamWitnesses.MIN_SWITCH_GAIN_NANOS;
                 }
@@ -198,22 +203,22 @@ final class WitnessTable {
     }
 
     /**
-     * Returns a request for each stream whose witnesses are lost, leaving, lagging or too few. A successor that would be below the
-     * floor is idle, so that the loss of its host or zone leaves no money in doubt.
+     * Returns a request for each stream whose witnesses are lost, leaving, lagging or too few. A successor that may not bid
+     * is idle, so that the loss of its host or zone leaves no money in doubt.
      */
     List<SuccessorRequest> requestSuccessors() {
         List<SuccessorRequest> requests = new ArrayList<>();
         for (BidderStream stream : streams) {
             StreamChain chain = stream.chain;
-            if (!stream.isActive() || chain.successor != null || policy.witnessCount() == 0) {
+            if (!stream.isActive() || chain.successor != null || chain.policy.witnessCount() == 0) {
                 continue;
             }
             List<BidderStream> witnesses = selector.selectWitnesses(stream);
-            int presentAckCount = chain.permitsBids() ? chain.current.witnesses.getAckCount() : policy.ackCount();
+            int presentAckCount = chain.permitsBids() ? chain.current.witnesses.getAckCount() : chain.policy.ackCount();
             if (witnesses.size() < presentAckCount && selector.canStayIdle(stream)) {
                 continue;
             }
-            boolean isIdle = !selector.meetsFloor(stream, witnesses);
+            boolean isIdle = !selector.permitsBids(stream, witnesses);
             if (tryAwaitJoin(chain, !isIdle && witnesses.size() < presentAckCount)) {
                 continue;
             }
@@ -234,7 +239,21 @@ final class WitnessTable {
                         isIdle));
             }
         }
+        isEmbeddedStreamRequested = needsEmbeddedStream;
+        if (needsEmbeddedStream) {
+            requests.add(new SuccessorRequest(log.getLeaseId(), List.of(), /* isIdle= */ true));
+        }
         return requests;
+    }
+
+    /** While set, each report asks for the first stream of the embedded bidder. */
+    void setNeedsEmbeddedStream(boolean needsEmbeddedStream) {
+        this.needsEmbeddedStream = needsEmbeddedStream;
+    }
+
+    /** Returns the stream that the latest answered report has opened for the embedded bidder, or 0. */
+    long findEmbeddedStreamId(List<Long> successorIds) {
+        return isEmbeddedStreamRequested && !successorIds.isEmpty() ? successorIds.getLast() : 0;
     }
 
     /**
@@ -260,9 +279,13 @@ final class WitnessTable {
             stream.chain.requestedWitnesses = null;
             if (members != null && ids.hasNext()) {
                 long streamId = ids.next();
+                int ackCount = stream.chain.policy.shrinkTo(members.size()).ackCount();
+                // An embedded bidder has most of its cell's traffic, whose retained offers a standby would take too
+                // long to copy.
                 var witnesses = new StreamWitnesses(
                         members,
-                        policy.shrinkTo(members.size()).ackCount(),
+                        ackCount,
+                        stream.isEmbedded() ? members.size() : ackCount,
                         stream.chain.requestsIdleSuccessor,
                         ticker.getRunningNanos());
                 stream.chain.addSuccessor(new OfferStream(streamId, log, witnesses));

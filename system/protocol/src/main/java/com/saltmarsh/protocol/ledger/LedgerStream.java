@@ -33,7 +33,7 @@ public final class LedgerStream {
             lease.streamsWithGrants.add(this);
         }
         this.stagedReceipts = new StagedReceipts(snapshot.stagedReceipts());
-        this.witnesses = new LedgerWitnesses(lease.terms.witnesses(), snapshot.witnesses());
+        this.witnesses = new LedgerWitnesses(lease.terms.getWitnessPolicy(bidder.isEmbedded()), snapshot.witnesses());
         snapshot.pendingReceipts().forEach(receipt -> pendingReceipts.put(receipt.sequence(), receipt));
     }
 

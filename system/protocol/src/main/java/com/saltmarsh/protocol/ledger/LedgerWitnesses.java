@@ -10,7 +10,7 @@ import java.util.List;
 
 /** The witnesses of one open stream, which never change, and what they have reported after the fence. */
 public final class LedgerWitnesses {
-    /** The stored form. {@code predecessorId} is 0 for the first stream of a connection, which has no witnesses. */
+    /** The stored form. A connection's first stream has no witnesses. Its {@code predecessorId} is 0, or the lease's id if its bidder is embedded. */
     public record Snapshot(
             long predecessorId,
             List<NodeInfo> awaited,
@@ -25,7 +25,7 @@ public final class LedgerWitnesses {
 
     final long predecessorId;
     private final boolean isIdle;
-    private final WitnessPolicy leasePolicy;
+    private final WitnessPolicy policy;
     private final StagedReceipts receipts;
     private List<NodeInfo> awaited;
     private int reportedCount;
@@ -33,8 +33,8 @@ public final class LedgerWitnesses {
     /** A witness whose report is complete knew every outcome below it. */
     private long decidedSequence;
 
-    LedgerWitnesses(WitnessPolicy leasePolicy, Snapshot snapshot) {
-        this.leasePolicy = leasePolicy;
+    LedgerWitnesses(WitnessPolicy policy, Snapshot snapshot) {
+        this.policy = policy;
         predecessorId = snapshot.predecessorId();
         isIdle = snapshot.isIdle();
         awaited = snapshot.awaited();
@@ -54,13 +54,13 @@ public final class LedgerWitnesses {
 
     /** Under a lease with witnesses, only a successor gets requests, unless its bids would be below the floor. */
     public boolean permitsBids() {
-        return (predecessorId != 0 && !isIdle) || leasePolicy.witnessCount() == 0;
+        return (predecessorId != 0 && !isIdle) || policy.witnessCount() == 0;
     }
 
     /** Returns whether the stream can be closed after {@code furtherReportCount} more witnesses have reported. */
     public boolean canClose(long furtherReportCount) {
         return reportedCount + furtherReportCount
-                >= leasePolicy.shrinkTo(reportedCount + awaited.size()).getCloseCount();
+                >= policy.shrinkTo(reportedCount + awaited.size()).getCloseCount();
     }
 
     void addReport(WitnessReport report) {

@@ -76,7 +76,7 @@ public final class Topology {
     private final LocationCounts stores = new LocationCounts();
 
     /**
-     * Whether a gateway has reported offers of a bidder on another host since the bid floor was last one host. Two registered host ids
+     * Whether a gateway has reported offers of a bidder or witness on another host since the bid floor was last one host. Two registered host ids
      * alone do not prove two machines, because a reboot also has two until its last node has returned.
      */
     private boolean hasSpannedHosts;
@@ -177,7 +177,9 @@ public final class Topology {
             LedgerStream stream = leases.findOpenStream(range.streamId());
             if (stream != null
                     && range.toSequence() > range.fromSequence()
-                    && CopyFloor.TWO_HOSTS.isMetBy(stream.getLease().getTerms().gateway(), stream.getBidder())) {
+                    && (stream.bidder.isEmbedded()
+                            ? !stream.witnesses.listAwaited().isEmpty()
+                            : CopyFloor.TWO_HOSTS.isMetBy(stream.lease.terms.gateway(), stream.bidder))) {
                 return true;
             }
         }

@@ -20,6 +20,13 @@ public record LeaseTerms(
         this(gateway, durability, grantMode, WitnessPolicy.NONE);
     }
 
+    /** An embedded bidder is lost with its gateway, so one more witness holds the copy that a standalone bidder would. */
+    public WitnessPolicy getWitnessPolicy(boolean isEmbedded) {
+        return isEmbedded && durability == Durability.LOCAL
+                ? new WitnessPolicy(witnesses.witnessCount() + 1, witnesses.ackCount() + 1)
+                : witnesses;
+    }
+
     /** Where a bid is recorded before its response is sent. */
     public enum Durability {
         /** On the gateway's disk and in the bidder's memory. */

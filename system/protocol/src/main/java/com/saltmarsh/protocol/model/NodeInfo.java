@@ -16,6 +16,11 @@ public record NodeInfo(
         BIDDER
     }
 
+    /** Returns whether this bidder of a stream runs inside its gateway, whose identity it then has. */
+    public boolean isEmbedded() {
+        return role == Role.GATEWAY;
+    }
+
     /** Ranks how likely the two nodes are to fail together: 2 on one host, 1 in one zone, otherwise 0. */
     public int rankSharedFailure(NodeInfo other) {
         if (hostId.equals(other.hostId)) {

@@ -261,18 +261,24 @@ final class BidderService {
 
     /** Returns whether the stream's bidder has lost the wallet for longer than a transfer of the leadership takes. */
     boolean isIsolated(LedgerStream stream) {
-        return isSilent(stream, isolationTimeout);
+        return !stream.getBidder().isEmbedded() && isSilent(stream.getBidder(), isolationTimeout);
     }
 
-    /** Returns whether the stream's bidder has crashed, has a successor, or has been silent for a whole lease. */
+    /** Returns whether the stream's bidder cannot report. The witnesses of an embedded bidder report in its place. */
     boolean isBidderPresumedDead(LedgerStream stream) {
-        NodeInfo bidder = stream.getBidder();
+        return stream.getBidder().isEmbedded()
+                ? stream.getWitnesses().listAwaited().stream().allMatch(this::isPresumedDead)
+                : isPresumedDead(stream.getBidder());
+    }
+
+    /** Returns whether {@code bidder} has crashed, has a successor, or has been silent for a whole lease. */
+    private boolean isPresumedDead(NodeInfo bidder) {
         BidderSession session = byIncarnation.get(bidder.incarnation());
         boolean isDisconnected = session == null || session.connection == null;
         // A copy of a running bidder's data directory also yields a crash report, so a bidder in contact overrules it.
         boolean hasCrashed = crashReportNanos.containsKey(bidder.incarnation())
-                && (isDisconnected || isSilent(stream, timeouts.streamTimeout()));
-        return isSilent(stream, timeouts.leaseTtl())
+                && (isDisconnected || isSilent(bidder, timeouts.streamTimeout()));
+        return isSilent(bidder, timeouts.leaseTtl())
                 || hasCrashed
                 || (isDisconnected
                         && byConnection.values().stream()
@@ -282,26 +288,27 @@ final class BidderService {
     /** Returns whether most of the reachable bidders of a cell have ended their streams. */
     boolean haveLostGateway(CellLease lease) {
         int majority = 0;
-        for (LedgerStream stream : lease.getStreams()) {
+        List<LedgerStream> streams = lease.listStandaloneStreams();
+        for (LedgerStream stream : streams) {
             BidderSession session = byIncarnation.get(stream.getBidder().incarnation());
             if (session != null && !isSilent(session, timeouts.streamTimeout())) {
                 LedgerStream activeStream = leases.findOpenStream(session.status.activeStreamId());
                 majority += activeStream != null && activeStream.getLease().equals(lease) ? -1 : 1;
             }
         }
-        return majority > 0 || lease.getStreams().isEmpty();
+        return majority > 0 || streams.isEmpty();
     }
 
     /** Returns whether most bidders of a cell are in contact with this leader. */
     boolean areMostReachable(CellLease lease) {
-        return lease.getStreams().stream()
-                        .mapToInt(stream -> isSilent(stream, timeouts.streamTimeout()) ? -1 : 1)
+        return lease.listStandaloneStreams().stream()
+                        .mapToInt(stream -> isSilent(stream.getBidder(), timeouts.streamTimeout()) ? -1 : 1)
                         .sum()
                 > 0;
     }
 
-    private boolean isSilent(LedgerStream stream, Duration duration) {
-        BidderSession session = byIncarnation.get(stream.getBidder().incarnation());
+    private boolean isSilent(NodeInfo bidder, Duration duration) {
+        BidderSession session = byIncarnation.get(bidder.incarnation());
         return session == null ? ticker.hasElapsed(0, duration) : isSilent(session, duration);
     }
 

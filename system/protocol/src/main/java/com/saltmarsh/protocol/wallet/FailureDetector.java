@@ -18,7 +18,7 @@ import java.util.List;
 final class FailureDetector {
     private static final long LOG_REQUEST_INTERVAL_NANOS = 2_000_000_000;
 
-    /** A bidder knows more outcomes than its witnesses, so it gets this long to close its stream itself. */
+    /** A standalone bidder knows more outcomes than its witnesses, so it gets this long to close its stream itself. */
     private static final Duration WITNESS_DELAY = Duration.ofMillis(300);
 
     /** After a partition, a node needs up to this long for TCP's next retransmission, or for a new connection. */
@@ -118,9 +118,10 @@ final class FailureDetector {
 
     private void recoverLease(CellSession session, CellLease lease) {
         lease.getStreams().forEach(bidders::requestRecovery);
-        if (ticker.hasElapsed(session.lastOpenNanos, WITNESS_DELAY)) {
-            lease.getStreams().forEach(bidders::requestWitnessReports);
-        }
+        lease.getStreams().stream()
+                .filter(stream ->
+                        stream.getBidder().isEmbedded() || ticker.hasElapsed(session.lastOpenNanos, WITNESS_DELAY))
+                .forEach(bidders::requestWitnessReports);
         if (lease.getState() == LeaseState.FENCED
                 && !session.inDoubtAppended
                 && ticker.hasElapsed(session.lastOpenNanos, timeouts.streamTimeout())) {

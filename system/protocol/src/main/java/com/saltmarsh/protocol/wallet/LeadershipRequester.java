@@ -113,7 +113,7 @@ final class LeadershipRequester {
                         && isMajorityProbing(
                                 Role.BIDDER,
                                 leases.stream()
-                                        .flatMap(lease -> lease.getStreams().stream())
+                                        .flatMap(lease -> lease.listStandaloneStreams().stream())
                                         .map(LedgerStream::getBidder)));
     }
 

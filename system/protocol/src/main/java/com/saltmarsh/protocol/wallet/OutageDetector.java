@@ -33,7 +33,7 @@ public final class OutageDetector {
                 && !leases.isEmpty()
                 && leases.stream()
                         .noneMatch(lease -> lease.isOpen()
-                                && !lease.getStreams().isEmpty()
+                                && !lease.listStandaloneStreams().isEmpty()
                                 && nowMillis - lease.getProgress().asOfMillis() <= SpendReport.MAX_AGE_MILLIS);
     }
 
@@ -56,6 +56,6 @@ public final class OutageDetector {
         return session.phase == CellPhase.SERVING
                 && session.connection != null
                 && lease != null
-                && !lease.getStreams().isEmpty();
+                && !lease.listStandaloneStreams().isEmpty();
     }
 }
