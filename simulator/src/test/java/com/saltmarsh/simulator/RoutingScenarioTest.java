@@ -11,7 +11,6 @@ import com.saltmarsh.protocol.model.LeaseTerms.GrantMode;
 import com.saltmarsh.protocol.model.NodeInfo.Role;
 import com.saltmarsh.simulator.cluster.ClusterConfig;
 import com.saltmarsh.simulator.cluster.ClusterObserver;
-import com.saltmarsh.simulator.cluster.GatewayProcess;
 import com.saltmarsh.simulator.cluster.Latencies;
 import com.saltmarsh.simulator.cluster.Scheduler;
 import com.saltmarsh.simulator.cluster.SimulatedCluster;
@@ -129,22 +128,6 @@ class RoutingScenarioTest {
 
         assertThat(batches).extracting(ReceivedBatch::bidder).containsOnly(second);
         assertThat(answers).contains("bid").doesNotContain("timeout");
-    }
-
-    @ParameterizedTest
-    @CsvSource({"100, 125, true", "1200, 125, false", "1200, 50, true"})
-    void eventsAreDelayedOnlyOnAFastNetworkOrAtAHighRate(
-            int networkDelayMicros, int requestIntervalMicros, boolean expectedCanDelay) {
-        networkDelayNanos = 1000L * networkDelayMicros;
-        SimulatedNode gateway = startGateway();
-        addBidder();
-        sendRequestsForMillis(gateway, 300, requestIntervalMicros);
-        scheduler.runFor(DEADLINE);
-
-        sendRequestsForMillis(gateway, 1, requestIntervalMicros);
-
-        assertThat(((GatewayProcess) gateway.getProcess()).getProtocol().canDelayEvents())
-                .isEqualTo(expectedCanDelay);
     }
 
     @Test

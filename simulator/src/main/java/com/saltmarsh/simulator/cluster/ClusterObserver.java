@@ -11,6 +11,9 @@ public interface ClusterObserver {
     /** A gateway decided to send a bid. The response may still be delayed by a pause, or lost in a crash. */
     default void onBid(GatewayProcess gateway, Caller.Bid bid) {}
 
+    /** A worker wrote a bid that {@link #onBid} has announced. */
+    default void onBidWritten(Caller.Bid bid) {}
+
     /** The leader of the current term appended a command. */
     default void onAppend(Command command) {}
 

@@ -3,6 +3,7 @@ package com.saltmarsh.simulator.cluster;
 import com.saltmarsh.protocol.cell.Caller;
 import com.saltmarsh.protocol.cell.Cell;
 import com.saltmarsh.protocol.cell.CellConfig;
+import com.saltmarsh.protocol.cell.Delivery;
 import com.saltmarsh.protocol.cell.RequestStage;
 import com.saltmarsh.protocol.model.LeaseTerms;
 import com.saltmarsh.protocol.model.NoBidReason;
@@ -10,6 +11,9 @@ import java.util.List;
 
 /** Runs the production {@link Cell}, and checks that it answers each request once and before the deadline. */
 public final class GatewayProcess extends SimulatedProcess {
+    /** From a worker's write until the cell's thread learns of it. */
+    private static final long MAX_RESULT_DELAY_NANOS = 200_000;
+
     private final SimulatedReceiptLog log;
     private final Cell cell;
     private int unansweredCount;
@@ -86,6 +90,15 @@ public final class GatewayProcess extends SimulatedProcess {
         super.exit(drained, closesConnections);
     }
 
+    /** A worker is paused and killed with its process, but does not wait for the cell's thread. */
+    private void runOnWorker(Runnable task) {
+        if (isAlive() && isPaused()) {
+            scheduler.scheduleAfter(pauseEndNanos - scheduler.getNanos(), () -> runOnWorker(task));
+        } else if (isAlive()) {
+            task.run();
+        }
+    }
+
     private final class CheckedCaller implements Caller {
         private final Caller caller;
         private final long arrivalNanos = scheduler.getNanos();
@@ -95,10 +108,56 @@ public final class GatewayProcess extends SimulatedProcess {
             this.caller = caller;
         }
 
+        /** The worker's check of the permission is decided now, so that observers see the cell's state at the handover. */
+        @Override
+        public void deliverBids(Delivery delivery) {
+            Latencies.Distribution delay = cluster.deliveryDelay;
+            if (delay == null) {
+                Caller.super.deliverBids(delivery);
+                return;
+            }
+            long delayNanos = delay.sampleNanos(scheduler.getRandom());
+            long remainingNanos = delivery.expiryNanos - clock.getNanos();
+            if (delayNanos < remainingNanos) {
+                announceBids(delivery.bids);
+                scheduler.scheduleAfter(delayNanos, () -> runOnWorker(() -> writeBids(delivery)));
+            } else {
+                scheduler.scheduleAfter(remainingNanos, () -> runOnWorker(() -> expireDelivery(delivery)));
+            }
+        }
+
+        private void writeBids(Delivery delivery) {
+            recordAnswer();
+            delivery.bids.forEach(bid -> cluster.observers.forEach(observer -> observer.onBidWritten(bid)));
+            caller.sendBids(delivery.requestId, delivery.bids);
+            finishDelivery(delivery, Delivery.Result.WRITTEN);
+        }
+
+        private void expireDelivery(Delivery delivery) {
+            if (scheduler.getNanos() - arrivalNanos
+                    < cluster.getConfig().deadline().toNanos() / 2) {
+                finishDelivery(delivery, Delivery.Result.EXPIRED);
+            } else {
+                recordAnswer();
+                caller.sendTimeout(RequestStage.RESPONSE);
+                finishDelivery(delivery, Delivery.Result.DISCARDED);
+            }
+        }
+
+        private void finishDelivery(Delivery delivery, Delivery.Result result) {
+            scheduler.scheduleAfter(
+                    scheduler.getRandom().nextLong(MAX_RESULT_DELAY_NANOS),
+                    () -> submitInput(() -> delivery.finish(result)));
+        }
+
         @Override
         public void sendBids(String requestId, List<Bid> bids) {
-            bids.forEach(bid -> cluster.observers.forEach(observer -> observer.onBid(GatewayProcess.this, bid)));
+            announceBids(bids);
             queueAnswer(() -> caller.sendBids(requestId, bids));
+        }
+
+        private void announceBids(List<Bid> bids) {
+            bids.forEach(bid -> cluster.observers.forEach(observer -> observer.onBid(GatewayProcess.this, bid)));
         }
 
         @Override
@@ -117,6 +176,11 @@ public final class GatewayProcess extends SimulatedProcess {
         }
 
         private void queueAnswer(Runnable answer) {
+            recordAnswer();
+            queueOutput(this, answer);
+        }
+
+        private void recordAnswer() {
             if (answered) {
                 throw new CheckFailure("answers: %s answered a request twice", node);
             }
@@ -128,7 +192,6 @@ public final class GatewayProcess extends SimulatedProcess {
             }
             answered = true;
             unansweredCount--;
-            queueOutput(this, answer);
         }
     }
 }

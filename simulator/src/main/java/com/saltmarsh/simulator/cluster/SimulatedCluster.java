@@ -16,10 +16,14 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Production protocol code on simulated processes, connections and disks. It has no traffic, faults or checks itself. */
 public final class SimulatedCluster {
     final List<ClusterObserver> observers = new ArrayList<>();
+
+    /** From a delivery's start until its worker writes the response. Null if workers write at once. */
+    Latencies.@Nullable Distribution deliveryDelay;
 
     private final Scheduler scheduler;
     private final ClusterConfig config;
@@ -45,6 +49,10 @@ public final class SimulatedCluster {
         consensus.electLeader();
         listNodes().forEach(node -> consensus.proposeCommand(new RegisterNode(node.getProcess().info)));
         scheduler.scheduleEvery(SimulatedConnection.LIVENESS_CHECK_INTERVAL, this::checkPings);
+    }
+
+    public void setDeliveryDelay(Latencies.Distribution delay) {
+        deliveryDelay = delay;
     }
 
     public Scheduler getScheduler() {

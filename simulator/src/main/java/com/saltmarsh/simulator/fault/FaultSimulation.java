@@ -92,6 +92,8 @@ public final class FaultSimulation {
                 scheduler.pickElement(WITNESS_POLICIES),
                 /* embedsBidder= */ Math.floorMod(seed, 3) != 0);
         cluster = new SimulatedCluster(scheduler, config, List.of(formatZone(0), formatZone(1), formatZone(2)));
+        // One worker in fifty is descheduled, or has a response that waits behind a pipelined request.
+        cluster.setDeliveryDelay(generator -> generator.nextLong(generator.nextInt(50) == 0 ? 20_000_000 : 200_000));
         Consumer<String> trace = _ -> {};
         if (traceOutput != null) {
             trace = line -> traceOutput.accept("%9d us %s".formatted(scheduler.getNanos() / 1000, line));

@@ -160,7 +160,8 @@ final class GatewayCommand implements NodeStartCommand {
         boolean hasCrashed = incarnationFile.exists();
         incarnationFile.writeIncarnation(config.terms().gateway().incarnation());
         cell.setWarmingUp(true);
-        var gateway = new GatewayNode(context, cell, process.getHttpBinding(), process.getTokens());
+        var gateway = new GatewayNode(
+                context, cell, process.getWorkerLoops(context.loop()), process.getHttpBinding(), process.getTokens());
         process.drainOnSigterm(() -> {
             try (receipts) {
                 gateway.drain(drainGrace, drainTimeout);

@@ -5,6 +5,7 @@ import com.saltmarsh.os.TimestampedReceiver;
 import com.saltmarsh.transport.Address;
 import io.netty.channel.EventLoop;
 import io.netty.channel.IoEvent;
+import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoRegistration;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandle;
@@ -15,17 +16,19 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A listening socket whose connections are {@link DuplexSocket}s on one event loop. Other threads may call it. */
+/** A listening socket whose connections are {@link DuplexSocket}s, each on the event loop that has the fewest. Any thread may call it. */
 public final class TcpListener implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(TcpListener.class);
     private static final int MAX_ACCEPTS_PER_ITERATION = 16;
@@ -33,32 +36,33 @@ public final class TcpListener implements AutoCloseable {
     /** The size of Netty's encoding of a peer's address. */
     private static final int PEER_ADDRESS_BYTES = 26;
 
+    /** An event loop that serves connections. {@code initializer} runs on it, and must set the socket's listener. */
+    public record Target(EventLoop loop, Consumer<DuplexSocket> initializer) {}
+
     private final Socket socket;
     private final int port;
-    private final LoopResources resources;
-    private final UnaryOperator<DuplexSocket> tlsWrapper;
-    private final Consumer<DuplexSocket> initializer;
-    private final Set<TcpSocket> connections = ConcurrentHashMap.newKeySet();
-    private final Future<?> stallTicks;
+    private final IoEventLoop acceptLoop;
+    private final List<LoopConnections> loops;
     private final Acceptor acceptor = new Acceptor();
     private final IoRegistration registration;
+    private int nextLoopIndex;
 
-    /** Blocks until {@code address} is bound. Port 0 selects a free port. {@code initializer} must set a listener. */
     public TcpListener(
             EventLoop loop, Address address, @Nullable SslContext tlsContext, Consumer<DuplexSocket> initializer)
             throws IOException {
-        this.initializer = initializer;
+        this(address, tlsContext, List.of(new Target(loop, initializer)));
+    }
+
+    /** Blocks until {@code address} is bound. Port 0 selects a free port. The first target's loop accepts. */
+    public TcpListener(Address address, @Nullable SslContext tlsContext, List<Target> targets) throws IOException {
         socket = bindSocket(address);
         port = socket.localAddress().getPort();
-        resources = new LoopResources(loop);
-        tlsWrapper = tlsContext == null ? UnaryOperator.identity() : TlsSocket.createWrapper(loop, tlsContext);
-        stallTicks = loop.scheduleWithFixedDelay(
-                () -> resources.stalls.recordTick(System.nanoTime()),
-                0,
-                StallDetector.TICK_NANOS,
-                TimeUnit.NANOSECONDS);
-        registration = resources.loop.register(acceptor).syncUninterruptibly().getNow();
-        runOnLoop(() -> registration.submit(EpollIoOps.EPOLLIN));
+        loops = targets.stream()
+                .map(target -> new LoopConnections(target, tlsContext))
+                .toList();
+        acceptLoop = (IoEventLoop) targets.getFirst().loop();
+        registration = acceptLoop.register(acceptor).syncUninterruptibly().getNow();
+        runOnLoop(acceptLoop, () -> registration.submit(EpollIoOps.EPOLLIN));
     }
 
     /** An accepted socket inherits the options, and so has timestamps before it is accepted. */
@@ -89,45 +93,96 @@ public final class TcpListener implements AutoCloseable {
     }
 
     public int getConnectionCount() {
-        return connections.size();
+        return loops.stream().mapToInt(loop -> loop.count.get()).sum();
     }
 
     /** Closes only the listening socket, and waits until the port is free. */
     public void stopAccepting() {
-        runOnLoop(acceptor::close);
+        runOnLoop(acceptLoop, acceptor::close);
     }
 
     /** Closes the listening socket and its connections. */
     @Override
     public void close() {
-        stallTicks.cancel(false);
         stopAccepting();
-        runOnLoop(() -> connections.forEach(TcpSocket::close));
+        loops.forEach(loop -> runOnLoop(loop.resources.loop, loop::closeConnections));
     }
 
     /** A loop that shuts down closes its sockets by itself. */
-    private void runOnLoop(Runnable task) {
-        if (resources.loop.inEventLoop()) {
+    private static void runOnLoop(EventLoop loop, Runnable task) {
+        if (loop.inEventLoop()) {
             task.run();
-        } else if (!resources.loop.isShuttingDown()) {
-            resources.loop.submit(task).syncUninterruptibly();
+        } else if (!loop.isShuttingDown()) {
+            loop.submit(task).syncUninterruptibly();
         }
     }
 
-    private void addConnection(Socket accepted) {
-        var connection = new TcpSocket(accepted, resources, connections::remove);
-        if (connections.size() >= FileDescriptors.MAX_CONNECTIONS) {
-            connection.close();
+    /** Ties go to the loops in turn, so that short connections are spread too. */
+    private void assignConnection(Socket accepted) throws IOException {
+        if (getConnectionCount() >= FileDescriptors.MAX_CONNECTIONS) {
+            accepted.close();
             return;
         }
-        connections.add(connection);
-        try {
-            // On the event loop, a registration completes at once.
-            connection.setRegistration(resources.loop.register(connection).resultNow());
-            initializer.accept(tlsWrapper.apply(connection));
-        } catch (RuntimeException exception) {
-            LOG.warn("Cannot serve a connection on port={}", port, exception);
-            connection.close();
+        nextLoopIndex = (nextLoopIndex + 1) % loops.size();
+        LoopConnections selected = loops.get(nextLoopIndex);
+        for (LoopConnections loop : loops) {
+            if (loop.count.get() < selected.count.get()) {
+                selected = loop;
+            }
+        }
+        selected.submitSocket(accepted);
+    }
+
+    /** The connections of one event loop. */
+    private final class LoopConnections {
+        final LoopResources resources;
+
+        /** Includes the sockets that are on their way to the loop. */
+        final AtomicInteger count = new AtomicInteger();
+
+        private final Set<TcpSocket> connections = new HashSet<>();
+        private final UnaryOperator<DuplexSocket> tlsWrapper;
+        private final Consumer<DuplexSocket> initializer;
+        private final Future<?> stallTicks;
+
+        LoopConnections(Target target, @Nullable SslContext tlsContext) {
+            EventLoop loop = target.loop();
+            initializer = target.initializer();
+            resources = new LoopResources(loop);
+            tlsWrapper = tlsContext == null ? UnaryOperator.identity() : TlsSocket.createWrapper(loop, tlsContext);
+            stallTicks = loop.scheduleWithFixedDelay(
+                    () -> resources.stalls.recordTick(System.nanoTime()),
+                    0,
+                    StallDetector.TICK_NANOS,
+                    TimeUnit.NANOSECONDS);
+        }
+
+        void submitSocket(Socket accepted) {
+            count.incrementAndGet();
+            resources.loop.execute(() -> addConnection(accepted));
+        }
+
+        private void addConnection(Socket accepted) {
+            var connection = new TcpSocket(accepted, resources, this::removeConnection);
+            connections.add(connection);
+            try {
+                // On the event loop, a registration completes at once.
+                connection.setRegistration(resources.loop.register(connection).resultNow());
+                initializer.accept(tlsWrapper.apply(connection));
+            } catch (RuntimeException exception) {
+                LOG.warn("Cannot serve a connection on port={}", port, exception);
+                connection.close();
+            }
+        }
+
+        private void removeConnection(TcpSocket connection) {
+            connections.remove(connection);
+            count.decrementAndGet();
+        }
+
+        void closeConnections() {
+            stallTicks.cancel(false);
+            List.copyOf(connections).forEach(TcpSocket::close);
         }
     }
 
@@ -147,7 +202,7 @@ public final class TcpListener implements AutoCloseable {
                     if (descriptor < 0) {
                         return;
                     }
-                    addConnection(new Socket(descriptor));
+                    assignConnection(new Socket(descriptor));
                 }
             } catch (IOException exception) {
                 LOG.debug("Cannot accept a connection on port={}", port, exception);

@@ -19,8 +19,9 @@ public final class CpuOptions {
     /** The event loop is stopped while the VM thread runs a collector's pause, so its CPU is free for that. */
     private static final Pattern EVENT_LOOP_THREAD = Pattern.compile("(gateway|bidder|wallet)-\\d+-\\d+|VM Thread");
 
-    /** Every bid waits for the log writer, and after a start for the compilers. */
-    private static final Pattern FOREGROUND_THREAD = Pattern.compile("receipt-writer|C[12] Compiler.*");
+    /** Every bid waits for its worker and the log writer, and after a start for the compilers. */
+    private static final Pattern FOREGROUND_THREAD =
+            Pattern.compile("worker-\\d+-\\d+|receipt-writer|C[12] Compiler.*");
 
     @Option(
             names = "--event-loop-cpus",
@@ -50,6 +51,16 @@ public final class CpuOptions {
         requireUsable("--event-loop-cpus", eventLoopCpus);
         requireUsable("--cpus", otherCpus);
         requireUsable("--background-cpus", backgroundCpus);
+    }
+
+    /** Returns the number of CPUs that these options, the process's affinity and its quota leave to the node. */
+    int countUsableCpus() {
+        int availableCount = Runtime.getRuntime().availableProcessors();
+        return otherCpus.isEmpty()
+                ? availableCount
+                : Math.min(
+                        availableCount,
+                        otherCpus.size() + eventLoopCpus.subtract(otherCpus).size());
     }
 
     /** A new thread inherits the CPUs of its creator, which may be the event loop, so the threads are listed every second. */

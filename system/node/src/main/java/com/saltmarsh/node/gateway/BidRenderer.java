@@ -1,35 +1,28 @@
 package com.saltmarsh.node.gateway;
 
-import com.saltmarsh.campaign.Campaign;
 import com.saltmarsh.node.gateway.http.BidExchange;
 import com.saltmarsh.openrtb.BidResponseWriter;
-import com.saltmarsh.openrtb.CreativeTemplate;
 import com.saltmarsh.protocol.EventListener;
 import com.saltmarsh.protocol.cell.Caller.Bid;
 import com.saltmarsh.protocol.message.AuctionReply;
 import com.saltmarsh.protocol.model.NoBidReason;
 import com.saltmarsh.protocol.model.Receipt;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Renders bid responses from creatives that are encoded at their first bid. Confined to the event loop. */
+/** Renders the bid responses of one worker. */
 final class BidRenderer {
     /** The limit on the creatives of one response, which is copied while other requests wait. Any one creative fits. */
     static final int MAX_CREATIVE_BYTES = 4 << 20;
 
     private final EventListener listener;
     private final BidResponseWriter writer = new BidResponseWriter();
-    private final Comparator<Bid> seatOrder =
-            Comparator.comparing(bid -> getTemplate(bid).getSeat());
-    private long[] revisions = {};
+    private final TemplateCache templates;
 
-    /** By campaign and creative, for the revision in {@link #revisions}. Null until that creative has won. */
-    private CreativeTemplate[][] templates = {};
-
-    BidRenderer(EventListener listener) {
+    BidRenderer(TemplateCache templates, EventListener listener) {
+        this.templates = templates;
         this.listener = listener;
     }
 
@@ -54,7 +47,7 @@ final class BidRenderer {
     private boolean tryRenderResponse(String requestId, List<Bid> bids) {
         int creativeBytes = 0;
         for (Bid bid : bids) {
-            creativeBytes += getTemplate(bid).getByteCount();
+            creativeBytes += templates.getTemplate(bid).getByteCount();
             if (creativeBytes > MAX_CREATIVE_BYTES) {
                 return false;
             }
@@ -67,7 +60,7 @@ final class BidRenderer {
                     receipt.impressionId(),
                     receipt.priceMicros(),
                     bid.candidate().dealId(),
-                    getTemplate(bid));
+                    templates.getTemplate(bid));
         }
         writer.end();
         return true;
@@ -83,28 +76,7 @@ final class BidRenderer {
 
     private List<Bid> groupBySeat(List<Bid> bids) {
         List<Bid> sortedBids = new ArrayList<>(bids);
-        sortedBids.sort(seatOrder);
+        sortedBids.sort(Comparator.comparing(bid -> templates.getTemplate(bid).getSeat()));
         return sortedBids;
-    }
-
-    /** Reads the catalog entry only for a new template, because each object of a campaign is a cache miss. */
-    private CreativeTemplate getTemplate(Bid bid) {
-        int campaignIndex = bid.candidate().campaignIndex();
-        int creativeIndex = bid.candidate().creativeIndex();
-        if (campaignIndex >= revisions.length) {
-            revisions = Arrays.copyOf(revisions, 2 * campaignIndex + 1);
-            templates = Arrays.copyOf(templates, revisions.length);
-        }
-        boolean isCurrent = revisions[campaignIndex] == bid.candidate().revision();
-        if (!isCurrent || templates[campaignIndex][creativeIndex] == null) {
-            Campaign campaign = bid.campaign().definition().decodeForResponse(creativeIndex);
-            if (!isCurrent) {
-                revisions[campaignIndex] = bid.campaign().revision();
-                templates[campaignIndex] =
-                        new CreativeTemplate[campaign.creatives().size()];
-            }
-            templates[campaignIndex][creativeIndex] = CreativeTemplate.of(campaign, creativeIndex);
-        }
-        return templates[campaignIndex][creativeIndex];
     }
 }

@@ -10,11 +10,13 @@ import com.saltmarsh.protocol.bidder.Matcher;
 import com.saltmarsh.protocol.cell.Caller;
 import com.saltmarsh.protocol.cell.Cell;
 import com.saltmarsh.protocol.cell.CellConfig;
+import com.saltmarsh.protocol.cell.Delivery;
 import com.saltmarsh.protocol.cell.EmbeddedState;
 import com.saltmarsh.protocol.cell.ReceiptLog;
 import com.saltmarsh.protocol.message.CellMessage.LogReport;
 import com.saltmarsh.receipt.LogListener;
 import com.saltmarsh.transport.ConnectionListener;
+import io.netty.channel.EventLoop;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.time.Duration;
@@ -29,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 public final class CellNode implements AutoCloseable {
     private final Cell cell;
     private final Duration deadline;
-    private final LoopPacer pacer;
+    private final EventLoop loop;
     private final ProtocolDriver driver;
     private final WalletDialer walletDialer;
 
@@ -47,7 +49,7 @@ public final class CellNode implements AutoCloseable {
                 embeddedMatcher);
         deadline = config.deadline();
         driver = new ProtocolDriver(context.loop(), cell);
-        pacer = new LoopPacer(context.loop(), cell::canDelayEvents);
+        loop = context.loop();
         walletDialer = WalletDialer.create(context, driver);
         addGauges(context.registry());
     }
@@ -71,11 +73,20 @@ public final class CellNode implements AutoCloseable {
         return deadline;
     }
 
+    EventLoop getLoop() {
+        return loop;
+    }
+
+    /** Only the event loop may call this. */
+    void finishDelivery(Delivery delivery, Delivery.Result result) {
+        driver.requestPoll();
+        delivery.finish(result);
+    }
+
     /** Starts an auction. Only the event loop may call this. */
     public void submitRequest(byte[] body, long arrivalNanos, Caller caller) {
         try {
             driver.requestPoll();
-            pacer.scheduleSleep();
             cell.onRequest(body, arrivalNanos, caller);
         } catch (RuntimeException | Error exception) {
             Halt.halt(exception);

@@ -6,33 +6,39 @@ import com.saltmarsh.node.NodeContext;
 import com.saltmarsh.node.gateway.http.BidServer;
 import com.saltmarsh.security.TokenStore;
 import com.saltmarsh.socket.TcpListener;
+import io.netty.channel.EventLoop;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeoutException;
 
-/** A gateway: the bid server and its cell, on one event loop. */
+/** A gateway: a bid server on the loop of each worker, in front of one cell. */
 public final class GatewayNode implements AutoCloseable {
     /** How long callers get to send one last request on each connection, and so learn that it closes. */
     private static final Duration LAST_REQUEST_PERIOD = Duration.ofMillis(250);
 
     private final CellNode cell;
-    private final BidServer server;
+    private final List<BidServer> servers = new ArrayList<>();
     private final TcpListener httpSocket;
     private volatile boolean isDraining;
 
     /** Blocks until the HTTP port is open. */
-    public GatewayNode(NodeContext context, CellNode cell, HttpBinding binding, TokenStore tokens) throws IOException {
+    public GatewayNode(
+            NodeContext context, CellNode cell, List<EventLoop> workerLoops, HttpBinding binding, TokenStore tokens)
+            throws IOException {
         this.cell = cell;
         var health = new HealthEndpoints(
                 context.registry(), () -> !isDraining && tokens.isConfirmed(System.nanoTime()) && cell.isReady());
-        server = new BidServer(
-                context.loop(),
-                tokens,
-                health,
-                BidServer.Timeouts.of(cell.getDeadline()),
-                new CellBidHandler(cell, new BidMetrics(context.registry()), context.events()));
-        httpSocket = server.listen(binding);
+        var metrics = new BidMetrics(context.registry());
+        var templates = new TemplateCache();
+        var timeouts = BidServer.Timeouts.of(cell.getDeadline());
+        for (EventLoop loop : workerLoops) {
+            var worker = new Worker(loop, cell, new BidRenderer(templates, context.events()), metrics.createRecorder());
+            servers.add(new BidServer(loop, workerLoops.size(), tokens, health, timeouts, worker));
+        }
+        httpSocket = BidServer.listen(servers, binding);
         GaugeWithCallback.builder()
                 .name("saltmarsh_gateway_http_connections")
                 .help("Open HTTP connections")
@@ -49,7 +55,7 @@ public final class GatewayNode implements AutoCloseable {
         isDraining = true;
         Thread.sleep(gracePeriod);
         httpSocket.stopAccepting();
-        server.disableKeepAlive();
+        servers.forEach(BidServer::disableKeepAlive);
         if (httpSocket.getConnectionCount() > 0) {
             Thread.sleep(LAST_REQUEST_PERIOD);
         }
@@ -57,7 +63,7 @@ public final class GatewayNode implements AutoCloseable {
         try {
             cell.drain(timeout);
         } finally {
-            server.endConnections(timeout.minusNanos(System.nanoTime() - startNanos));
+            BidServer.endConnections(servers, timeout.minusNanos(System.nanoTime() - startNanos));
         }
     }
 

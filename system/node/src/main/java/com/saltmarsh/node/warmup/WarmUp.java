@@ -192,7 +192,11 @@ public final class WarmUp {
                 var cluster = new WarmUpCluster(
                         context, traffic.campaigns(), durability, stage.deadline(), BIDDER_COUNT, receipts::startLog);
                 var gateway = new GatewayNode(
-                        cluster.createContext(), cluster.getCell(), binding, new TokenStore(List.of(token)))) {
+                        cluster.createContext(),
+                        cluster.getCell(),
+                        process.getWorkerLoops(context.loop()),
+                        binding,
+                        new TokenStore(List.of(token)))) {
             var client = new WarmUpHttpClient(
                     gateway.getHttpPort(), binding.tlsContext() != null, token.secret(), traffic.bodies());
             return runRounds(

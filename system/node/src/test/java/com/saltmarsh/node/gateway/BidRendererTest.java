@@ -23,7 +23,7 @@ class BidRendererTest {
              "creatives": [{"id": "b", "width": 1, "height": 1, "markup": "%s"}]}""".formatted("x".repeat(256 << 10))));
 
     private final List<String> errors = new ArrayList<>();
-    private final BidRenderer renderer = new BidRenderer((_, detail) -> errors.add(detail));
+    private final BidRenderer renderer = new BidRenderer(new TemplateCache(), (_, detail) -> errors.add(detail));
 
     @Test
     void refusesResponseAboveItsLimit() {

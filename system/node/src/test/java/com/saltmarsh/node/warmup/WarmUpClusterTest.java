@@ -34,6 +34,7 @@ class WarmUpClusterTest {
             throws Exception {
         SecretsDirectory.initialize(secrets);
         var loop = EventLoops.createLoop("test");
+        var workerLoop = EventLoops.createLoop("worker");
         var nodeContext = new NodeContext(
                 loop,
                 new Transport(loop, ClusterTls.load(secrets)),
@@ -59,7 +60,11 @@ class WarmUpClusterTest {
                 DiscardingReceiptLog::new)) {
             NodeContext context = cluster.createContext();
             var gateway = new GatewayNode(
-                    context, cluster.getCell(), binding, new TokenStore(List.of(new Token("a", Scope.BID, "secret"))));
+                    context,
+                    cluster.getCell(),
+                    List.of(loop, workerLoop),
+                    binding,
+                    new TokenStore(List.of(new Token("a", Scope.BID, "secret"))));
             cluster.getCell().waitUntilReady(WarmUpCluster.TIMEOUT, () -> false);
             var client = new WarmUpHttpClient(gateway.getHttpPort(), isHttps, "secret", traffic.bodies());
             for (int round = 0; round < ROUND_COUNT; round++) {
@@ -77,6 +82,7 @@ class WarmUpClusterTest {
             }
             assertThat(nodeContext.registry().scrape()).isEmpty();
         } finally {
+            workerLoop.shutdownGracefully();
             loop.shutdownGracefully();
         }
     }

@@ -155,9 +155,9 @@ final class ActiveLease {
         }
         delayNanos = Math.min(
                 delayNanos, witnessTable.selectActiveWitnesses(ticked, pipeline.getSwitchCostNanos(), nowNanos));
-        // The disk and the bidders work while the responses are written.
         log.requestSync(ticked);
-        delayNanos = Math.min(delayNanos, pipeline.sendResponses());
+        pipeline.sendResponses();
+        long confirmedVersion = pipeline.deliveries.confirmCatalogVersion(catalog.getVersion());
         if (ticked) {
             streamTable.endInactiveStreams(config.timeouts().streamTimeout(), nowNanos);
             witnessTable.checkWitnesses();
@@ -176,7 +176,7 @@ final class ActiveLease {
         witnessTable.setNeedsEmbeddedStream(
                 embeddedBidder != null && isServing() && streamTable.findEmbeddedStream() == null);
         CellPhase reportedPhase = warmingUp && isServing() ? CellPhase.WARMING_UP : phase;
-        delayNanos = Math.min(delayNanos, reporter.sendReportIfDue(reportedPhase, catalog.getVersion(), nowNanos));
+        delayNanos = Math.min(delayNanos, reporter.sendReportIfDue(reportedPhase, confirmedVersion, nowNanos));
         return Math.min(delayNanos, ticker.getNanosUntilTick());
     }
 }

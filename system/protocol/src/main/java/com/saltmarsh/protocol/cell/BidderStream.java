@@ -263,7 +263,6 @@ final class BidderStream {
         }
         if (receipt != null && pending.funding != null) {
             outcomes.add(new Outcome(sequence, pending.funding.candidateIndex(), receipt.timeMillis()));
-            pending.offerStream.unreported.onSent(sequence);
         } else {
             outcomes.add(new Outcome(sequence, Outcome.VOID, 0));
         }

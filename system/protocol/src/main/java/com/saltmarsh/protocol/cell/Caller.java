@@ -1,15 +1,13 @@
 package com.saltmarsh.protocol.cell;
 
-import com.saltmarsh.protocol.message.AuctionReply;
 import com.saltmarsh.protocol.model.Candidate;
 import com.saltmarsh.protocol.model.CatalogEntry;
 import com.saltmarsh.protocol.model.FundingSource;
 import com.saltmarsh.protocol.model.NoBidReason;
 import com.saltmarsh.protocol.model.Receipt;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
-/** The sender of one bid request. Exactly one {@code send} method is called, once. No method may call back into the cell. */
+/** The sender of one bid request. It gets exactly one answer, on the cell's thread. No method may call back into the cell. */
 public interface Caller {
     /** A funded and recorded bid, with what is needed to render it. */
     record Bid(Receipt receipt, CatalogEntry campaign, Candidate candidate, FundingSource source) {}
@@ -20,40 +18,22 @@ public interface Caller {
     }
 
     /**
-     * Announces that the no-bid of this request is deferred. {@code sendNoBid} sends it at once, and may be run from
-     * another caller's {@link #tryUnblockResponse}, as the only exception to the rule against calling back.
+     * Starts writing the bids, and calls {@link Delivery#finish} now or later. After {@link Delivery.Result#EXPIRED},
+     * the request gets another answer. The default writes them at once.
      */
-    default void onNoBidDeferred(Runnable sendNoBid) {}
-
-    /**
-     * Sends the deferred no-bids that must precede this caller's response on its connection.
-     *
-     * @return false if a response that is sent now would still wait behind an unanswered request
-     */
-    default boolean tryUnblockResponse() {
-        return true;
+    default void deliverBids(Delivery delivery) {
+        sendBids(delivery.requestId, delivery.bids);
+        delivery.finish(Delivery.Result.WRITTEN);
     }
 
-    /**
-     * Does the part of {@link #sendBids} that can fail or take long, while the bids can still be voided. No other
-     * caller's response is prepared between the two calls.
-     *
-     * @return null if the bids can be sent, or else the {@code NoOffer} or {@code Rejection} to send instead
-     */
-    default @Nullable AuctionReply prepareBids(String requestId, List<Bid> bids) {
-        return null;
-    }
-
+    /** Writes the response. The cell calls only {@link #deliverBids}. */
     void sendBids(String requestId, List<Bid> bids);
-
-    /** Follows {@link #sendBids}, and writes a response that waits to share a write with others of its connection. */
-    default void flushResponse() {}
 
     void sendNoBid(NoBidReason reason);
 
     /** Sends the no-bid of a request that was still in {@code stage} at its deadline. */
     default void sendTimeout(RequestStage stage) {
-        sendNoBid(stage == RequestStage.GRANT ? NoBidReason.BUDGET : NoBidReason.TIMEOUT);
+        sendNoBid(stage.getNoBidReason());
     }
 
     void sendRejection(String error);

@@ -263,11 +263,6 @@ public final class Cell implements ProtocolNode {
         return lease == null ? Timeouts.TICK_NANOS : lease.poll(warmingUp);
     }
 
-    /** Returns whether batching pays, and every request in flight can afford to wait for half a millisecond. */
-    public boolean canDelayEvents() {
-        return lease != null && lease.pipeline.canDelayEvents();
-    }
-
     public void onLogSynced(long leaseId, long position) {
         ActiveLease current = findLease(leaseId);
         if (current != null) {

@@ -98,9 +98,12 @@ final class OfferFunder {
     }
 
     /** The cell may have confirmed a pause or a past end time while the offer's receipt was being stored. */
+    boolean isStopped(PendingOffer pending) {
+        return pending.funding != null && selector.isStopped(pending.funding);
+    }
+
     void voidIfStopped(PendingOffer pending) {
-        PendingOffer.Funding funding = pending.funding;
-        if (funding != null && selector.isStopped(funding)) {
+        if (isStopped(pending)) {
             voidOffer(pending);
         }
     }

@@ -61,6 +61,11 @@ final class PendingOffer {
         return getCopies().isWitnessed(offer.sequence());
     }
 
+    /** Returns whether the loss of the gateway could leave too few nodes that can report the offer. */
+    boolean lacksCopies() {
+        return stream.isIsolated || offerStream.witnesses.isBelowFloor;
+    }
+
     List<Candidate> listRequestedCandidates() {
         return fallbackIndex < 0 || hasLostFallback
                 ? offer.candidates()

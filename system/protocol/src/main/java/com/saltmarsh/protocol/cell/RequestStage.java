@@ -1,8 +1,10 @@
 package com.saltmarsh.protocol.cell;
 
+import com.saltmarsh.protocol.model.NoBidReason;
+
 /** What an unanswered request is waiting for. */
 public enum RequestStage {
-    /** The rest of its bytes, or the event loop, which has yet to read them. */
+    /** The rest of its bytes, or a thread that has yet to read or admit it. */
     READ,
     BIDDER,
     GRANT,
@@ -10,6 +12,11 @@ public enum RequestStage {
     STORE,
     /** The acknowledgements of its bidder's witnesses, after its receipts are stored. */
     WITNESS,
-    /** The event loop, which has yet to write the stored bid. */
-    RESPONSE
+    /** The worker, which has yet to write the stored bid. */
+    RESPONSE;
+
+    /** Returns the reason of the no-bid at the deadline. */
+    public NoBidReason getNoBidReason() {
+        return this == GRANT ? NoBidReason.BUDGET : NoBidReason.TIMEOUT;
+    }
 }

@@ -24,12 +24,9 @@ public abstract class BidExchange {
         return null;
     }
 
-    /** Stores the action that sends this request's deferred no-bid, for a later response that must not wait for it. */
-    public void setDeferredNoBid(Runnable sendNoBid) {}
-
-    /** Sends the deferred no-bids before this response, and returns whether nothing else is unanswered before it. */
-    public boolean tryUnblockResponse() {
-        return true;
+    /** Returns whether a response would wait behind an unanswered request of its connection. */
+    public boolean isBlocked() {
+        return false;
     }
 
     /** Sends status 200 with a copy of the first {@code length} bytes of {@code json}. */

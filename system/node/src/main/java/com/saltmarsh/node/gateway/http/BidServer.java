@@ -10,11 +10,12 @@ import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The server of {@code POST /openrtb2/bid} and the health endpoints. A bid never leaves its event loop. */
+/** The server of {@code POST /openrtb2/bid} and the health endpoints. It serves the connections of one event loop. */
 public final class BidServer {
     public static final String BID_PATH = "/openrtb2/bid";
     public static final int MAX_BODY_BYTES = 256 << 10;
@@ -49,7 +50,8 @@ public final class BidServer {
     final HealthEndpoints health;
     final Timeouts timeouts;
     final BidHandler handler;
-    final BodyMemory bodyMemory = new BodyMemory();
+    final int loopCount;
+    final BodyMemory bodyMemory;
     final Set<HttpConnection> connections = new HashSet<>();
 
     /** Shared by all connections, and empty between calls. */
@@ -61,6 +63,19 @@ public final class BidServer {
     private volatile boolean isKeepAliveEnabled = true;
 
     public BidServer(EventLoop loop, TokenStore tokens, HealthEndpoints health, Timeouts timeouts, BidHandler handler) {
+        this(loop, 1, tokens, health, timeouts, handler);
+    }
+
+    /** Creates one of {@code loopCount} servers, which divide the limits on memory. */
+    public BidServer(
+            EventLoop loop,
+            int loopCount,
+            TokenStore tokens,
+            HealthEndpoints health,
+            Timeouts timeouts,
+            BidHandler handler) {
+        this.loopCount = loopCount;
+        bodyMemory = new BodyMemory(loopCount);
         this.loop = loop;
         this.tokens = tokens;
         this.health = health;
@@ -69,7 +84,17 @@ public final class BidServer {
     }
 
     public TcpListener listen(HttpBinding binding) throws IOException {
-        return new TcpListener(loop, binding.address(), binding.tlsContext(), this::serveSocket);
+        return listen(List.of(this), binding);
+    }
+
+    /** Opens one port, whose connections are divided evenly among {@code servers}. */
+    public static TcpListener listen(List<BidServer> servers, HttpBinding binding) throws IOException {
+        return new TcpListener(
+                binding.address(),
+                binding.tlsContext(),
+                servers.stream()
+                        .map(server -> new TcpListener.Target(server.loop, server::serveSocket))
+                        .toList());
     }
 
     public void serveSocket(DuplexSocket socket) {
@@ -78,17 +103,29 @@ public final class BidServer {
 
     /** Ends every connection, and blocks until an exit would lose no response, or for {@code timeout}. */
     public void endConnections(Duration timeout) throws InterruptedException {
+        endConnections(List.of(this), timeout);
+    }
+
+    /** Does {@link #endConnections(Duration)} for all {@code servers} at once. */
+    public static void endConnections(List<BidServer> servers, Duration timeout) throws InterruptedException {
         long startNanos = System.nanoTime();
         Set<HttpConnection> endingConnections = new HashSet<>();
-        loop.submit(() -> {
-                    endingConnections.addAll(connections);
-                    endingConnections.forEach(HttpConnection::stopReading);
-                })
-                .await();
+        for (BidServer server : servers) {
+            server.loop
+                    .submit(() -> {
+                        endingConnections.addAll(server.connections);
+                        List.copyOf(server.connections).forEach(HttpConnection::stopReading);
+                    })
+                    .await();
+        }
         do {
             Thread.sleep(DELIVERY_POLL_INTERVAL);
-            loop.submit(() -> endingConnections.removeIf(connection -> connection.socket.isOutputDelivered()))
-                    .await();
+            for (BidServer server : servers) {
+                server.loop
+                        .submit(() -> endingConnections.removeIf(connection ->
+                                connection.server.equals(server) && connection.socket.isOutputDelivered()))
+                        .await();
+            }
         } while (!endingConnections.isEmpty() && System.nanoTime() - startNanos < timeout.toNanos());
         if (!endingConnections.isEmpty()) {
             LOG.warn(

@@ -9,6 +9,7 @@ import java.util.SequencedMap;
  * stalled upload never keeps out a new one.
  */
 final class BodyMemory {
+    /** The limit of all event loops together. */
     static final int MAX_BYTES = 64 << 20;
 
     /** The holder of one incomplete body. */
@@ -17,13 +18,18 @@ final class BodyMemory {
     }
 
     private final SequencedMap<Holder, Integer> bytesByHolder = new LinkedHashMap<>();
+    private final int maxBytes;
     private int totalBytes;
+
+    BodyMemory(int loopCount) {
+        maxBytes = MAX_BYTES / loopCount;
+    }
 
     /** May evict any holder, including {@code holder}. */
     void addBytes(Holder holder, int byteCount) {
         bytesByHolder.merge(holder, byteCount, Integer::sum);
         totalBytes += byteCount;
-        while (totalBytes > MAX_BYTES) {
+        while (totalBytes > maxBytes) {
             Map.Entry<Holder, Integer> oldest = bytesByHolder.pollFirstEntry();
             totalBytes -= oldest.getValue();
             oldest.getKey().evictBody();

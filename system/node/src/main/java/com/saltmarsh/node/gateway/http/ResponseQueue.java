@@ -92,7 +92,6 @@ final class ResponseQueue {
 
         private Persistence persistence;
         private byte @Nullable [] response;
-        private @Nullable Runnable deferredNoBid;
         private int bodyBytes;
 
         private Exchange(Persistence persistence, long arrivalNanos) {
@@ -109,26 +108,15 @@ final class ResponseQueue {
         }
 
         @Override
-        public void setDeferredNoBid(Runnable sendNoBid) {
-            deferredNoBid = sendNoBid;
-        }
-
-        @Override
-        public boolean tryUnblockResponse() {
-            // While this exchange is queued too, an earlier response only schedules the write, and leaves the queue
-            // unchanged.
-            for (Exchange earlier : exchanges) {
-                if (earlier == this) {
-                    break;
-                }
-                if (earlier.response == null) {
-                    if (earlier.deferredNoBid == null) {
-                        return false;
+        public boolean isBlocked() {
+            if (exchanges.size() > 1) {
+                for (Exchange queued : exchanges) {
+                    if (queued.response == null) {
+                        return queued != this;
                     }
-                    earlier.deferredNoBid.run();
                 }
             }
-            return true;
+            return false;
         }
 
         @Override

@@ -35,7 +35,9 @@ final class UnsentResponses {
         if (!socket.isOutputOpen()) {
             return NoBidReason.UNAVAILABLE;
         }
-        int maxBytes = server.unsentByteCount < MAX_SERVER_BYTES ? MAX_CONNECTION_BYTES : MIN_CONNECTION_BYTES;
+        int maxBytes = server.unsentByteCount < MAX_SERVER_BYTES / server.loopCount
+                ? MAX_CONNECTION_BYTES
+                : MIN_CONNECTION_BYTES;
         return byteCount + responseBytes > maxBytes ? NoBidReason.OVERLOAD : null;
     }
 

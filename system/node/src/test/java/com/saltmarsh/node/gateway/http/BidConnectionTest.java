@@ -290,25 +290,24 @@ class BidConnectionTest {
     }
 
     @Test
-    void unblocksResponseBySendingDeferredNoBidsButNotPastAnOpenRequest() throws Exception {
+    void blocksResponseUntilEveryEarlierRequestIsAnswered() throws Exception {
         RawHttpClient client = startServer(LONG, LONG, LONG);
         client.write(formatRequest("hold").repeat(4));
         auctions.acquire(4);
 
         List<Boolean> results = loop.submit(() -> {
                     List<BidExchange> exchanges = List.copyOf(heldExchanges);
-                    for (BidExchange refused : List.of(exchanges.get(0), exchanges.get(2))) {
-                        refused.setDeferredNoBid(() -> refused.sendNoBid(NoBidReason.OVERLOAD));
-                    }
-                    boolean isUnblockedEarly = exchanges.get(3).tryUnblockResponse();
+                    exchanges.get(0).sendNoBid(NoBidReason.OVERLOAD);
+                    exchanges.get(2).sendNoBid(NoBidReason.OVERLOAD);
+                    boolean wasBlocked = exchanges.get(3).isBlocked();
                     exchanges.get(1).sendBidResponse(new byte[1], 1);
-                    boolean isUnblocked = exchanges.get(3).tryUnblockResponse();
+                    boolean isBlocked = exchanges.get(3).isBlocked();
                     exchanges.get(3).sendBidResponse(new byte[1], 1);
-                    return List.of(isUnblockedEarly, isUnblocked);
+                    return List.of(wasBlocked, isBlocked);
                 })
                 .get();
 
-        assertThat(results).containsExactly(false, true);
+        assertThat(results).containsExactly(true, false);
         for (int expectedStatus : List.of(204, 200, 204, 200)) {
             assertThat(client.readResponse().status()).isEqualTo(expectedStatus);
         }

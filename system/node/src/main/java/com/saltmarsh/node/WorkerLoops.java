@@ -1,0 +1,30 @@
+package com.saltmarsh.node;
+
+import com.saltmarsh.transport.EventLoops;
+import io.netty.channel.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Chooses the event loops that serve a gateway's callers. See journal/workers.md. */
+final class WorkerLoops {
+    /** More workers than this would saturate the cell's thread. */
+    private static final int MAX_WORKER_COUNT = 12;
+
+    private WorkerLoops() {}
+
+    /** With fewer than two workers, a handover costs more than it gains, so the cell's loop serves the callers itself. */
+    static List<EventLoop> createLoops(EventLoop cellLoop, int cpuCount) {
+        int workerCount = computeWorkerCount(cpuCount);
+        if (workerCount < 2) {
+            return List.of(cellLoop);
+        }
+        List<EventLoop> loops = new ArrayList<>();
+        EventLoops.createLowLatencyGroup("worker", workerCount).forEach(loop -> loops.add((EventLoop) loop));
+        return List.copyOf(loops);
+    }
+
+    /** The other CPUs are for the cell's thread, the log's writer, the collector and the kernel's network work. */
+    static int computeWorkerCount(int cpuCount) {
+        return Math.min(MAX_WORKER_COUNT, cpuCount * 2 / 3);
+    }
+}

@@ -1,0 +1,133 @@
+package com.saltmarsh.protocol.cell;
+
+import com.saltmarsh.protocol.Clock;
+import com.saltmarsh.protocol.model.NoBidReason;
+import java.util.ArrayDeque;
+import java.util.List;
+
+/** The responses with bids that workers are writing, from their handover until their outcomes are recorded. */
+final class DeliveryTracker {
+    /**
+     * The cell cannot revoke a delivery, so its checks of a bid count for only this long. That matters with a longer
+     * deadline, for a response that waits behind an earlier request of its connection.
+     */
+    static final long MAX_DELIVERY_NANOS = 10_000_000;
+
+    private final Clock clock;
+    private final OfferFunder funder;
+    private final SpendReporter reporter;
+
+    /** In the order of their start, from the oldest whose outcomes are not recorded. */
+    private final ArrayDeque<Delivery> startedDeliveries = new ArrayDeque<>();
+
+    private final ArrayDeque<Delivery> finishedDeliveries = new ArrayDeque<>();
+    private int openCount;
+    private long catalogVersion;
+    private boolean isAborted;
+
+    DeliveryTracker(Clock clock, OfferFunder funder, SpendReporter reporter) {
+        this.clock = clock;
+        this.funder = funder;
+        this.reporter = reporter;
+    }
+
+    int getOpenCount() {
+        return openCount;
+    }
+
+    /**
+     * Returns the highest catalog version up to {@code latestVersion} that no delivery in flight precedes. A pause is
+     * acknowledged once every cell has reported its version, and no bid may be written after that.
+     */
+    long confirmCatalogVersion(long latestVersion) {
+        catalogVersion = latestVersion;
+        return startedDeliveries.isEmpty() ? latestVersion : startedDeliveries.getFirst().catalogVersion;
+    }
+
+    /** {@code request} must count as answered, and its {@code offers} must have passed every check just now. */
+    void startDelivery(PendingRequest request, Caller caller, List<PendingOffer> offers, List<Caller.Bid> bids) {
+        long nowNanos = clock.getNanos();
+        long remainingNanos =
+                Math.min(request.getBidDeadlineNanos() - nowNanos, reporter.getLeaseExpiryNanos() - nowNanos);
+        var delivery = new Delivery(
+                request,
+                caller,
+                offers,
+                bids,
+                nowNanos + Math.min(remainingNanos, MAX_DELIVERY_NANOS),
+                catalogVersion,
+                this);
+        for (int index = 0; index < offers.size(); index++) {
+            PendingOffer pending = offers.get(index);
+            if (!pending.decided) {
+                // The caller can have the bid before the cell learns that, so a report's barrier waits for it from now.
+                pending.offerStream.unreported.onSent(pending.offer.sequence());
+            }
+        }
+        openCount++;
+        startedDeliveries.add(delivery);
+        caller.deliverBids(delivery);
+    }
+
+    void onFinished(Delivery delivery) {
+        if (isAborted && delivery.result == Delivery.Result.EXPIRED) {
+            // A closed lease is never polled again, so the answer cannot wait for recordOutcomes.
+            delivery.result = Delivery.Result.DISCARDED;
+            delivery.caller.sendNoBid(NoBidReason.UNAVAILABLE);
+        }
+        finishedDeliveries.add(delivery);
+    }
+
+    void recordOutcomes() {
+        for (Delivery delivery; (delivery = finishedDeliveries.poll()) != null; ) {
+            openCount--;
+            switch (delivery.result) {
+                case WRITTEN -> recordSentOffers(delivery.offers);
+                case DISCARDED -> voidOffers(delivery.offers);
+                case EXPIRED -> renewDelivery(delivery);
+            }
+        }
+        while (!startedDeliveries.isEmpty() && startedDeliveries.getFirst().isFinished) {
+            startedDeliveries.remove();
+        }
+    }
+
+    /** Renews no further delivery. Those in flight may still be written, so their offers stay undecided. */
+    void abortDeliveries() {
+        isAborted = true;
+        recordOutcomes();
+    }
+
+    private void renewDelivery(Delivery expired) {
+        long nowNanos = clock.getNanos();
+        if (!expired.request.hasTimeForBid(nowNanos)) {
+            voidOffers(expired.offers);
+            expired.caller.sendTimeout(RequestStage.RESPONSE);
+        } else if (isAborted
+                || !reporter.isLeaseValid(nowNanos)
+                || expired.offers.stream().anyMatch(pending -> pending.lacksCopies() || funder.isStopped(pending))) {
+            voidOffers(expired.offers);
+            expired.caller.sendNoBid(NoBidReason.UNAVAILABLE);
+        } else {
+            startDelivery(expired.request, expired.caller, expired.offers, expired.bids);
+        }
+    }
+
+    private static void recordSentOffers(List<PendingOffer> offers) {
+        for (int index = 0; index < offers.size(); index++) {
+            PendingOffer pending = offers.get(index);
+            if (!pending.decided) {
+                pending.stream.recordOutcome(pending);
+            }
+        }
+    }
+
+    /** Voids the offers that have no outcome yet. */
+    void voidOffers(List<PendingOffer> offers) {
+        for (PendingOffer pending : offers) {
+            if (!pending.decided) {
+                funder.voidOffer(pending);
+            }
+        }
+    }
+}
