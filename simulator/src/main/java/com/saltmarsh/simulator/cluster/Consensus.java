@@ -124,7 +124,7 @@ public final class Consensus {
         int index = committed.size() + uncommitted.size();
         long delayNanos = cluster.getConfig().latencies().commit().sampleNanos(scheduler.getRandom())
                 + getLeaderNode().getDisk().sampleExtraDelayNanos(scheduler)
-                + getLeaderNode().enqueueRaftPackets(scheduler.getNanos());
+                + getLeaderNode().getRaftDelayNanos(scheduler.getNanos());
         scheduler.scheduleAfter(delayNanos, () -> tryCommit(entryTerm, index));
     }
 

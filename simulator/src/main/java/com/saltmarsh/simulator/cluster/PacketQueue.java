@@ -16,9 +16,21 @@ final class PacketQueue {
 
     private final long serviceNanos;
     private long idleNanos;
+    private long packetCount;
 
     PacketQueue(int packetsPerSecond) {
         serviceNanos = 1_000_000_000L / packetsPerSecond;
+    }
+
+    long getPacketCount() {
+        return packetCount;
+    }
+
+    /** Adds a packet that shares nothing, and returns the time at which it is forwarded. */
+    long enqueuePacket(long nowNanos) {
+        packetCount++;
+        idleNanos = Math.max(idleNanos, nowNanos) + serviceNanos;
+        return idleNanos;
     }
 
     /** Adds a message, and returns the time at which it is forwarded. */
@@ -26,8 +38,7 @@ final class PacketQueue {
         flow.departureNanos.removeIf(nanos -> nanos <= nowNanos);
         if (flow.departureNanos.isEmpty()
                 || (nowNanos > flow.lastFlushNanos && flow.departureNanos.size() < CONGESTION_WINDOW_PACKETS)) {
-            idleNanos = Math.max(idleNanos, nowNanos) + serviceNanos;
-            flow.departureNanos.add(idleNanos);
+            flow.departureNanos.add(enqueuePacket(nowNanos));
         }
         flow.lastFlushNanos = nowNanos;
         return flow.departureNanos.getLast();

@@ -1,5 +1,6 @@
 package com.saltmarsh.simulator.cluster;
 
+import com.saltmarsh.protocol.PingTimer;
 import com.saltmarsh.protocol.Connection;
 import com.saltmarsh.protocol.message.Message;
 import com.saltmarsh.protocol.message.MessageCodec;
@@ -11,9 +12,10 @@ import org.jspecify.annotations.Nullable;
 /** One end of a TCP connection. Packets arrive in order, wait out a partition, and are lost only as a suffix. */
 public final class SimulatedConnection implements Connection {
     /** As in the real transport, whose pings are two checks apart. A partition starts just after one, the slowest case. */
-    static final Duration LIVENESS_CHECK_INTERVAL = Duration.ofMillis(250);
+    static final Duration LIVENESS_CHECK_INTERVAL = PingTimer.CHECK_INTERVAL;
 
     private static final int MAX_SILENT_CHECKS = 9;
+    private static final int CHECKS_PER_TOKEN_RENEWAL = 2;
     private static final long MAX_RETRANSMISSION_DELAY_NANOS = 400_000_000;
 
     private final SimulatedCluster cluster;
@@ -26,11 +28,13 @@ public final class SimulatedConnection implements Connection {
     /** Null before the connection is accepted, and after this end is closed. */
     private @Nullable SimulatedProcess owner;
 
-    private final PacketQueue.Flow flow = new PacketQueue.Flow();
+    /** Null until the first packet that passes a {@link PacketQueue}. */
+    private @Nullable PacketFlow flow;
 
     private long lastArrivalNanos;
     private int blockedPacketCount;
     private int silentCheckCount;
+    private int checkCount;
 
     private SimulatedConnection(SimulatedProcess client, SimulatedNode server) {
         cluster = client.cluster;
@@ -104,6 +108,10 @@ public final class SimulatedConnection implements Connection {
 
     /** Models the transport's pings, which the protocol relies on for wallet connections only. */
     void checkPing() {
+        PacketFlow limitedFlow = findFlow();
+        if (limitedFlow != null) {
+            scheduleBackgroundPackets(limitedFlow);
+        }
         if (localNode.getRole() == Role.WALLET || peer.localNode.getRole() == Role.WALLET) {
             boolean received = peer.owner != null
                     && !peer.owner.isPaused()
@@ -151,8 +159,33 @@ public final class SimulatedConnection implements Connection {
     }
 
     private long computeDepartureNanos(long nowNanos) {
+        PacketFlow limitedFlow = findFlow();
+        return limitedFlow == null ? nowNanos : limitedFlow.sendMessage();
+    }
+
+    private @Nullable PacketFlow findFlow() {
         PacketQueue queue = localNode.packetQueue == null ? peer.localNode.packetQueue : localNode.packetQueue;
-        return queue == null ? nowNanos : queue.enqueueMessage(flow, nowNanos);
+        if (flow == null && queue != null) {
+            flow = new PacketFlow(cluster.getScheduler(), queue);
+            peer.flow = flow.getReverse();
+        }
+        return flow;
+    }
+
+    /** Adds the packets that the real node sends outside the protocol, at random times until the next liveness check. */
+    private void scheduleBackgroundPackets(PacketFlow limitedFlow) {
+        Scheduler scheduler = cluster.getScheduler();
+        SimulatedProcess server = (localNode.packetQueue == null ? peer.localNode : localNode).process;
+        int connectionCount = server == null ? 0 : server.connections.size();
+        scheduler.scheduleAfter(
+                scheduler.getRandom().nextLong(LIVENESS_CHECK_INTERVAL.toNanos()),
+                () -> limitedFlow.sendPingIfDue(connectionCount));
+        if (localNode.getRole() == Role.GATEWAY && ++checkCount % CHECKS_PER_TOKEN_RENEWAL == 0) {
+            scheduler.scheduleAfter(scheduler.getRandom().nextLong(LIVENESS_CHECK_INTERVAL.toNanos()), () -> {
+                limitedFlow.sendMessage();
+                limitedFlow.getReverse().sendMessage();
+            });
+        }
     }
 
     private void deliverPackets() {

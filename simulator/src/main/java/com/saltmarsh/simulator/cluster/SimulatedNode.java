@@ -1,5 +1,6 @@
 package com.saltmarsh.simulator.cluster;
 
+import com.saltmarsh.protocol.wallet.ReplicatedLog;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.NodeInfo.Role;
 import java.time.Duration;
@@ -10,8 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What outlives a process: its name, which is also its address, its host and its disk. */
 public final class SimulatedNode {
-    /** The entries of this interval share their packets. */
-    private static final long RAFT_BATCH_INTERVAL_NANOS = 1_000_000;
+    
 
     private final Role role;
     private final String name;
@@ -29,8 +29,10 @@ public final class SimulatedNode {
     /** An append and its acknowledgement for each follower that the simulation omits. */
     private List<PacketQueue.Flow> raftFlows = List.of();
 
-    private long nextRaftBatchNanos;
-    private long raftDelayNanos;
+    /** The start of the latest round of replication, which is in the future while it waits for more entries. */
+    private long raftRoundNanos;
+
+    private long raftQueueNanos;
 
     long extraWalletDelayNanos;
 
@@ -63,19 +65,38 @@ public final class SimulatedNode {
                 Stream.generate(PacketQueue.Flow::new).limit(2L * followerCount).toList();
     }
 
-    /** Adds the packets that replicate a log entry, and returns their delay in the node's queue. */
-    long enqueueRaftPackets(long nowNanos) {
-        if (raftFlows.isEmpty() || nowNanos < nextRaftBatchNanos) {
-            return raftDelayNanos;
+    /** Returns the packets that the node has sent and received since {@link #limitPacketRate}. */
+    public long getPacketCount() {
+        return packetQueue == null ? 0 : packetQueue.getPacketCount();
+    }
+
+    /** Starts or schedules the round of replication of the entries that follow, as the real node does. */
+    void flushAppends(Scheduler scheduler, boolean isUrgent) {
+        long nowNanos = scheduler.getNanos();
+        if (raftFlows.isEmpty() || raftRoundNanos == nowNanos || (raftRoundNanos > nowNanos && !isUrgent)) {
+            return;
         }
-        nextRaftBatchNanos = nowNanos + RAFT_BATCH_INTERVAL_NANOS;
+        long startNanos = isUrgent ? nowNanos : Math.max(nowNanos, raftRoundNanos + ReplicatedLog.GROUP_INTERVAL_NANOS);
+        raftRoundNanos = startNanos;
+        scheduler.scheduleAfter(startNanos - nowNanos, () -> {
+            if (raftRoundNanos == startNanos) {
+                enqueueRaftPackets(startNanos);
+            }
+        });
+    }
+
+    /** Returns how long an entry waits for its round of replication, and for that round's packets. */
+    long getRaftDelayNanos(long nowNanos) {
+        return Math.max(0, raftRoundNanos - nowNanos) + raftQueueNanos;
+    }
+
+    private void enqueueRaftPackets(long nowNanos) {
         long departureNanos = nowNanos;
         for (PacketQueue.Flow flow : raftFlows) {
             departureNanos = Objects.requireNonNull(packetQueue).enqueueMessage(flow, nowNanos);
         }
         // The append and its acknowledgement pass the queue one after the other.
-        raftDelayNanos = 2 * (departureNanos - nowNanos);
-        return raftDelayNanos;
+        raftQueueNanos = 2 * (departureNanos - nowNanos);
     }
 
     /** Adds {@code delay} to each packet between this node and a wallet replica. */

@@ -163,6 +163,12 @@ public final class WalletProcess extends SimulatedProcess {
             queueOutput(consensus, () -> consensus.appendCommand(term, command));
         }
 
+        /** The queued appends run after this, so they see their round. */
+        @Override
+        public void flushAppends(boolean isUrgent) {
+            node.flushAppends(scheduler, isUrgent);
+        }
+
         @Override
         public long getFollowedTerm() {
             return consensus.getFollowedTerm(node);

@@ -74,10 +74,10 @@ enum NetworkProfile {
     }
 
     /** {@code random} is not the scheduler's, so that two versions of the protocol get the same stalls. */
-    void scheduleStalls(SimulatedNode node, Scheduler scheduler, RandomGenerator random) {
+    void scheduleStalls(SimulatedNode node, Scheduler scheduler, RandomGenerator random, LongConsumer pauseProcess) {
         if (this == STALLING || this == SHORT_STALLS || this == TUNNELED) {
             scheduleNextStall(
-                    node, scheduler, random, nanos -> node.getProcess().pauseFor(Duration.ofNanos(nanos)));
+                    node, scheduler, random, pauseProcess);
         }
         if (this == STALLING || this == SHORT_STALLS) {
             scheduleNextStall(

@@ -1,5 +1,6 @@
 package com.saltmarsh.node;
 
+import com.saltmarsh.protocol.PingTimer;
 import com.saltmarsh.protocol.Connection;
 import com.saltmarsh.protocol.message.CellMessage.GrantBatch;
 import com.saltmarsh.protocol.message.Message;
@@ -33,12 +34,9 @@ public final class WalletConnection implements Connection, ConnectionListener {
     public static final Service SERVICE = new Service("wallet", 7);
     private static final Logger LOG = LoggerFactory.getLogger(WalletConnection.class);
     private static final byte[] PING = new byte[0];
-    private static final long CHECK_INTERVAL_MILLIS = 250;
+    private static final long CHECK_INTERVAL_MILLIS = PingTimer.CHECK_INTERVAL.toMillis();
     private static final int MAX_SILENT_INTERVALS = 8;
-    private static final int MAX_IDLE_PINGS_PER_CHECK = 256;
-
-    /** A bidder that has lost the wallet is then still stopped within the default lease TTL. */
-    private static final int MAX_PING_INTERVAL = 20;
+    
 
     private static final int MAX_QUEUED_MESSAGES = 4096;
 
@@ -67,17 +65,15 @@ public final class WalletConnection implements Connection, ConnectionListener {
     private final Handler handler;
     private final IntSupplier connectionCount;
     private final AtomicInteger queuedMessageCount = new AtomicInteger();
+    private final PingTimer pingTimer = new PingTimer();
     private volatile @Nullable FramedConnection socket;
     private int silentIntervalCount;
     private int unansweredIntervalCount;
-    private int idleIntervalCount;
-
-    /** In liveness checks. It only increases, so neither end expects a ping before it is due. */
-    private int pingInterval = 2;
+    
 
     private volatile long overdueNanos;
     private boolean isReplyExpected;
-    private boolean isReplyDue;
+    
     /** Confined to the executor. */
     private boolean isClosed;
 
@@ -132,9 +128,9 @@ public final class WalletConnection implements Connection, ConnectionListener {
             return;
         }
         Message message = MessageCodec.INSTANCE.read(new WireReader(bytes, offset, length));
-        isReplyDue = true;
+        pingTimer.onMessageReceived();
         if (message instanceof Message.PingInterval(int checkCount)) {
-            pingInterval = checkCount;
+            pingTimer.raiseInterval(checkCount);
             return;
         }
         if (queuedMessageCount.incrementAndGet() > MAX_QUEUED_MESSAGES) {
@@ -177,8 +173,7 @@ public final class WalletConnection implements Connection, ConnectionListener {
         var frame = new WireWriter();
         MessageCodec.INSTANCE.write(message, frame);
         openSocket.send(frame);
-        idleIntervalCount = 0;
-        isReplyDue = false;
+        pingTimer.onSend();
         isReplyExpected = true;
     }
 
@@ -196,6 +191,7 @@ public final class WalletConnection implements Connection, ConnectionListener {
     }
 
     private void checkLiveness(FramedConnection openSocket) {
+        int pingInterval = pingTimer.getInterval();
         if (openSocket.isClosed()
                 || ++silentIntervalCount >= pingInterval + MAX_SILENT_INTERVALS
                 || (isReplyExpected && ++unansweredIntervalCount > MAX_SILENT_INTERVALS)) {
@@ -205,16 +201,14 @@ public final class WalletConnection implements Connection, ConnectionListener {
         overdueNanos =
                 TimeUnit.MILLISECONDS.toNanos(CHECK_INTERVAL_MILLIS * Math.max(0, silentIntervalCount - pingInterval));
         int requiredInterval =
-                Math.min(Math.ceilDiv(connectionCount.getAsInt(), MAX_IDLE_PINGS_PER_CHECK), MAX_PING_INTERVAL);
+                PingTimer.computeInterval(connectionCount.getAsInt());
         if (requiredInterval > pingInterval) {
-            pingInterval = requiredInterval;
-            writeMessage(openSocket, new Message.PingInterval(pingInterval));
-        } else if (isReplyDue || idleIntervalCount >= pingInterval) {
-            openSocket.send(PING);
-            idleIntervalCount = 0;
-            isReplyDue = false;
+            pingTimer.raiseInterval(requiredInterval);
+            writeMessage(openSocket, new Message.PingInterval(requiredInterval));
         }
-        idleIntervalCount++;
+        if (pingTimer.runCheck()) {
+            openSocket.send(PING);
+        }
         scheduleLivenessCheck(openSocket);
     }
 }

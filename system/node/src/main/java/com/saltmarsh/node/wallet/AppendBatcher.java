@@ -1,5 +1,6 @@
 package com.saltmarsh.node.wallet;
 
+import com.saltmarsh.protocol.wallet.ReplicatedLog;
 import com.saltmarsh.node.Halt;
 import com.saltmarsh.protocol.Clock;
 import java.util.ArrayList;
@@ -12,7 +13,7 @@ import java.util.concurrent.TimeUnit;
  * replica, whatever its size. Confined to the wallet's event loop.
  */
 final class AppendBatcher {
-    static final long INTERVAL_NANOS = 5_000_000;
+    static final long INTERVAL_NANOS = ReplicatedLog.GROUP_INTERVAL_NANOS;
 
     /** Takes the entries in the order of their addition. */
     interface Sink {
