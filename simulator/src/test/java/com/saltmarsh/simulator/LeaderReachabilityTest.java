@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.ledger.CellLease;
+import com.saltmarsh.protocol.message.CellMessage.GrantBatch;
 import com.saltmarsh.protocol.model.LeaseTerms.Durability;
 import com.saltmarsh.protocol.model.LeaseTerms.GrantMode;
 import com.saltmarsh.protocol.model.NodeInfo.Role;
@@ -13,7 +14,9 @@ import com.saltmarsh.simulator.cluster.ClusterConfig;
 import com.saltmarsh.simulator.cluster.Latencies;
 import com.saltmarsh.simulator.cluster.Scheduler;
 import com.saltmarsh.simulator.cluster.SimulatedCluster;
+import com.saltmarsh.simulator.cluster.SimulatedConnection;
 import com.saltmarsh.simulator.cluster.SimulatedNode;
+import com.saltmarsh.simulator.cluster.WalletProcess;
 import com.saltmarsh.simulator.fault.SyntheticMatcher;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -141,13 +144,13 @@ class LeaderReachabilityTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"500, 0", "3000, 1"})
-    void replacesOnlyALeaderThatIsMuchSlowerThanAFollower(long extraDelayMicros, int expectedCount) {
+    @CsvSource({"10, 500, 0", "10, 3000, 1", "100, 3000, 0"})
+    void replacesOnlyALeaderWhoseGrantsWouldBeLate(long deadlineMillis, long extraDelayMicros, int expectedCount) {
+        deadline = Duration.ofMillis(deadlineMillis);
         startCluster(Durability.LOCAL, 3);
         scheduler.runFor(Duration.ofSeconds(5));
         firstLeader.setExtraWalletDelay(Duration.ofNanos(extraDelayMicros * 1000));
-
-        scheduler.runFor(Duration.ofSeconds(2));
+        scheduler.runFor(Duration.ofSeconds(11));
         assertThat(countTransfers()).isEqualTo(expectedCount);
         scheduler.runFor(PARTITION_DURATION);
         assertThat(countTransfers()).isEqualTo(expectedCount);
@@ -155,7 +158,40 @@ class LeaderReachabilityTest {
     }
 
     @Test
+    void keepsALeaderThatIsSlowForAFewSecondsAtATime() {
+        deadline = Duration.ofMillis(10);
+        startCluster(Durability.LOCAL, 3);
+
+        for (int second = 0; second < 120; second++) {
+            firstLeader.setExtraWalletDelay(Duration.ofMillis(second % 10 < 5 ? 3 : 0));
+            scheduler.runFor(Duration.ofSeconds(1));
+        }
+
+        assertThat(countTransfers()).isZero();
+    }
+
+    @Test
+    void keepsALeaderThatIsSlowOnlyDuringABurstOfGrantRequests() {
+        deadline = Duration.ofMillis(10);
+        startCluster(Durability.LOCAL, 3);
+        firstLeader.setExtraWalletDelay(Duration.ofMillis(3));
+        var batch = new GrantBatch(0, deadline.toNanos(), List.of());
+
+        for (int tick = 0; tick < 1500; tick++) {
+            SimulatedConnection connection =
+                    firstLeader.getProcess().listConnections().getFirst();
+            for (int count = 0; count < 30; count++) {
+                ((WalletProcess) firstLeader.getProcess()).getProtocol().onMessage(connection, batch);
+            }
+            scheduler.runFor(Duration.ofMillis(10));
+        }
+
+        assertThat(countTransfers()).isZero();
+    }
+
+    @Test
     void transfersEverLessOftenWhenEveryLeaderIsSlow() {
+        deadline = Duration.ofMillis(10);
         startCluster(Durability.LOCAL, 3);
         for (int second = 0; second < 200; second++) {
             for (SimulatedNode replica : cluster.listNodes(Role.WALLET)) {

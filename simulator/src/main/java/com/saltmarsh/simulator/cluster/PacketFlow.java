@@ -31,6 +31,10 @@ final class PacketFlow {
         this.reverse = reverse;
     }
 
+    boolean hasOverhead() {
+        return queue.countsOverhead;
+    }
+
     PacketFlow getReverse() {
         return reverse;
     }
@@ -53,7 +57,7 @@ final class PacketFlow {
     private long sendData() {
         isAckPending = false;
         long departureNanos = queue.enqueueMessage(flow, scheduler.getNanos());
-        if (departureNanos != lastDepartureNanos) {
+        if (hasOverhead() && departureNanos != lastDepartureNanos) {
             lastDepartureNanos = departureNanos;
             reverse.acknowledgePacket();
         }

@@ -14,11 +14,15 @@ final class PacketQueue {
         private long lastFlushNanos;
     }
 
+    /** Whether pings, token renewals and TCP acknowledgements pass this queue too. */
+    final boolean countsOverhead;
+
     private final long serviceNanos;
     private long idleNanos;
     private long packetCount;
 
-    PacketQueue(int packetsPerSecond) {
+    PacketQueue(int packetsPerSecond, boolean countsOverhead) {
+        this.countsOverhead = countsOverhead;
         serviceNanos = 1_000_000_000L / packetsPerSecond;
     }
 

@@ -1,7 +1,7 @@
 package com.saltmarsh.simulator.cluster;
 
-import com.saltmarsh.protocol.PingTimer;
 import com.saltmarsh.protocol.Connection;
+import com.saltmarsh.protocol.PingTimer;
 import com.saltmarsh.protocol.message.Message;
 import com.saltmarsh.protocol.message.MessageCodec;
 import com.saltmarsh.protocol.model.NodeInfo.Role;
@@ -109,7 +109,7 @@ public final class SimulatedConnection implements Connection {
     /** Models the transport's pings, which the protocol relies on for wallet connections only. */
     void checkPing() {
         PacketFlow limitedFlow = findFlow();
-        if (limitedFlow != null) {
+        if (limitedFlow != null && limitedFlow.hasOverhead()) {
             scheduleBackgroundPackets(limitedFlow);
         }
         if (localNode.getRole() == Role.WALLET || peer.localNode.getRole() == Role.WALLET) {

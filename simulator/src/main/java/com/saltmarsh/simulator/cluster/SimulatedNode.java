@@ -1,8 +1,8 @@
 package com.saltmarsh.simulator.cluster;
 
-import com.saltmarsh.protocol.wallet.ReplicatedLog;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.NodeInfo.Role;
+import com.saltmarsh.protocol.wallet.ReplicatedLog;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What outlives a process: its name, which is also its address, its host and its disk. */
 public final class SimulatedNode {
-    
 
     private final Role role;
     private final String name;
@@ -58,9 +57,14 @@ public final class SimulatedNode {
         return disk;
     }
 
-    /** The Raft packets of a leader with {@code followerCount} followers count against the limit. */
+    /** Only the packets of protocol messages count against the limit. */
+    public void limitMessageRate(int packetsPerSecond) {
+        packetQueue = new PacketQueue(packetsPerSecond, /* countsOverhead= */ false);
+    }
+
+    /** Every packet of a leader with {@code followerCount} followers counts against the limit. */
     public void limitPacketRate(int packetsPerSecond, int followerCount) {
-        packetQueue = new PacketQueue(packetsPerSecond);
+        packetQueue = new PacketQueue(packetsPerSecond, /* countsOverhead= */ true);
         raftFlows =
                 Stream.generate(PacketQueue.Flow::new).limit(2L * followerCount).toList();
     }

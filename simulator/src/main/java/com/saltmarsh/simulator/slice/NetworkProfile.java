@@ -34,7 +34,7 @@ enum NetworkProfile {
     private static final Duration DISTANT_EXTRA_DELAY = Duration.ofMillis(2);
     /** For both directions and Raft together. */
     private static final int TUNNELED_PACKETS_PER_SECOND = 26_000;
-    /** 8,000 at full size, without Raft's. */
+    /** 8,000 at full size, of protocol messages only. */
     private static final int CONGESTED_PACKETS_PER_CELL_SECOND = 250;
 
     private static final double STALL_PROBABILITY = 0.01;
@@ -63,7 +63,7 @@ enum NetworkProfile {
         if (this == TUNNELED) {
             wallet.limitPacketRate(TUNNELED_PACKETS_PER_SECOND, /* followerCount= */ 2);
         } else if (this == CONGESTED) {
-            wallet.limitPacketRate(CONGESTED_PACKETS_PER_CELL_SECOND * cellCount, /* followerCount= */ 0);
+            wallet.limitMessageRate(CONGESTED_PACKETS_PER_CELL_SECOND * cellCount);
         }
     }
 
@@ -76,8 +76,7 @@ enum NetworkProfile {
     /** {@code random} is not the scheduler's, so that two versions of the protocol get the same stalls. */
     void scheduleStalls(SimulatedNode node, Scheduler scheduler, RandomGenerator random, LongConsumer pauseProcess) {
         if (this == STALLING || this == SHORT_STALLS || this == TUNNELED) {
-            scheduleNextStall(
-                    node, scheduler, random, pauseProcess);
+            scheduleNextStall(node, scheduler, random, pauseProcess);
         }
         if (this == STALLING || this == SHORT_STALLS) {
             scheduleNextStall(

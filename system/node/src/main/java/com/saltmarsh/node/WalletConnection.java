@@ -1,7 +1,7 @@
 package com.saltmarsh.node;
 
-import com.saltmarsh.protocol.PingTimer;
 import com.saltmarsh.protocol.Connection;
+import com.saltmarsh.protocol.PingTimer;
 import com.saltmarsh.protocol.message.CellMessage.GrantBatch;
 import com.saltmarsh.protocol.message.Message;
 import com.saltmarsh.protocol.message.MessageCodec;
@@ -36,7 +36,6 @@ public final class WalletConnection implements Connection, ConnectionListener {
     private static final byte[] PING = new byte[0];
     private static final long CHECK_INTERVAL_MILLIS = PingTimer.CHECK_INTERVAL.toMillis();
     private static final int MAX_SILENT_INTERVALS = 8;
-    
 
     private static final int MAX_QUEUED_MESSAGES = 4096;
 
@@ -69,11 +68,10 @@ public final class WalletConnection implements Connection, ConnectionListener {
     private volatile @Nullable FramedConnection socket;
     private int silentIntervalCount;
     private int unansweredIntervalCount;
-    
 
     private volatile long overdueNanos;
     private boolean isReplyExpected;
-    
+
     /** Confined to the executor. */
     private boolean isClosed;
 
@@ -200,8 +198,7 @@ public final class WalletConnection implements Connection, ConnectionListener {
         }
         overdueNanos =
                 TimeUnit.MILLISECONDS.toNanos(CHECK_INTERVAL_MILLIS * Math.max(0, silentIntervalCount - pingInterval));
-        int requiredInterval =
-                PingTimer.computeInterval(connectionCount.getAsInt());
+        int requiredInterval = PingTimer.computeInterval(connectionCount.getAsInt());
         if (requiredInterval > pingInterval) {
             pingTimer.raiseInterval(requiredInterval);
             writeMessage(openSocket, new Message.PingInterval(requiredInterval));

@@ -6,7 +6,7 @@ import java.time.Duration;
 public final class PingTimer {
     public static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
 
-    private static final int MAX_IDLE_PINGS_PER_CHECK = 256;
+    private static final int MAX_IDLE_PINGS_PER_CHECK = 64;
     /** A bidder that has lost the wallet is then still stopped within the default lease TTL. */
     private static final int MAX_INTERVAL = 20;
 
@@ -14,6 +14,8 @@ public final class PingTimer {
     private int interval = 2;
 
     private int idleCheckCount;
+    private boolean hasUnansweredMessage;
+    /** A message has been unanswered since the previous check. A gateway's next report always precedes that. */
     private boolean isReplyDue;
 
     /** Returns the interval of a replica with {@code connectionCount} connections, whose pings must not grow with the fleet. */
@@ -32,11 +34,12 @@ public final class PingTimer {
     /** Follows each message and each ping that this end sends. */
     public void onSend() {
         idleCheckCount = 0;
+        hasUnansweredMessage = false;
         isReplyDue = false;
     }
 
     public void onMessageReceived() {
-        isReplyDue = true;
+        hasUnansweredMessage = true;
     }
 
     /** Runs one liveness check, and returns whether this end must send a ping now. */
@@ -45,6 +48,7 @@ public final class PingTimer {
         if (isPingDue) {
             onSend();
         }
+        isReplyDue = hasUnansweredMessage;
         idleCheckCount++;
         return isPingDue;
     }

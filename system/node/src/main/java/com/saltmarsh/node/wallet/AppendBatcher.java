@@ -1,8 +1,8 @@
 package com.saltmarsh.node.wallet;
 
-import com.saltmarsh.protocol.wallet.ReplicatedLog;
 import com.saltmarsh.node.Halt;
 import com.saltmarsh.protocol.Clock;
+import com.saltmarsh.protocol.wallet.ReplicatedLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ScheduledExecutorService;

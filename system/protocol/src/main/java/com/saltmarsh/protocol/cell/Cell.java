@@ -79,7 +79,7 @@ public final class Cell implements ProtocolNode {
         this.sampler = new RequestSampler(clock.getNanos());
         this.logReporter = new LogReporter(receiptLog, link);
         this.prober = new ReplicaProber(config.terms().gateway(), clock);
-        this.replicaLatencies = new ReplicaLatencies(clock, link);
+        this.replicaLatencies = new ReplicaLatencies(clock, link, config.deadline());
         this.embeddedBidder =
                 embeddedMatcher == null ? null : new EmbeddedBidder(this, config, clock, embeddedMatcher, listener);
     }

@@ -75,11 +75,11 @@ public sealed interface Message
 
     /** A gateway to every replica, once per {@link #INTERVAL}. */
     record LatencyProbe(long sentNanos, boolean isFasterThanLeader) implements Message {
-        public static final Duration INTERVAL = Duration.ofMillis(250);
+        public static final Duration INTERVAL = Duration.ofSeconds(1);
     }
 
-    /** Any replica's answer to a {@link LatencyProbe}. */
-    record LatencyReply(long sentNanos) implements Message {}
+    /** Any replica's answer to a {@link LatencyProbe}. It {@code isBusy} while a burst of grant requests can delay its packets. */
+    record LatencyReply(long sentNanos, boolean isBusy) implements Message {}
 
     /** Any replica to a node: from now on, both ends ping the idle connection once in this many liveness checks. */
     record PingInterval(int checkCount) implements Message {}

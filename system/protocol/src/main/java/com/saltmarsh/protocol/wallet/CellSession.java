@@ -1,6 +1,7 @@
 package com.saltmarsh.protocol.wallet;
 
 import com.saltmarsh.protocol.Connection;
+import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.message.CellMessage.BudgetNotice;
 import com.saltmarsh.protocol.message.CellMessage.CellPhase;
 import com.saltmarsh.protocol.message.CellMessage.CellReport;
@@ -59,10 +60,9 @@ final class CellSession {
     /** The latest limit of each campaign whose recall is not sent yet. */
     final Int2LongOpenHashMap recalls = new Int2LongOpenHashMap();
 
-    /** One of {@link #recalls} is for a campaign whose grants are about to drain the wallet. */
-    boolean hasUrgentRecall;
-    /** The cell has requested grants in this tick. */
-    boolean hasRequestedGrants;
+    /** When the cell last requested grants, on the leader's clock. */
+    @Nullable
+    Long grantRequestNanos;
 
     CellSession(long leaseId, LeaseTerms terms) {
         this.leaseId = leaseId;
@@ -80,16 +80,19 @@ final class CellSession {
     }
 
     /**
-     * Called in each tick. A cell that requests grants within a short deadline gets its recalls with the replies, because more packets would delay
+     * A cell that requests grants within a short deadline gets its recalls with the replies, because more packets would delay
      * the grants of a burst.
      */
-    void sendUrgentRecalls() {
-        if (hasUrgentRecall && (canAwaitRecall || !hasRequestedGrants)) {
-            notice = notice.asUrgent();
-            sendBudgetNotice();
+    boolean trySendUrgentRecalls(long nowNanos) {
+        if (recalls.isEmpty()
+                || (!canAwaitRecall
+                        && grantRequestNanos != null
+                        && nowNanos - grantRequestNanos < Timeouts.TICK_NANOS)) {
+            return false;
         }
-        hasUrgentRecall = false;
-        hasRequestedGrants = false;
+        notice = notice.asUrgent();
+        sendBudgetNotice();
+        return true;
     }
 
     void sendBudgetNotice() {

@@ -13,6 +13,8 @@ final class CommandPipeline {
     /** Grants wait while a group of commands is appended or applied. */
     private static final int MAX_DEFERRED_COMMANDS = 64;
 
+    private static final int FAST_COMMIT_SAMPLE_COUNT = 16;
+
     private record DeferredCommand(LeaderCommand command, Consumer<CommandResult> continuation) {}
 
     private record Entry(long appendNanos, Consumer<CommandResult> continuation) {}
@@ -23,6 +25,7 @@ final class CommandPipeline {
     private final ArrayDeque<Entry> uncommitted = new ArrayDeque<>();
     private final ArrayDeque<DeferredCommand> deferred = new ArrayDeque<>();
     private final Long2IntOpenHashMap deferredGrantCounts = new Long2IntOpenHashMap();
+    private long fastCommitNanos;
 
     CommandPipeline(long term, ReplicatedLog log, Clock clock) {
         this.term = term;
@@ -69,7 +72,16 @@ final class CommandPipeline {
     }
 
     void onApplied(CommandResult result) {
-        uncommitted.remove().continuation().accept(result);
+        Entry entry = uncommitted.remove();
+        long commitNanos = clock.getNanos() - entry.appendNanos();
+        fastCommitNanos =
+                Math.min(commitNanos, fastCommitNanos + (commitNanos - fastCommitNanos) / FAST_COMMIT_SAMPLE_COUNT);
+        entry.continuation().accept(result);
+    }
+
+    /** Returns the duration of the fastest recent commits. It follows a shorter one at once, and longer ones gradually. */
+    long getFastCommitNanos() {
+        return fastCommitNanos;
     }
 
     /** Returns how long the oldest uncommitted command has waited. */

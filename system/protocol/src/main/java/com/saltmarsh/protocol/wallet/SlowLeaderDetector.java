@@ -10,11 +10,11 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Finds that most gateways reach this follower much faster than the leader. The load may make any leader slow, so each
+ * Finds that most gateways have long reached this follower in time for a grant, and not the leader. The load may make any leader slow, so each
  * change of leader that soon follows another doubles the time for which the next one is kept.
  */
 final class SlowLeaderDetector {
-    private static final Duration MIN_EVIDENCE_DURATION = Duration.ofMillis(500);
+
     private static final Duration MIN_HOLD_TIME = Duration.ofSeconds(5);
     private static final Duration MAX_HOLD_TIME = Duration.ofMinutes(10);
     /** A term that lasts this many hold times resets the hold time. */
@@ -27,7 +27,6 @@ final class SlowLeaderDetector {
     private Duration holdTime = MIN_HOLD_TIME;
     private long term;
     private long termStartNanos;
-    private long evidenceStartNanos;
 
     SlowLeaderDetector(Ticker ticker) {
         this.ticker = ticker;
@@ -55,11 +54,8 @@ final class SlowLeaderDetector {
                 .filter(CellLease::isOpen)
                 .count();
         votes.values().removeIf(vote -> ticker.hasElapsed(vote.receivedNanos(), LatencyProbe.INTERVAL.multipliedBy(2)));
-        if (votes.size() < gatewayCount
-                || 2 * votes.values().stream().filter(Vote::isFaster).count() <= votes.size()) {
-            evidenceStartNanos = ticker.getRunningNanos();
-        }
-        return ticker.hasElapsed(evidenceStartNanos, MIN_EVIDENCE_DURATION)
+        return votes.size() >= gatewayCount
+                && 2 * votes.values().stream().filter(Vote::isFaster).count() > votes.size()
                 && ticker.hasElapsed(termStartNanos, holdTime);
     }
 }

@@ -164,7 +164,7 @@ public final class WalletReplica implements ProtocolNode {
             connection.send(new Message.ProbeReply());
             leadershipRequester.onProbe(connection, probe);
         } else if (message instanceof Message.LatencyProbe probe) {
-            connection.send(new Message.LatencyReply(probe.sentNanos()));
+            connection.send(new Message.LatencyReply(probe.sentNanos(), leader != null && leader.isBusy()));
             leadershipRequester.onProbe(connection, probe);
         } else if (leader != null) {
             leader.onMessage(connection, message);
