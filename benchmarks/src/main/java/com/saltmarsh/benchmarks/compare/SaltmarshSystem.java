@@ -122,8 +122,8 @@ final class SaltmarshSystem implements SystemUnderTest {
         if (!lines.isEmpty()) {
             AdminClient.readJson(client.sendRequest(
                     "POST",
-                    "/v1/campaigns:import?list_version=" + client.fetchListVersion(),
-                    Map.of("Content-Type", "application/x-ndjson"),
+                    "/v1/campaigns:import",
+                    Map.of("Content-Type", "application/x-ndjson", "If-Match", "*"),
                     BodyPublishers.ofString(lines.toString())));
         }
     }
