@@ -48,7 +48,8 @@ final class Scenarios {
 
     static List<Scenario> listScenarios() {
         var local = new Scenarios(Setup.DEFAULT);
-        local.addCommonScenarios();
+        local.addBidderScenarios();
+ local.addCommonScenarios();
         Stream.of(TWO_BIDDERS, TWO_GATEWAYS, FOLLOWER, LEADER_AND_FOLLOWER, LEADER_AND_GATEWAY, LEADER_AND_BIDDER)
                 .forEach(local::addKillAndPause);
         Stream.of(BIDDER, TWO_GATEWAYS, LEADER_AND_GATEWAY)
@@ -68,6 +69,14 @@ final class Scenarios {
 
         var quorum = new Scenarios(Setup.QUORUM);
         quorum.addCommonScenarios();
+        var quorumStandalone = new Scenarios(Setup.QUORUM_STANDALONE);
+        quorumStandalone.addBidderScenarios();
+        var embedded = new Scenarios(Setup.EMBEDDED);
+        embedded.addDestruction(GATEWAY_AND_WITNESS);
+        embedded.addPause(GATEWAY_AND_WITNESS);
+        embedded.addPartition(GATEWAY_AND_WITNESS, Direction.BOTH);
+        embedded.addScenario(
+                "kill-and-pause-witnesses", Requirement.NONE, RecoveryLimits.ONE_NODE, 30, WitnessFaults::killTwoAndPauseOne);
         var noWitness = new Scenarios(Setup.NO_WITNESS);
         noWitness.addKillAndPause(GATEWAY_AND_BIDDER);
         noWitness.addDiskLossWithPausedBidder();
@@ -87,8 +96,9 @@ final class Scenarios {
                 RecoveryLimits.AFTER_REPAIR,
                 36,
                 FloorFaults::pauseWitnessesAndWipeHost);
+        var standaloneZones = new Scenarios(Setup.THREE_ZONES_STANDALONE);
         var threeZones = new Scenarios(Setup.THREE_ZONES);
-        threeZones.addScenario(
+        standaloneZones.addScenario(
                 "destroy-zone", Requirement.NONE, RecoveryLimits.SEVERAL_NODES, 24, FloorFaults::destroyZone);
         threeZones.addScenario(
                 "pause-bidders-and-destroy-zone",
@@ -102,13 +112,17 @@ final class Scenarios {
                 RecoveryLimits.AFTER_REPAIR,
                 36,
                 FloorFaults::partitionStoresAndDestroyZone);
-        return Stream.of(local, quorum, noWitness, twoWitnesses, threeWitnesses, sharedHost, threeZones)
+        return Stream.of(local, embedded, quorum, quorumStandalone, noWitness, twoWitnesses, threeWitnesses, sharedHost, threeZones, standaloneZones)
                 .flatMap(group -> group.scenarios.stream())
                 .toList();
     }
 
+    private void addBidderScenarios() {
+        Stream.of(BIDDER, GATEWAY_AND_BIDDER).forEach(this::addKillAndPause);
+    }
+
     private void addCommonScenarios() {
-        Stream.of(BIDDER, GATEWAY, LEADER, GATEWAY_AND_BIDDER).forEach(this::addKillAndPause);
+        Stream.of(GATEWAY, LEADER).forEach(this::addKillAndPause);
         addKill(ALL, 42);
         Stream.of(GATEWAY, LEADER, CELL, LEADER_AND_CELL).forEach(target -> addPartition(target, Direction.BOTH));
         Stream.of(GATEWAY, LEADER).forEach(target -> addPartition(target, Direction.INBOUND));
@@ -122,6 +136,10 @@ final class Scenarios {
 
     private void addKillAndPause(Target target) {
         addKill(target, 30);
+        addPause(target);
+    }
+
+    private void addPause(Target target) {
         addScenario("pause-" + target.getLabel(), Requirement.NONE, target.getLimits(setup), 38, injector -> {
             injector.pauseNodes(injector.selectNodes(target));
             Thread.sleep(PAUSE_DURATION);

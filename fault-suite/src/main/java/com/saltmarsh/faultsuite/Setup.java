@@ -3,17 +3,30 @@ package com.saltmarsh.faultsuite;
 import com.saltmarsh.cluster.NodeRole;
 import com.saltmarsh.protocol.model.LeaseTerms.Durability;
 
-/** The cluster of a scenario. A cell of two bidders has one witness for each. */
+/**
+ * The cluster of a scenario. A cell of two bidders has one witness for each, and too few for its embedded bidder. That is
+ * turned off where it would leave the standalone bidders that a scenario fails without offers.
+ */
 enum Setup {
-    DEFAULT("", Durability.LOCAL, 2, 2),
-    QUORUM("quorum-", Durability.QUORUM, 2, 2),
-    NO_WITNESS("no-witness-", Durability.LOCAL, 2, 0),
-    TWO_WITNESSES("two-witnesses-", Durability.LOCAL, 3, 2),
-    THREE_WITNESSES("three-witnesses-", Durability.LOCAL, 4, 3),
+    DEFAULT("", Durability.LOCAL, 2, 2, Embedding.LACKS_WITNESSES),
+    EMBEDDED("embedded-", Durability.LOCAL, 3, 2, Embedding.SERVING),
+    QUORUM("quorum-", Durability.QUORUM, 2, 2, Embedding.SERVING),
+    QUORUM_STANDALONE("quorum-", Durability.QUORUM, 2, 2, Embedding.OFF),
+    NO_WITNESS("no-witness-", Durability.LOCAL, 2, 0, Embedding.OFF),
+    TWO_WITNESSES("two-witnesses-", Durability.LOCAL, 3, 2, Embedding.OFF),
+    THREE_WITNESSES("three-witnesses-", Durability.LOCAL, 4, 3, Embedding.OFF),
     /** All gateways and half of the bidders are on one host, so each cell has a bidder whose bids need its only witness. */
-    SHARED_HOST("shared-host-", Durability.LOCAL, 2, 2),
-    /** Each zone has one replica, one gateway and three bidders. */
-    THREE_ZONES("three-zones-", Durability.LOCAL, 3, 2);
+    SHARED_HOST("shared-host-", Durability.LOCAL, 2, 2, Embedding.LACKS_WITNESSES),
+ /** Each zone has one replica, one gateway and three bidders. */
+    THREE_ZONES("three-zones-", Durability.LOCAL, 3, 2, Embedding.SERVING),
+    THREE_ZONES_STANDALONE("three-zones-", Durability.LOCAL, 3, 2, Embedding.OFF);
+
+    /** The state of the embedded bidders before the fault. */
+    enum Embedding {
+        OFF,
+        LACKS_WITNESSES,
+        SERVING
+    }
 
     static final String SHARED_HOST_ID = "shared";
 
@@ -21,12 +34,14 @@ enum Setup {
     final Durability durability;
     final int biddersPerGateway;
     final int witnessCount;
+ final Embedding embedding;
 
-    Setup(String namePrefix, Durability durability, int biddersPerGateway, int witnessCount) {
+    Setup(String namePrefix, Durability durability, int biddersPerGateway, int witnessCount, Embedding embedding) {
         this.namePrefix = namePrefix;
         this.durability = durability;
         this.biddersPerGateway = biddersPerGateway;
         this.witnessCount = witnessCount;
+ this.embedding = embedding;
     }
 
     /** Every other node is a host of its own, although all run on one kernel. */
@@ -37,6 +52,6 @@ enum Setup {
     }
 
     String getZone(Node node) {
-        return this == THREE_ZONES ? "zone-" + node.getIndex() % 3 : "";
+        return this == THREE_ZONES || this == THREE_ZONES_STANDALONE ? "zone-" + node.getIndex() % 3 : "";
     }
 }

@@ -24,7 +24,7 @@ enum Target {
     LEADER_AND_BIDDER,
     /** Both ends of one stream. */
     GATEWAY_AND_BIDDER,
-    /** The bidder that copies the offers of the busiest one. */
+    /** The bidder that copies the offers of the busiest one, or of the embedded one. */
     GATEWAY_AND_WITNESS,
     GATEWAY_AND_TWO_BIDDERS,
     CELL,
@@ -85,7 +85,7 @@ enum Target {
             case TWO_GATEWAYS, LEADER_AND_GATEWAY, LEADER_AND_BIDDER -> RecoveryLimits.SEVERAL_NODES;
             case GATEWAY_AND_BIDDER, GATEWAY_AND_WITNESS ->
                 switch (setup) {
-                    case QUORUM -> RecoveryLimits.GATEWAY;
+                    case QUORUM, QUORUM_STANDALONE -> RecoveryLimits.GATEWAY;
                     case NO_WITNESS -> RecoveryLimits.AFTER_REPAIR;
                     default -> RecoveryLimits.WITNESSED;
                 };

@@ -100,6 +100,17 @@ final class TestCluster implements AutoCloseable {
             startNode(node);
         }
         waitUntil("every node is ready", () -> nodes.stream().allMatch(this::isReady));
+        if (setup.embedding == Setup.Embedding.SERVING) {
+            for (Node gateway : getNodes(GATEWAY)) {
+                waitForEmbeddedState(gateway, "serving");
+            }
+        }
+    }
+
+    void waitForEmbeddedState(Node gateway, String state) throws Exception {
+        waitUntil(
+                "the embedded bidder of %s has state=%s".formatted(gateway.name(), state),
+                () -> readGauge(gateway, "saltmarsh_gateway_embedded_bidder{state=\"%s\"}".formatted(state)) == 1);
     }
 
     void startNode(Node node) throws IOException {
@@ -124,6 +135,7 @@ final class TestCluster implements AutoCloseable {
         if (node.role() == GATEWAY) {
             command.add("--receipt-durability=" + setup.durability.name().toLowerCase(Locale.ROOT));
             command.add("--witnesses=" + setup.witnessCount);
+ command.add("--embedded-bidder=" + (setup.embedding != Setup.Embedding.OFF));
             command.add("--deadline-ms=" + DEADLINE.toMillis());
         }
         command.addAll(extraOptions);
