@@ -1,5 +1,6 @@
 package com.saltmarsh.cli;
 
+import com.saltmarsh.protocol.model.WitnessPolicy;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -96,11 +97,11 @@ final class ClusterCommand {
         @Option(
                 names = "--gateways",
                 paramLabel = "N",
-                description = "The number of gateways; 2 in a new cluster. At most one runs for each bidder.")
+                description = "The number of gateways; 1 in a new cluster. At most one runs for each bidder.")
         @Nullable
         Integer gatewayCount;
 
-        @Option(names = "--bidders", paramLabel = "N", description = "The number of bidders; 4 in a new cluster.")
+        @Option(names = "--bidders", paramLabel = "N", description = "The number of bidders; in a new cluster 3 for each gateway, which its embedded bidder needs as witnesses.")
         @Nullable
         Integer bidderCount;
     }
@@ -166,11 +167,14 @@ final class ClusterCommand {
 
         private LocalCluster createCluster() throws IOException {
 
+            // A batch and a lease cost the same whatever their traffic, so one gateway uses a machine best.
+            int newGatewayCount = Objects.requireNonNullElse(gatewayCount, 1);
+            int witnessCount = WitnessPolicy.DEFAULT.addWitness().witnessCount();
             return LocalCluster.create(
                     directory,
                     Objects.requireNonNullElse(walletCount, 3),
-                    Objects.requireNonNullElse(gatewayCount, 2),
-                    Objects.requireNonNullElse(bidderCount, 4),
+                    newGatewayCount,
+                    Objects.requireNonNullElse(bidderCount, witnessCount * newGatewayCount),
                     Objects.requireNonNullElse(basePort, 7400),
                     System.err::println);
         }

@@ -53,7 +53,7 @@ class ClusterIT {
     static void startCluster() throws IOException {
         basePort = LoopbackPorts.reserveRange();
         runCommand(
-                        "cluster up --deadline-ms 2000",
+                        "cluster up --gateways 2 --bidders 4 --deadline-ms 2000",
                         "--base-port=" + basePort,
                         "--node-option=gateway:--warm-up-ms=0",
                         "--node-option=bidder:--warm-up-ms=0")

@@ -23,7 +23,7 @@ public record LeaseTerms(
     /** An embedded bidder is lost with its gateway, so one more witness holds the copy that a standalone bidder would. */
     public WitnessPolicy getWitnessPolicy(boolean isEmbedded) {
         return isEmbedded && durability == Durability.LOCAL
-                ? new WitnessPolicy(witnesses.witnessCount() + 1, witnesses.ackCount() + 1)
+                ? witnesses.addWitness()
                 : witnesses;
     }
 

@@ -16,6 +16,11 @@ public record WitnessPolicy(int witnessCount, int ackCount) {
         return new WitnessPolicy(availableCount, Math.min(ackCount, availableCount));
     }
 
+    /** Returns the policy with one more witness and one more acknowledgement. */
+    public WitnessPolicy addWitness() {
+        return new WitnessPolicy(witnessCount + 1, ackCount + 1);
+    }
+
     /** Returns {@code W - A + 1}. Any this many witnesses include one that has acknowledged each sent bid. */
     public int getCloseCount() {
         return witnessCount - ackCount + 1;
