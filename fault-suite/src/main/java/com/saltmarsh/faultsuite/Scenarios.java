@@ -49,7 +49,7 @@ final class Scenarios {
     static List<Scenario> listScenarios() {
         var local = new Scenarios(Setup.DEFAULT);
         local.addBidderScenarios();
- local.addCommonScenarios();
+        local.addCommonScenarios();
         Stream.of(TWO_BIDDERS, TWO_GATEWAYS, FOLLOWER, LEADER_AND_FOLLOWER, LEADER_AND_GATEWAY, LEADER_AND_BIDDER)
                 .forEach(local::addKillAndPause);
         Stream.of(BIDDER, TWO_GATEWAYS, LEADER_AND_GATEWAY)
@@ -76,7 +76,11 @@ final class Scenarios {
         embedded.addPause(GATEWAY_AND_WITNESS);
         embedded.addPartition(GATEWAY_AND_WITNESS, Direction.BOTH);
         embedded.addScenario(
-                "kill-and-pause-witnesses", Requirement.NONE, RecoveryLimits.ONE_NODE, 30, WitnessFaults::killTwoAndPauseOne);
+                "kill-and-pause-witnesses",
+                Requirement.NONE,
+                RecoveryLimits.ONE_NODE,
+                30,
+                WitnessFaults::killTwoAndPauseOne);
         var noWitness = new Scenarios(Setup.NO_WITNESS);
         noWitness.addKillAndPause(GATEWAY_AND_BIDDER);
         noWitness.addDiskLossWithPausedBidder();
@@ -112,7 +116,17 @@ final class Scenarios {
                 RecoveryLimits.AFTER_REPAIR,
                 36,
                 FloorFaults::partitionStoresAndDestroyZone);
-        return Stream.of(local, embedded, quorum, quorumStandalone, noWitness, twoWitnesses, threeWitnesses, sharedHost, threeZones, standaloneZones)
+        return Stream.of(
+                        local,
+                        embedded,
+                        quorum,
+                        quorumStandalone,
+                        noWitness,
+                        twoWitnesses,
+                        threeWitnesses,
+                        sharedHost,
+                        threeZones,
+                        standaloneZones)
                 .flatMap(group -> group.scenarios.stream())
                 .toList();
     }

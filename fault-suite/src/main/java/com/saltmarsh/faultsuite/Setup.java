@@ -17,7 +17,7 @@ enum Setup {
     THREE_WITNESSES("three-witnesses-", Durability.LOCAL, 4, 3, Embedding.OFF),
     /** All gateways and half of the bidders are on one host, so each cell has a bidder whose bids need its only witness. */
     SHARED_HOST("shared-host-", Durability.LOCAL, 2, 2, Embedding.LACKS_WITNESSES),
- /** Each zone has one replica, one gateway and three bidders. */
+    /** Each zone has one replica, one gateway and three bidders. */
     THREE_ZONES("three-zones-", Durability.LOCAL, 3, 2, Embedding.SERVING),
     THREE_ZONES_STANDALONE("three-zones-", Durability.LOCAL, 3, 2, Embedding.OFF);
 
@@ -34,14 +34,14 @@ enum Setup {
     final Durability durability;
     final int biddersPerGateway;
     final int witnessCount;
- final Embedding embedding;
+    final Embedding embedding;
 
     Setup(String namePrefix, Durability durability, int biddersPerGateway, int witnessCount, Embedding embedding) {
         this.namePrefix = namePrefix;
         this.durability = durability;
         this.biddersPerGateway = biddersPerGateway;
         this.witnessCount = witnessCount;
- this.embedding = embedding;
+        this.embedding = embedding;
     }
 
     /** Every other node is a host of its own, although all run on one kernel. */

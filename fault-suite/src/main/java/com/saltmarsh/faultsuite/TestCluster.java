@@ -135,7 +135,7 @@ final class TestCluster implements AutoCloseable {
         if (node.role() == GATEWAY) {
             command.add("--receipt-durability=" + setup.durability.name().toLowerCase(Locale.ROOT));
             command.add("--witnesses=" + setup.witnessCount);
- command.add("--embedded-bidder=" + (setup.embedding != Setup.Embedding.OFF));
+            command.add("--embedded-bidder=" + (setup.embedding != Setup.Embedding.OFF));
             command.add("--deadline-ms=" + DEADLINE.toMillis());
         }
         command.addAll(extraOptions);

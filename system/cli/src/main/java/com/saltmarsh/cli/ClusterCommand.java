@@ -1,6 +1,5 @@
 package com.saltmarsh.cli;
 
-import com.saltmarsh.protocol.model.WitnessPolicy;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -14,6 +13,7 @@ import com.saltmarsh.cluster.NodeRole;
 import com.saltmarsh.os.CpuSet;
 import com.saltmarsh.os.TimeSlices;
 import com.saltmarsh.process.UsageException;
+import com.saltmarsh.protocol.model.WitnessPolicy;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -101,7 +101,11 @@ final class ClusterCommand {
         @Nullable
         Integer gatewayCount;
 
-        @Option(names = "--bidders", paramLabel = "N", description = "The number of bidders; in a new cluster 3 for each gateway, which its embedded bidder needs as witnesses.")
+        @Option(
+                names = "--bidders",
+                paramLabel = "N",
+                description =
+                        "The number of bidders; in a new cluster 3 for each gateway, which its embedded bidder needs as witnesses.")
         @Nullable
         Integer bidderCount;
     }

@@ -41,8 +41,10 @@ class LoadBalancerIT {
     @Test
     void avoidsPausedGatewayAndLosesNoRequestToDrain() throws Exception {
         int basePort = LoopbackPorts.reserveRange();
-        runCommand("cluster up --wallets 1 --gateways 2 --bidders 4 --deadline-ms 2000 --node-option=gateway:--drain-grace-ms=2000"
-                + " --node-option=gateway:--warm-up-ms=0 --node-option=bidder:--warm-up-ms=0 --base-port=" + basePort);
+        runCommand(
+                "cluster up --wallets 1 --gateways 2 --bidders 4 --deadline-ms 2000 --node-option=gateway:--drain-grace-ms=2000"
+                        + " --node-option=gateway:--warm-up-ms=0 --node-option=bidder:--warm-up-ms=0 --base-port="
+                        + basePort);
         runCommand("campaign create sale --advertiser acme --budget 500 --bid-cpm 1 --size 300x250 --markup x");
         var manifest = LocalCluster.open(directory, _ -> {}).readManifest();
         List<ClusterNode> gateways = manifest.nodes().stream()

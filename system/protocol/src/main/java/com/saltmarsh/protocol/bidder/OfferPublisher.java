@@ -28,6 +28,9 @@ final class OfferPublisher {
     /** When each witness was sent the probe that it has not echoed. */
     private final Map<Connection, Long> probeNanos = new HashMap<>();
 
+    /** Every active witness was sent the offers below it; -1 if that is unknown. */
+    private long publishedSequence = -1;
+
     private boolean hasSentOffersInTick;
 
     OfferPublisher(RetainedOffers offers) {
@@ -42,6 +45,7 @@ final class OfferPublisher {
         }
         var cursor = new RetainedOffers.Cursor(request);
         cursors.put(connection, cursor);
+        publishedSequence = -1;
         connection.send(offers.createCopy(cursor));
     }
 
@@ -81,10 +85,14 @@ final class OfferPublisher {
     void setActiveWitnesses(ActiveWitnesses active) {
         activeMasks.keySet().removeIf(streamId -> streamId < Collections.min(offers.getStreamIds()));
         activeMasks.put(active.streamId(), active.indexMask());
+        publishedSequence = -1;
     }
 
     /** Sends one message to each active witness that lacks offers, and returns whether one still does. */
     boolean sendOffers() {
+        if (publishedSequence == offers.getNextSequence()) {
+            return false;
+        }
         boolean hasBacklog = false;
         for (Map.Entry<Connection, RetainedOffers.Cursor> entry : cursors.entrySet()) {
             RetainedOffers.Cursor cursor = entry.getValue();
@@ -95,6 +103,7 @@ final class OfferPublisher {
                 hasBacklog |= offers.hasOffersAfter(cursor);
             }
         }
+        publishedSequence = hasBacklog ? -1 : offers.getNextSequence();
         return hasBacklog;
     }
 

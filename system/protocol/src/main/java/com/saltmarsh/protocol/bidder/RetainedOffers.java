@@ -4,10 +4,12 @@ import com.saltmarsh.protocol.message.BidderMessage.RecoveryReport;
 import com.saltmarsh.protocol.message.StreamMessage.StreamUpdate;
 import com.saltmarsh.protocol.message.WitnessMessage.CopyRequest;
 import com.saltmarsh.protocol.message.WitnessMessage.OfferCopy;
+import com.saltmarsh.protocol.model.ByteRange;
 import com.saltmarsh.protocol.model.Offer;
-import com.saltmarsh.protocol.model.OfferQueue;
 import com.saltmarsh.protocol.model.Outcome;
+import com.saltmarsh.protocol.model.RecordQueue;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
+import com.saltmarsh.protocol.model.RetainedOffer;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -20,7 +22,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A bidder's or a witness's copy of the recent offers of a stream and its successors, from which each can be closed without its gateway. It holds no
+ * A bidder's copy of the recent offers of a stream and its successors, from which each can be closed without its gateway. It holds no
  * object per offer, so that a young collection has nothing to copy.
  */
 final class RetainedOffers {
@@ -45,7 +47,10 @@ final class RetainedOffers {
         }
     }
 
-    private final OfferQueue offers = new OfferQueue();
+    /** The sequences of the offers and of the outcomes in one {@link OfferCopy}. */
+    private record CopyRange(long fromSequence, long toSequence, long fromDecidedSequence, long toDecidedSequence) {}
+
+    private final RecordQueue offers = new RecordQueue();
 
     /** {@link Outcome#candidateIndex}, or {@link #UNDECIDED}. */
     private final IntArrayList outcomes = new IntArrayList();
@@ -61,6 +66,11 @@ final class RetainedOffers {
     private final NavigableMap<Long, Long> startSequences = new TreeMap<>();
 
     private final Map<Long, RecoveryReport> recoveryReports = new HashMap<>();
+
+    // The content of the latest copy, which witnesses that are equally far share.
+    private @Nullable CopyRange encodedRange;
+    private ByteRange encodedOffers = ByteRange.EMPTY;
+    private ByteRange encodedOutcomes = ByteRange.EMPTY;
 
     RetainedOffers(long streamId) {
         startStream(streamId);
@@ -99,7 +109,7 @@ final class RetainedOffers {
     }
 
     void addOffer(String requestId, Offer offer, long timeMillis) {
-        offers.addOffer(offer, requestId);
+        offers.addRecord(new RetainedOffer(offer, requestId));
         outcomes.add(UNDECIDED);
         timesMillis.add(timeMillis);
     }
@@ -116,20 +126,31 @@ final class RetainedOffers {
     /** Returns the offers and outcomes that follow {@code cursor}, and advances it. */
     OfferCopy createCopy(Cursor cursor) {
         if (!startSequences.containsKey(cursor.streamId)) {
-            return new OfferCopy(new byte[0], List.of(), 0, 0);
+            return OfferCopy.createRelease(0, 0);
         }
         cursor.releasedSequence = getBeginSequence(cursor.streamId);
-        int fromIndex = toIndex(Math.max(cursor.nextSequence, cursor.releasedSequence));
-        int offerCount = offers.countOffers(fromIndex, toIndex(getEndSequence(cursor.streamId)), MAX_COPY_BYTES);
-        cursor.nextSequence = firstSequence + fromIndex + offerCount;
-        List<Outcome> newOutcomes = new ArrayList<>();
-        cursor.decidedSequence = Math.max(cursor.decidedSequence, cursor.releasedSequence);
-        for (; cursor.decidedSequence < Math.min(decidedSequence, cursor.nextSequence); cursor.decidedSequence++) {
-            int index = toIndex(cursor.decidedSequence);
-            newOutcomes.add(new Outcome(cursor.decidedSequence, outcomes.getInt(index), timesMillis.getLong(index)));
+        long fromSequence = Math.max(cursor.nextSequence, cursor.releasedSequence);
+        long fromDecidedSequence = Math.max(cursor.decidedSequence, cursor.releasedSequence);
+        cursor.nextSequence = fromSequence
+                + offers.countRecords(toIndex(fromSequence), toIndex(getEndSequence(cursor.streamId)), MAX_COPY_BYTES);
+        cursor.decidedSequence = Math.max(fromDecidedSequence, Math.min(decidedSequence, cursor.nextSequence));
+        var range = new CopyRange(fromSequence, cursor.nextSequence, fromDecidedSequence, cursor.decidedSequence);
+        if (!range.equals(encodedRange)) {
+            encodedRange = range;
+            encodedOffers = offers.getRecords(toIndex(fromSequence), toIndex(cursor.nextSequence))
+                    .createCopy();
+            encodedOutcomes = ByteRange.encodeValues(
+                    toIndex(fromDecidedSequence),
+                    toIndex(cursor.decidedSequence),
+                    index -> new Outcome(firstSequence + index, outcomes.getInt(index), timesMillis.getLong(index)));
         }
         return new OfferCopy(
-                offers.encodeOffers(fromIndex, offerCount), newOutcomes, cursor.releasedSequence, logPosition);
+                encodedOffers,
+                cursor.nextSequence,
+                encodedOutcomes,
+                cursor.decidedSequence,
+                cursor.releasedSequence,
+                logPosition);
     }
 
     /** Returns a message that only empties the witness's copy, or null if that is empty or not all released. A witness that dials again can reach a later connection or incarnation, whose releases say nothing about its stream. */
@@ -139,32 +160,17 @@ final class RetainedOffers {
             return null;
         }
         cursor.releasedSequence = cursor.nextSequence;
-        return new OfferCopy(new byte[0], List.of(), cursor.nextSequence, logPosition);
-    }
-
-    void applyCopy(OfferCopy copy, long timeMillis) {
-        releaseOffers(copy.releasedSequence());
-        for (int remaining = offers.addEncodedOffers(copy.offers()); remaining > 0; remaining--) {
-            outcomes.add(UNDECIDED);
-            timesMillis.add(timeMillis);
-        }
-        recordOutcomes(copy.outcomes());
-        logPosition = Math.max(logPosition, copy.logPosition());
-    }
-
-    /** Takes only the outcomes of the offers that are here already. */
-    void applyOutcomes(OfferCopy copy) {
-        releaseOffers(copy.releasedSequence());
-        recordOutcomes(copy.outcomes().stream()
-                .filter(outcome -> outcome.sequence() < getNextSequence())
-                .toList());
-        logPosition = Math.max(logPosition, copy.logPosition());
+        return OfferCopy.createRelease(cursor.nextSequence, logPosition);
     }
 
     void applyUpdate(StreamUpdate update) {
-        recordOutcomes(update.outcomes());
-        releaseOffers(update.releasedSequence());
-        logPosition = update.logPosition();
+        applyOutcomes(update.outcomes(), update.releasedSequence(), update.logPosition());
+    }
+
+    void applyOutcomes(List<Outcome> newOutcomes, long releasedSequence, long newLogPosition) {
+        recordOutcomes(newOutcomes);
+        releaseOffers(releasedSequence);
+        logPosition = newLogPosition;
     }
 
     private void recordOutcomes(List<Outcome> newOutcomes) {
@@ -184,7 +190,7 @@ final class RetainedOffers {
 
     private RecoveryReport createRecoveryReport(long streamId, long incarnation) {
         List<RecoveredReceipt> receipts = new ArrayList<>();
-        List<OfferQueue.Entry> entries = offers.decodeEntries();
+        List<RetainedOffer> entries = offers.getRecords(0, size()).decodeValues(RetainedOffer::read);
         for (int offerIndex = toIndex(getBeginSequence(streamId));
                 offerIndex < toIndex(getEndSequence(streamId));
                 offerIndex++) {
@@ -208,13 +214,13 @@ final class RetainedOffers {
         return new RecoveryReport(streamId, incarnation, logPosition, receipts);
     }
 
-    /** A witness can lag so far that {@code releasedSequence} is past all of its offers. */
+    /** A witness's report starts from a {@code releasedSequence} that is past all offers. */
     private void releaseOffers(long releasedSequence) {
         if (releasedSequence <= firstSequence) {
             return;
         }
         int offerCount = toIndex(Math.min(releasedSequence, getNextSequence()));
-        offers.removeOldestOffers(offerCount);
+        offers.removeOldestRecords(offerCount);
         outcomes.removeElements(0, offerCount);
         timesMillis.removeElements(0, offerCount);
         firstSequence = releasedSequence;

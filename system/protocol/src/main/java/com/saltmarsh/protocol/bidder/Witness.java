@@ -33,7 +33,7 @@ final class Witness {
     private static final class ActiveCopy {
         final StartCopy start;
         final Connection gateway;
-        final RetainedOffers offers;
+        final WitnessedOffers offers;
 
         @Nullable
         Connection bidder;
@@ -41,7 +41,6 @@ final class Witness {
         long dialNanos;
         long lastContactNanos;
         long relayEndNanos;
-        boolean isFenced;
 
         @Nullable
         CopyAck lastAck;
@@ -49,7 +48,7 @@ final class Witness {
         ActiveCopy(StartCopy start, Connection gateway) {
             this.start = start;
             this.gateway = gateway;
-            this.offers = new RetainedOffers(start.streamId());
+            this.offers = new WitnessedOffers(start.streamId());
         }
     }
 
@@ -57,7 +56,7 @@ final class Witness {
     private final Ticker ticker;
     private final Map<Long, ActiveCopy> activeCopies = new TreeMap<>();
     private final Map<Connection, ActiveCopy> byConnection = new HashMap<>();
-    private final Map<Long, RetainedOffers> endedCopies = new TreeMap<>();
+    private final Map<Long, WitnessedOffers> endedCopies = new TreeMap<>();
 
     Witness(Function<String, Connection> dialer, Ticker ticker) {
         this.dialer = dialer;
@@ -70,16 +69,16 @@ final class Witness {
         dialBidder(copy);
     }
 
-    /** From now on the copy takes only outcomes, which keep its last offers from being presumed if the gateway is running. */
+    /** See {@link WitnessedOffers#fence}. */
     void fenceCopy(long streamId) {
         ActiveCopy copy = activeCopies.get(streamId);
         if (copy != null) {
-            copy.isFenced = true;
+            copy.offers.fence();
         }
     }
 
     boolean awaitsOutcomes() {
-        return activeCopies.values().stream().anyMatch(copy -> copy.isFenced && !copy.offers.isDecided());
+        return activeCopies.values().stream().anyMatch(copy -> copy.offers.awaitsOutcomes());
     }
 
     void stopCopy(long streamId) {
@@ -92,17 +91,18 @@ final class Witness {
 
     void onOfferCopy(Connection connection, OfferCopy message, long timeMillis) {
         ActiveCopy copy = byConnection.get(connection);
-        if (copy != null && copy.isFenced) {
-            copy.offers.applyOutcomes(message);
-        } else if (copy != null) {
+        if (copy != null) {
             copy.lastContactNanos = ticker.getRunningNanos();
-            copy.offers.applyCopy(message, timeMillis);
+            copy.offers.addBatch(message, timeMillis);
             var ack =
                     new CopyAck(copy.start.streamId(), copy.offers.getNextSequence(), copy.offers.getDecidedSequence());
             if (!ack.equals(copy.lastAck)) {
                 copy.lastAck = ack;
-                copy.gateway.send(ack);
-                if (ticker.getRunningNanos() < copy.relayEndNanos) {
+                // An embedded bidder is in the gateway's process. The reply to it also carries TCP's acknowledgement.
+                Connection receiver = copy.start.isEmbedded() ? connection : copy.gateway;
+                receiver.send(ack);
+                receiver.flush();
+                if (!copy.start.isEmbedded() && ticker.getRunningNanos() < copy.relayEndNanos) {
                     connection.send(ack);
                 }
             }
@@ -160,22 +160,23 @@ final class Witness {
 
     /** The connection on which the copy was, or would have been, started must have ended. */
     WitnessReport createReport(WitnessRequest request, long incarnation) {
-        RetainedOffers offers = endedCopies.computeIfAbsent(request.streamId(), RetainedOffers::new);
+        WitnessedOffers offers = endedCopies.computeIfAbsent(request.streamId(), WitnessedOffers::new);
         return new WitnessReport(
                 offers.getDecidedSequence(),
-                offers.getRecoveryReport(request.streamId(), incarnation).createPart(request.firstIndex()));
+                offers.getRecoveryReport(incarnation).createPart(request.firstIndex()));
     }
 
     int countOffers() {
         return activeCopies.values().stream()
                         .mapToInt(copy -> copy.offers.size())
                         .sum()
-                + endedCopies.values().stream().mapToInt(RetainedOffers::size).sum();
+                + endedCopies.values().stream().mapToInt(WitnessedOffers::size).sum();
     }
 
     private void dialBidder(ActiveCopy copy) {
         Connection connection = dialer.apply(copy.start.bidderAddress());
         copy.bidder = connection;
+        copy.lastAck = null; // It may have been lost with the previous connection.
         copy.dialNanos = ticker.getRunningNanos();
         copy.lastContactNanos = copy.dialNanos;
         byConnection.put(connection, copy);

@@ -297,7 +297,8 @@ final class WitnessTable {
                                     streamId,
                                     index,
                                     stream.getBidder().peerAddress(),
-                                    stream.getBidder().incarnation()));
+                                    stream.getBidder().incarnation(),
+                                    stream.isEmbedded()));
                 }
                 switchIfConnected(stream);
             }

@@ -1,11 +1,10 @@
 package com.saltmarsh.protocol.message;
 
 import com.saltmarsh.protocol.message.BidderMessage.RecoveryReport;
-import com.saltmarsh.protocol.model.Outcome;
+import com.saltmarsh.protocol.model.ByteRange;
 import com.saltmarsh.wire.WireReader;
 import com.saltmarsh.wire.WireWriter;
 import com.saltmarsh.wire.Writable;
-import java.util.List;
 
 /**
  * Messages to and from a witness: a bidder that copies the offers of another stream of its cell. The connection of its own stream
@@ -13,7 +12,7 @@ import java.util.List;
  */
 public sealed interface WitnessMessage extends Message {
     /** Gateway to witness: the wallet has committed {@code streamId} with this witness. */
-    record StartCopy(long streamId, int witnessIndex, String bidderAddress, long bidderIncarnation)
+    record StartCopy(long streamId, int witnessIndex, String bidderAddress, long bidderIncarnation, boolean isEmbedded)
             implements WitnessMessage {}
 
     /** Gateway to bidder: only the witnesses whose index has a bit in {@code indexMask} get the stream's offers. */
@@ -40,21 +39,48 @@ public sealed interface WitnessMessage extends Message {
 
     /**
      * Bidder to witness: the offers and outcomes that follow those which the witness has, or else {@code releasedSequence}.
+     * A witness decodes them only for a report. The ranges of a received message are valid only while it is being handled.
      *
-     * @param offers as {@link com.saltmarsh.protocol.model.OfferQueue#encodeOffers} returns them
+     * @param offers each {@link com.saltmarsh.protocol.model.RetainedOffer} up to {@code nextSequence}
+     * @param outcomes each {@link com.saltmarsh.protocol.model.Outcome} up to {@code decidedSequence}
      */
-    record OfferCopy(byte[] offers, List<Outcome> outcomes, long releasedSequence, long logPosition)
+    record OfferCopy(
+            ByteRange offers,
+            long nextSequence,
+            ByteRange outcomes,
+            long decidedSequence,
+            long releasedSequence,
+            long logPosition)
             implements WitnessMessage, Writable {
+        /** Creates a message without offers and outcomes. */
+        public static OfferCopy createRelease(long releasedSequence, long logPosition) {
+            return new OfferCopy(
+                    ByteRange.EMPTY,
+                    releasedSequence,
+                    ByteRange.EMPTY,
+                    releasedSequence,
+                    releasedSequence,
+                    logPosition);
+        }
+
         @Override
         public void write(WireWriter output) {
-            output.writeBytes(offers);
-            output.writeList(outcomes, Outcome::write);
+            offers.write(output);
+            output.writeLong(nextSequence);
+            outcomes.write(output);
+            output.writeLong(decidedSequence);
             output.writeLong(releasedSequence);
             output.writeLong(logPosition);
         }
 
         public static OfferCopy read(WireReader input) {
-            return new OfferCopy(input.readBytes(), input.readList(Outcome::read), input.readLong(), input.readLong());
+            return new OfferCopy(
+                    ByteRange.read(input),
+                    input.readLong(),
+                    ByteRange.read(input),
+                    input.readLong(),
+                    input.readLong(),
+                    input.readLong());
         }
     }
 
@@ -72,7 +98,7 @@ public sealed interface WitnessMessage extends Message {
         }
     }
 
-    /** Bidder to gateway: an acknowledgement of a probed witness, whose own link to the gateway may be losing packets. */
+    /** Bidder to gateway: an acknowledgement for an embedded bidder, or of a probed witness, whose own link to the gateway may be losing packets. */
     record RelayedAck(int witnessIndex, CopyAck ack) implements WitnessMessage {}
 
     /** Wallet to witness: the lease is fenced, so the witness must stop acknowledging, and send a {@link WitnessReport}. */

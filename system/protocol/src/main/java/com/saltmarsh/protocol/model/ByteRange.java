@@ -3,13 +3,42 @@ package com.saltmarsh.protocol.model;
 import com.saltmarsh.wire.WireReader;
 import com.saltmarsh.wire.WireWriter;
 import com.saltmarsh.wire.Writable;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.IntFunction;
 
 /** A part of an array, compared by content. One that was read shares the array of its {@link WireReader}. */
 @SuppressWarnings("ArrayRecordComponent") // equals and hashCode compare the content.
 public record ByteRange(byte[] array, int offset, int length) implements Writable {
+    public static final ByteRange EMPTY = wrap(new byte[0]);
+
     public static ByteRange wrap(byte[] array) {
         return new ByteRange(array, 0, array.length);
+    }
+
+    /** Encodes {@code getValue} of each index from {@code fromIndex} up to {@code toIndex}, for {@link #decodeValues}. */
+    public static ByteRange encodeValues(int fromIndex, int toIndex, IntFunction<Writable> getValue) {
+        var output = new WireWriter();
+        for (int index = fromIndex; index < toIndex; index++) {
+            getValue.apply(index).write(output);
+        }
+        return new ByteRange(output.array(), 0, output.size());
+    }
+
+    /** Decodes consecutive values up to the end of this range. */
+    public <T> List<T> decodeValues(Function<WireReader, T> reader) {
+        List<T> values = new ArrayList<>();
+        for (var input = new WireReader(array, offset, length); input.hasRemaining(); ) {
+            values.add(reader.apply(input));
+        }
+        return values;
+    }
+
+    /** Returns an equal range that shares no array with this one. */
+    public ByteRange createCopy() {
+        return wrap(Arrays.copyOfRange(array, offset, offset + length));
     }
 
     @Override

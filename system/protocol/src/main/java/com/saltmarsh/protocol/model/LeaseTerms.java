@@ -22,9 +22,7 @@ public record LeaseTerms(
 
     /** An embedded bidder is lost with its gateway, so one more witness holds the copy that a standalone bidder would. */
     public WitnessPolicy getWitnessPolicy(boolean isEmbedded) {
-        return isEmbedded && durability == Durability.LOCAL
-                ? witnesses.addWitness()
-                : witnesses;
+        return isEmbedded && durability == Durability.LOCAL ? witnesses.addWitness() : witnesses;
     }
 
     /** Where a bid is recorded before its response is sent. */

@@ -11,7 +11,7 @@ class RetainedOffersTest {
     @Test
     void releasesNoCopyOfEarlierConnectionOfSameIncarnation() {
         var offers = new RetainedOffers(7);
-        offers.applyCopy(new OfferCopy(new byte[0], List.of(), 10, 0), 0);
+        offers.applyOutcomes(List.of(), 10, 0);
         assertThat(offers.createRelease(createCursor(3))).isNull();
         assertThat(offers.createRelease(createCursor(7))).returns(5L, OfferCopy::releasedSequence);
     }
