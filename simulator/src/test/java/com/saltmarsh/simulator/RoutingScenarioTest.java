@@ -67,7 +67,7 @@ class RoutingScenarioTest {
 
     @ParameterizedTest
     @CsvSource({"100, 1000", "1200, 2000"})
-    void steadyTrafficGoesToOneBidderInOneBatchPerInterval(int networkDelayMicros, int expectedBatchCount) {
+    void steadyTrafficGoesToOneBidderInLargeBatches(int networkDelayMicros, int expectedBatchCount) {
         networkDelayNanos = 1000L * networkDelayMicros;
         SimulatedNode gateway = startGateway();
         for (int index = 0; index < 4; index++) {
@@ -98,9 +98,9 @@ class RoutingScenarioTest {
         assertThat(batches).extracting(ReceivedBatch::bidder).containsOnly(first);
     }
 
-    @ParameterizedTest
-    @CsvSource({"125, 2", "25, 1"})
-    void shortPauseMovesTrafficOnlyAtALowRate(int requestIntervalMicros, int expectedBidderCount) {
+    @Test
+    void shortPauseMovesALightLoadToAnotherBidder() {
+        int requestIntervalMicros = 125;
         SimulatedNode gateway = startGateway();
         SimulatedNode first = addBidder();
         addBidder();
@@ -110,7 +110,7 @@ class RoutingScenarioTest {
         first.getProcess().pauseFor(Duration.ofMillis(4));
         sendRequestsForMillis(gateway, 50, requestIntervalMicros);
 
-        assertThat(batches.stream().map(ReceivedBatch::bidder).distinct()).hasSize(expectedBidderCount);
+        assertThat(batches.stream().map(ReceivedBatch::bidder).distinct()).hasSize(2);
     }
 
     @Test
@@ -149,26 +149,12 @@ class RoutingScenarioTest {
         List<ReceivedBatch> batches = recordBatches();
 
         gateway.getProcess().pauseFor(Duration.ofMillis(1));
-        for (int index = 0; index < 258; index++) {
+        for (int index = 0; index < 514; index++) {
             sendRequest(gateway);
         }
         scheduler.runFor(DEADLINE);
 
-        assertThat(batches).extracting(ReceivedBatch::requestCount).containsExactly(128, 128, 2);
-    }
-
-    @Test
-    void requestsAvoidTheBidderThatHasALargeRequest() {
-        SimulatedNode gateway = startGateway();
-        SimulatedNode first = addBidder();
-        SimulatedNode second = addBidder();
-        List<ReceivedBatch> batches = recordBatches();
-
-        cluster.sendRequest(gateway, Arrays.copyOf(SyntheticMatcher.createRequest(1, 0, 1, 0), 256 << 10), caller);
-        sendRequest(gateway);
-        scheduler.runFor(DEADLINE);
-
-        assertThat(batches).containsExactly(new ReceivedBatch(first, 1), new ReceivedBatch(second, 1));
+        assertThat(batches).extracting(ReceivedBatch::requestCount).containsExactly(256, 256, 2);
     }
 
     @Test

@@ -106,7 +106,8 @@ final class ActiveStream {
         }
         deadline.finishBatch();
         grants.sendBatch();
-        connection.send(new ReplyBatch(retainedOffers.getDecidedSequence(), replies));
+        connection.send(new ReplyBatch(
+                retainedOffers.getDecidedSequence(), deadline.getQueueNanos(), deadline.getServiceNanos(), replies));
         // The gateway stores these offers while the bidder works on the next batch.
         connection.flush();
         publisher.sendOffers();

@@ -30,6 +30,15 @@ final class AuctionDeadline {
         previousLatencyNanos = getElapsedNanos();
     }
 
+    long getQueueNanos() {
+        return queueNanos;
+    }
+
+    /** Returns the time of the finished batch's auctions. */
+    long getServiceNanos() {
+        return previousLatencyNanos - queueNanos;
+    }
+
     void startRequest(long newTimeoutNanos) {
         timeoutNanos = newTimeoutNanos;
     }

@@ -26,6 +26,7 @@ final class ActiveLease {
     final StreamTable streamTable;
     final WitnessTable witnessTable;
 
+    private final CellAdmission admission;
     private final CellConfig config;
     private final Clock clock;
     private final Ticker ticker;
@@ -60,14 +61,17 @@ final class ActiveLease {
         witnessTable = new WitnessTable(streams, config.terms(), deadlineNanos, log, clock, ticker, this::onWitnessed);
         reporter =
                 new SpendReporter(id, config, clock, link, wallet, unusedGrants, limiter, log, streams, witnessTable);
-        router = new StreamRouter(streams, deadlineNanos);
         supersededEntries = new SupersededEntries(ticker);
         var selector = new CandidateSelector(wallet, supersededEntries);
         var funder = new OfferFunder(wallet, selector, unusedGrants, reporter, ticker);
         var grants = new GrantRequester(id, funder, selector, limiter, link, clock, config);
         recorder = new ReceiptRecorder(id, config, clock, link, log, selector);
-        pipeline = new RequestPipeline(deadlineNanos, clock, router, funder, grants, recorder, reporter, log);
-        streamTable = new StreamTable(streams, wallet, pipeline, witnessTable, log, ticker, listener);
+        var tuning = GatewayTuning.create(deadlineNanos);
+        router = new StreamRouter(streams, tuning, log, recorder::getAverageStoreNanos, clock.getNanos());
+        admission = new CellAdmission(tuning, router);
+        pipeline =
+                new RequestPipeline(deadlineNanos, clock, router, admission, funder, grants, recorder, reporter, log);
+        streamTable = new StreamTable(streams, wallet, pipeline, witnessTable, log, tuning, ticker, listener);
         for (int campaignIndex = 0; campaignIndex < catalog.size(); campaignIndex++) {
             if (catalog.getEntry(campaignIndex).revision() != 0) {
                 wallet.putCampaign(catalog.getEntry(campaignIndex));
@@ -153,8 +157,8 @@ final class ActiveLease {
             // Its offers join this poll's sync, and may need grants.
             delayNanos = pipeline.runTimers(clock.getNanos());
         }
-        delayNanos = Math.min(
-                delayNanos, witnessTable.selectActiveWitnesses(ticked, pipeline.getSwitchCostNanos(), nowNanos));
+        delayNanos =
+                Math.min(delayNanos, witnessTable.selectActiveWitnesses(ticked, router.getSwitchCostNanos(), nowNanos));
         log.requestSync(ticked);
         pipeline.sendResponses();
         long confirmedVersion = pipeline.deliveries.confirmCatalogVersion(catalog.getVersion());
@@ -164,7 +168,8 @@ final class ActiveLease {
             witnessTable.removeWaitingRequests(pipeline::tryAbandonWitnesses);
             wallet.sweepAccounts();
             supersededEntries.removeExpiredEntries();
-            router.onTick();
+            router.onTick(nowNanos);
+            admission.onTick();
         }
         if (!isServing() && pipeline.getInFlightCount() == 0) {
             streamTable.endAllStreams("the gateway is draining", nowNanos);

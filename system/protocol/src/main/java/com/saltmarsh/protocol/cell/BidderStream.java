@@ -3,18 +3,21 @@ package com.saltmarsh.protocol.cell;
 import com.saltmarsh.protocol.CatalogFeed;
 import com.saltmarsh.protocol.Connection;
 import com.saltmarsh.protocol.Timeouts;
+import com.saltmarsh.protocol.message.AuctionReply;
+import com.saltmarsh.protocol.message.AuctionReply.NoOffer;
 import com.saltmarsh.protocol.message.AuctionRequest;
 import com.saltmarsh.protocol.message.Message;
 import com.saltmarsh.protocol.message.StreamMessage.AuctionBatch;
+import com.saltmarsh.protocol.message.StreamMessage.ReplyBatch;
 import com.saltmarsh.protocol.message.StreamMessage.StreamBlocked;
 import com.saltmarsh.protocol.message.StreamMessage.StreamUpdate;
 import com.saltmarsh.protocol.model.Amounts;
+import com.saltmarsh.protocol.model.NoBidReason;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.Offer;
 import com.saltmarsh.protocol.model.Outcome;
 import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.protocol.model.WitnessPolicy;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -34,27 +37,16 @@ final class BidderStream {
         ENDED
     }
 
-    private record SentBatch(List<PendingRequest> requests, long serviceNanos, long sendNanos) {}
-
-    /** A full batch is sent at once, so that the requests that gather during a stall do not move as one convoy. */
-    private static final int MAX_BATCH_SIZE = 128;
-
-    /** A larger request is a batch of its own. */
-    private static final int MAX_BATCH_BYTES = 160 << 10;
-
     /**
      * Outcomes wait at most this long for a batch of requests, because a recovery presumes the offers without one. Other
      * changes matter only to requests, so they wait for the next batch or heartbeat.
      */
     private static final long MAX_OUTCOME_DELAY_NANOS = 2_000_000;
 
-    // About what a queued request adds to the latency of the next, so that others avoid a burst or a large request.
-    private static final long SERVICE_NANOS_PER_REQUEST = 1_000;
-    private static final long SERVICE_NANOS_PER_BYTE = 10;
-
     final long firstStreamId;
     final BidderSlices slices = new BidderSlices();
     final StreamChain chain;
+    final BidderQueue queue;
     State state = State.ASSIGNED;
 
     /** The wallet has reported that the bidder lost it. No offer becomes a bid after that, even one in flight. */
@@ -83,26 +75,25 @@ final class BidderStream {
     Long lostRequestNanos;
 
     private final LeaseLog log;
-    private final ArrayDeque<SentBatch> sentBatches = new ArrayDeque<>();
-    private final BidderLatency latency = new BidderLatency();
+    private final GatewayTuning tuning;
     private List<Outcome> outcomes = new ArrayList<>();
 
     // The open batch, which has not been sent.
     private List<PendingRequest> batchRequests = new ArrayList<>();
     private long batchArrivalNanos;
     private int batchBytes;
+    private int batchWeight;
     private int batchCandidateLimit;
 
     /** The requests of all unanswered batches. */
     private int dispatchCount;
 
-    /** The expected work of the bidder as of the latest batch, without the batches that it should have finished. */
-    private long queuedServiceNanos;
-
     private long lastUpdateNanos;
     private int silentTickCount;
 
-    BidderStream(long firstStreamId, LeaseLog log, WitnessPolicy witnessPolicy) {
+    BidderStream(long firstStreamId, LeaseLog log, WitnessPolicy witnessPolicy, GatewayTuning tuning) {
+        this.tuning = tuning;
+        this.queue = new BidderQueue(tuning);
         this.firstStreamId = firstStreamId;
         this.log = log;
         this.chain = new StreamChain(firstStreamId, log, witnessPolicy);
@@ -124,7 +115,7 @@ final class BidderStream {
 
     /** Adds a request to the open batch, and sends that if it is full. */
     void dispatchRequest(PendingRequest request, int candidateLimit, long nowNanos) {
-        if (hasOpenBatch() && batchBytes + request.body.length > MAX_BATCH_BYTES) {
+        if (hasOpenBatch() && batchBytes + request.body.length > GatewayTuning.MAX_BATCH_BYTES) {
             sendBatch(nowNanos);
         }
         if (!hasOpenBatch() || request.arrivalNanos - batchArrivalNanos < 0) {
@@ -138,8 +129,11 @@ final class BidderStream {
         dispatchCount++;
         batchRequests.add(request);
         batchBytes += request.body.length;
+        batchWeight += BidderQueue.computeWeight(request);
         batchCandidateLimit = candidateLimit;
-        if (batchRequests.size() == MAX_BATCH_SIZE || batchBytes >= MAX_BATCH_BYTES) {
+        if (queue.estimateWorkNanos(batchWeight + 1) > tuning.maxBatchWorkNanos()
+                || batchRequests.size() == GatewayTuning.MAX_BATCH_SIZE
+                || batchBytes >= GatewayTuning.MAX_BATCH_BYTES) {
             sendBatch(nowNanos);
         }
     }
@@ -148,21 +142,19 @@ final class BidderStream {
         return !batchRequests.isEmpty();
     }
 
-    int getBatchSize() {
-        return batchRequests.size();
+    /** Returns when the oldest request of the open batch arrived. */
+    long getBatchArrivalNanos() {
+        return batchArrivalNanos;
     }
 
-    /** Returns when the oldest request of the open batch arrived, unless that was before the previous batch was sent. */
-    long getBatchStartNanos() {
-        return batchArrivalNanos + Math.max(0, lastUpdateNanos - batchArrivalNanos);
+    long getLastSendNanos() {
+        return lastUpdateNanos;
     }
 
     /** Sends the open batch, which may have no request. */
     void sendBatch(long nowNanos) {
-        long serviceNanos = batchRequests.size() * SERVICE_NANOS_PER_REQUEST + batchBytes * SERVICE_NANOS_PER_BYTE;
-        queuedServiceNanos = estimateQueueNanos(nowNanos) + serviceNanos;
         batchRequests.forEach(request -> request.sendNanos = nowNanos);
-        sentBatches.add(new SentBatch(batchRequests, serviceNanos, nowNanos));
+        queue.addBatch(batchRequests, batchWeight, nowNanos);
         if (connection != null) {
             long intervalNanos = Math.max(0, nowNanos - lastUpdateNanos);
             List<AuctionRequest> auctions = new ArrayList<>(batchRequests.size());
@@ -178,6 +170,7 @@ final class BidderStream {
         }
         batchRequests = new ArrayList<>(batchRequests.size());
         batchBytes = 0;
+        batchWeight = 0;
         grantTimeoutNanos = 0;
     }
 
@@ -185,41 +178,46 @@ final class BidderStream {
         return dispatchCount;
     }
 
+    boolean hasUnansweredRequests() {
+        return dispatchCount > batchRequests.size();
+    }
+
     boolean hasUnansweredBatch() {
-        return !sentBatches.isEmpty();
+        return !queue.isEmpty();
     }
 
-    /** Removes the oldest batch that the bidder has not answered, and returns its requests. */
-    List<PendingRequest> takeBatch(long nowNanos) {
-        SentBatch batch = sentBatches.remove();
-        // Without the time of its auctions, a batch compares with the heartbeat of an idle bidder.
-        latency.recordSample(Math.max(0, nowNanos - batch.sendNanos() - batch.serviceNanos()));
+    /** Removes the oldest unanswered batch, which {@code reply} answers, and returns its requests. */
+    List<PendingRequest> takeBatch(ReplyBatch reply, long nowNanos) {
+        int expiredCount = 0;
+        for (AuctionReply auction : reply.replies()) {
+            expiredCount += auction instanceof NoOffer(NoBidReason reason) && reason == NoBidReason.TIMEOUT ? 1 : 0;
+        }
+        List<PendingRequest> requests =
+                queue.finishBatch(reply.queueNanos(), reply.serviceNanos(), expiredCount, nowNanos);
         silentTickCount = 0;
-        dispatchCount -= batch.requests().size();
-        return batch.requests();
+        dispatchCount -= requests.size();
+        return requests;
     }
 
-    private long estimateQueueNanos(long nowNanos) {
-        return sentBatches.isEmpty()
-                ? 0
-                : Math.max(
-                        0,
-                        queuedServiceNanos - (nowNanos - sentBatches.getLast().sendNanos()));
+    /** Removes the oldest unanswered batch of an ended stream, and returns its requests. */
+    List<PendingRequest> takeAbandonedBatch() {
+        List<PendingRequest> requests = queue.removeBatch();
+        dispatchCount -= requests.size();
+        return requests;
     }
 
     long getBacklogNanos(long nowNanos) {
-        return sentBatches.isEmpty() ? 0 : nowNanos - sentBatches.getFirst().sendNanos();
+        return queue.getBacklogNanos(nowNanos);
     }
 
+    /**
+     * Returns the time until a request that is dispatched now has its offer. Witnesses count only if they are slower than
+     * that, because an idle bidder's delay is unknown.
+     */
     long estimateLatencyNanos(long nowNanos) {
-        return estimateLatencyNanos(nowNanos, nowNanos);
-    }
-
-    /** Returns the latency of a batch that leaves at {@code sendNanos}. Witnesses count only if they are slower than a round trip, because an idle bidder's delay is unknown. */
-    long estimateLatencyNanos(long sendNanos, long nowNanos) {
-        long roundTripNanos =
-                Math.max(latency.getEstimateNanos() + estimateQueueNanos(sendNanos), getBacklogNanos(nowNanos));
-        return Math.max(roundTripNanos, chain.getNextCopies().estimateDelayNanos(nowNanos));
+        return Math.max(
+                queue.estimateReplyNanos(nowNanos) + queue.estimateWorkNanos(batchWeight + 1),
+                chain.getNextCopies().estimateDelayNanos(nowNanos));
     }
 
     /** Returns how long the bidder has owed a reply and sent none. A pause of the gateway counts as one tick. */
@@ -240,7 +238,6 @@ final class BidderStream {
     }
 
     void onTick() {
-        latency.onTick();
         chain.onTick();
         silentTickCount += hasUnansweredBatch() ? 1 : 0;
     }

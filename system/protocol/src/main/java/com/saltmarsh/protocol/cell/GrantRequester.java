@@ -82,7 +82,7 @@ final class GrantRequester {
                 config.terms().grantMode() == GrantMode.MEMORY ? Math.min(deadlineNanos, LONG_DEADLINE_NANOS) / 2 : 0;
     }
 
-    boolean hasGrantBurst() {
+    private boolean hasGrantBurst() {
         return fallbackQueue.size() >= GRANT_BURST_SIZE;
     }
 

@@ -82,6 +82,10 @@ final class LeaseLog {
         return leaseId;
     }
 
+    boolean hasUnsyncedReceipts() {
+        return syncedPosition < receiptPosition;
+    }
+
     long getSyncedPosition() {
         return syncedPosition;
     }

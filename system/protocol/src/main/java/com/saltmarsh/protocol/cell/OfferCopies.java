@@ -14,6 +14,9 @@ interface OfferCopies {
     /** Returns whether the offer {@code sequence} has the copies that its bid needs. */
     boolean isWitnessed(long sequence);
 
+    /** Returns whether a received offer still lacks its copies. */
+    boolean hasUnwitnessedOffers();
+
     /** Returns whether no offer may be sent, whichever witnesses have it. That can change while a bid waits. */
     boolean isBelowFloor();
 

@@ -16,18 +16,18 @@ final class RequestHedger {
     private static final int MAX_HEDGED_BYTES = 32 << 10;
 
     private final StreamRouter router;
-    private final InFlightLimit inFlightLimit;
+    private final CellAdmission admission;
     private final IntSupplier candidateLimit;
     private final long minWaitNanos;
     private final long retryIntervalNanos;
     private final ArrayDeque<PendingRequest> requests = new ArrayDeque<>();
 
-    RequestHedger(StreamRouter router, InFlightLimit inFlightLimit, IntSupplier candidateLimit, long deadlineNanos) {
+    RequestHedger(StreamRouter router, CellAdmission admission, IntSupplier candidateLimit) {
         this.router = router;
-        this.inFlightLimit = inFlightLimit;
+        this.admission = admission;
         this.candidateLimit = candidateLimit;
-        this.minWaitNanos = deadlineNanos * 3 / 10;
-        this.retryIntervalNanos = deadlineNanos / 10;
+        this.minWaitNanos = router.getTuning().minHedgeWaitNanos();
+        this.retryIntervalNanos = router.getTuning().hedgeRetryNanos();
     }
 
     void addRequest(PendingRequest request) {
@@ -51,7 +51,7 @@ final class RequestHedger {
             if (stream == null) {
                 return retryIntervalNanos;
             }
-            if (stream.estimateLatencyNanos(nowNanos) + inFlightLimit.getSwitchCostNanos()
+            if (stream.estimateLatencyNanos(nowNanos) + router.estimateSwitchCostNanos(stream)
                     < request.cutoffNanos - nowNanos) {
                 stream.dispatchRequest(request, candidateLimit.getAsInt(), nowNanos);
             }
@@ -64,14 +64,13 @@ final class RequestHedger {
         return waitNanos >= minWaitNanos && findFasterStream(0, waitNanos, nowNanos) != null;
     }
 
-    /** An idle bidder looks fast even when its host is saturated, so a congested cell does not hedge. */
+    /** An idle bidder looks fast even when its host is saturated, so an overloaded cell does not hedge. */
     private @Nullable BidderStream findFasterStream(long excludedStreamId, long waitNanos, long nowNanos) {
-        long switchCostNanos = inFlightLimit.getSwitchCostNanos();
-        BidderStream stream = inFlightLimit.isCongested()
-                ? null
-                : router.findPreferredStream(excludedStreamId, switchCostNanos, nowNanos);
+        BidderStream stream = admission.isOverloaded() ? null : router.findPreferredStream(excludedStreamId, nowNanos);
         return stream != null
-                        && stream.estimateLatencyNanos(nowNanos) * MIN_LATENCY_RATIO + switchCostNanos <= waitNanos
+                        && stream.estimateLatencyNanos(nowNanos) * MIN_LATENCY_RATIO
+                                        + router.estimateSwitchCostNanos(stream)
+                                <= waitNanos
                 ? stream
                 : null;
     }

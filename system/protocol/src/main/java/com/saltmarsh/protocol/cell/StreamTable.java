@@ -35,6 +35,7 @@ final class StreamTable {
     private final RequestPipeline pipeline;
     private final WitnessTable witnessTable;
     private final LeaseLog log;
+    private final GatewayTuning tuning;
     private final Ticker ticker;
     private final EventListener listener;
     private final CatalogDeltaCache deltaCache = CatalogFeed.createDeltaCache();
@@ -51,6 +52,7 @@ final class StreamTable {
             RequestPipeline pipeline,
             WitnessTable witnessTable,
             LeaseLog log,
+            GatewayTuning tuning,
             Ticker ticker,
             EventListener listener) {
         this.streams = streams;
@@ -58,6 +60,7 @@ final class StreamTable {
         this.pipeline = pipeline;
         this.witnessTable = witnessTable;
         this.log = log;
+        this.tuning = tuning;
         this.ticker = ticker;
         this.listener = listener;
     }
@@ -114,7 +117,7 @@ final class StreamTable {
     }
 
     private BidderStream createStream(long streamId, boolean isEmbedded) {
-        var stream = new BidderStream(streamId, log, witnessTable.getPolicy(isEmbedded));
+        var stream = new BidderStream(streamId, log, witnessTable.getPolicy(isEmbedded), tuning);
         stream.lastContactNanos = ticker.getRunningNanos();
         return stream;
     }

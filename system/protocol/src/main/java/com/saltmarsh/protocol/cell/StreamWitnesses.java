@@ -206,7 +206,8 @@ final class StreamWitnesses implements OfferCopies {
         }
     }
 
-    boolean hasUnwitnessedOffers() {
+    @Override
+    public boolean hasUnwitnessedOffers() {
         return receivedSequence > witnessedSequence;
     }
 

@@ -55,16 +55,22 @@ public sealed interface StreamMessage extends Message {
      * The bidder's replies to the requests of the oldest unanswered {@link AuctionBatch}, in order.
      *
      * @param decidedSequence the bidder has the outcome of every offer below it
+     * @param queueNanos how long the batch waited for the auctions of earlier ones
+     * @param serviceNanos how long its own auctions took
      */
-    record ReplyBatch(long decidedSequence, List<AuctionReply> replies) implements StreamMessage, Writable {
+    record ReplyBatch(long decidedSequence, long queueNanos, long serviceNanos, List<AuctionReply> replies)
+            implements StreamMessage, Writable {
         @Override
         public void write(WireWriter output) {
             output.writeLong(decidedSequence);
+            output.writeLong(queueNanos);
+            output.writeLong(serviceNanos);
             output.writeList(replies, AuctionReply::write);
         }
 
         public static ReplyBatch read(WireReader input) {
-            return new ReplyBatch(input.readLong(), input.readList(AuctionReply::read));
+            return new ReplyBatch(
+                    input.readLong(), input.readLong(), input.readLong(), input.readList(AuctionReply::read));
         }
     }
 

@@ -81,7 +81,7 @@ abstract class CellFixture {
                 log,
                 List.of(),
                 new WitnessTable(new ArrayList<>(), terms, config.deadline().toNanos(), log, clock, ticker, _ -> {}));
-        stream = new BidderStream(1, log, WitnessPolicy.NONE);
+        stream = new BidderStream(1, log, WitnessPolicy.NONE, GatewayTuning.create(DEADLINE_NANOS));
         wallet.addBidder(stream.slices);
         funder = new OfferFunder(wallet, selector, unusedGrants, reporter, ticker);
         grants = new GrantRequester(1, funder, selector, limiter, link, clock, config);

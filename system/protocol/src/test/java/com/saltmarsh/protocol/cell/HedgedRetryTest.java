@@ -20,14 +20,16 @@ class HedgedRetryTest extends PipelineFixture {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void auctionsAVoidImpressionAgainAndDiscardsTheLateReplyOfTheFirstBidder(boolean retriesFirstBidder) {
-        var hedgeStream = new BidderStream(2, log, WitnessPolicy.NONE);
+        var hedgeStream = new BidderStream(2, log, WitnessPolicy.NONE, GatewayTuning.create(DEADLINE_NANOS));
         hedgeStream.state = BidderStream.State.READY;
         streams.add(hedgeStream);
         wallet.creditAccount(wallet.getAccount(WINNER), 10 * PRICE);
         wallet.creditAccount(wallet.getAccount(RUNNER_UP), 10 * PRICE);
         pipeline.onRequest(new byte[0], clock.getNanos(), this);
         // A first bidder whose batch leaves late has no backlog, so the router prefers it again.
-        advanceMillis(retriesFirstBidder ? 0 : 2);
+        if (!retriesFirstBidder) {
+            advanceMillis(2);
+        }
         advanceMillis(retriesFirstBidder ? 4 : 2);
         receiveOffers(hedgeStream, createOffer(0, "1", WINNER), createOffer(1, "2", RUNNER_UP));
         CellAccount paused = wallet.getAccount(WINNER);
@@ -48,7 +50,7 @@ class HedgedRetryTest extends PipelineFixture {
         if (sender.hasOpenBatch()) {
             sender.sendBatch(clock.getNanos());
         }
-        pipeline.onReplies(sender, new ReplyBatch(0, List.of(new Offers("request", 0, List.of(offers)))));
+        pipeline.onReplies(sender, new ReplyBatch(0, 0, 0, List.of(new Offers("request", 0, List.of(offers)))));
     }
 
     private static Offer createOffer(long sequence, String impressionId, int campaignIndex) {

@@ -117,7 +117,7 @@ class PartialRetryTest extends PipelineFixture {
         if (stream.hasOpenBatch()) {
             stream.sendBatch(clock.getNanos());
         }
-        pipeline.onReplies(stream, new ReplyBatch(0, List.of(reply)));
+        pipeline.onReplies(stream, new ReplyBatch(0, 0, 0, List.of(reply)));
     }
 
     private Offer createOffer(String impressionId, int campaignIndex) {

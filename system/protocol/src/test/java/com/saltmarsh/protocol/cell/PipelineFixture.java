@@ -18,6 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 abstract class PipelineFixture extends CellFixture implements Caller {
     final List<String> answers = new ArrayList<>();
     final List<BidderStream> streams = new ArrayList<>();
+    CellAdmission admission;
     RequestPipeline pipeline;
     int tmaxMillis;
 
@@ -43,10 +44,14 @@ abstract class PipelineFixture extends CellFixture implements Caller {
                 CopyFloor.ONE_HOST));
         stream.state = BidderStream.State.READY;
         streams.add(stream);
+        var tuning = GatewayTuning.create(DEADLINE_NANOS);
+        var router = new StreamRouter(streams, tuning, log, () -> 0, clock.getNanos());
+        admission = new CellAdmission(tuning, router);
         pipeline = new RequestPipeline(
                 DEADLINE_NANOS,
                 clock,
-                new StreamRouter(streams, DEADLINE_NANOS),
+                router,
+                admission,
                 funder,
                 grants,
                 new ReceiptRecorder(1, config, clock, link, log, selector),
@@ -73,7 +78,7 @@ abstract class PipelineFixture extends CellFixture implements Caller {
         pipeline.onRequest(new byte[0], clock.getNanos(), this);
         stream.sendBatch(clock.getNanos());
         pipeline.onReplies(
-                stream, new ReplyBatch(0, List.of(new Offers("request", tmaxMillis, List.of(createOffer())))));
+                stream, new ReplyBatch(0, 0, 0, List.of(new Offers("request", tmaxMillis, List.of(createOffer())))));
     }
 
     void finishSync() {

@@ -34,7 +34,8 @@ class PredictedReceiptTest extends PipelineFixture {
         pipeline.onRequest(new byte[0], clock.getNanos(), this);
         stream.sendBatch(clock.getNanos());
         pipeline.onReplies(
-                stream, new ReplyBatch(0, List.of(new Offers("request", 0, List.of(createOffer(), createOffer())))));
+                stream,
+                new ReplyBatch(0, 0, 0, List.of(new Offers("request", 0, List.of(createOffer(), createOffer())))));
         finishSync();
 
         clock.advanceTime(Duration.ofNanos(8_600_000));

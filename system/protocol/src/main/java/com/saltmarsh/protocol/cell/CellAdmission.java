@@ -1,0 +1,56 @@
+package com.saltmarsh.protocol.cell;
+
+/**
+ * Admits a request if its measured wait leaves it time to finish. Only waits that refusals can shorten count: in the
+ * gateway's queues and in the bidders'. The network and the disk only reduce the slack, so a slow one causes no refusal
+ * by itself. See journal/routing-by-measured-work.md.
+ */
+final class CellAdmission {
+    /** Long enough that one stall of a whole deadline is not taken for overload. */
+    private static final int MEAN_WAIT_TICKS = 8;
+
+    /** In overload every request waits as long as it may, so most of the slack is kept for variance. */
+    private static final int OVERLOAD_SLACK_DIVISOR = 3;
+
+    private final GatewayTuning tuning;
+    private final StreamRouter router;
+    private long tickWaitNanos;
+    private int tickRequestCount;
+    private long meanWaitNanos;
+
+    CellAdmission(GatewayTuning tuning, StreamRouter router) {
+        this.tuning = tuning;
+        this.router = router;
+    }
+
+    /** Call this once for each arriving request. */
+    boolean tryAdmit(PendingRequest request, int inFlightCount, long nowNanos) {
+        StreamRouter.Forecast forecast = router.forecastRequest(nowNanos);
+        long ageNanos = nowNanos - request.arrivalNanos;
+        long waitNanos = ageNanos + forecast.queueNanos;
+        long totalWaitNanos = waitNanos + forecast.excessDelayNanos;
+        tickWaitNanos += Math.min(totalWaitNanos, tuning.deadlineNanos());
+        tickRequestCount++;
+        long timeoutNanos = request.cutoffNanos - request.arrivalNanos;
+        if (ageNanos >= timeoutNanos || inFlightCount >= GatewayTuning.MAX_IN_FLIGHT_REQUESTS) {
+            return false;
+        }
+        long slackNanos = timeoutNanos - forecast.unloadedLatencyNanos;
+        if (isOverloaded()) {
+            return totalWaitNanos <= Math.max(tuning.minAdmittedWaitNanos(), slackNanos / OVERLOAD_SLACK_DIVISOR);
+        }
+        // After a stall, a request that delays no other request loses nothing by trying.
+        return forecast.queueNanos <= tuning.minAdmittedWaitNanos() || waitNanos <= slackNanos;
+    }
+
+    /** Returns whether requests have waited for longer than one stall explains, so that duplicate work would do harm. */
+    boolean isOverloaded() {
+        return meanWaitNanos > tuning.standingWaitNanos();
+    }
+
+    void onTick() {
+        meanWaitNanos += (tickWaitNanos / Math.max(1, tickRequestCount) - meanWaitNanos) / MEAN_WAIT_TICKS;
+        tickWaitNanos = 0;
+        tickRequestCount = 0;
+    }
+}
