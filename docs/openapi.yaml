@@ -386,6 +386,25 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Time"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/upgrade:
+    get:
+      operationId: getUpgrade
+      tags: [upgrade]
+      summary: Show the active cluster version, and the newest that each node supports
+      responses:
+        "200": {$ref: "#/components/responses/Upgrade"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/upgrade:finalize:
+    post:
+      operationId: finalizeUpgrade
+      tags: [upgrade]
+      summary: Raise the active cluster version. This cannot be undone.
+      security: [{adminToken: []}]
+      parameters:
+        - {name: version, in: query, required: true, schema: {type: integer, minimum: 1}, description: "The newest_version in /v1/upgrade. Gets 409 while a node lacks it, and changes nothing if it is not above the active one."}
+      responses:
+        "200": {$ref: "#/components/responses/Upgrade"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/tokens:
     get:
       operationId: listTokens
@@ -690,6 +709,26 @@ components:
       schema: {type: string}
       description: From the list of campaigns or a dry run. The request may change any campaign that was not written since.
   responses:
+    Upgrade:
+      description: The cluster versions
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [active_version, newest_version, nodes]
+            properties:
+              active_version: {type: integer}
+              newest_version: {type: integer, description: The newest that any of the nodes supports}
+              nodes:
+                type: array
+                description: The replicas, the gateways, and the bidders that have or witness a stream
+                items:
+                  type: object
+                  required: [name, role, newest_version]
+                  properties:
+                    name: {type: string}
+                    role: {enum: [wallet, gateway, bidder]}
+                    newest_version: {type: integer}
     Time:
       description: Ledger time. Only the GET call lists the clocks.
       content:

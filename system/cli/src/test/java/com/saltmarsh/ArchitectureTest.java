@@ -88,7 +88,7 @@ class ArchitectureTest {
             auction,          wire campaign openrtb
             protocol.model,   wire campaign
             protocol.message, wire protocol.model
-            protocol,         protocol.model protocol.message
+            protocol,         protocol.model protocol.message wire
             protocol.ledger,  protocol.model protocol.message protocol wire campaign
             protocol.wallet,  protocol.model protocol.message protocol protocol.ledger
             protocol.cell,    protocol.model protocol.message protocol protocol.bidder

@@ -1,6 +1,5 @@
 package com.saltmarsh.admin;
 
-import com.saltmarsh.protocol.ledger.LedgerSnapshot;
 import com.saltmarsh.protocol.model.TokenTable;
 import com.saltmarsh.raft.ChecksummedFile;
 import com.saltmarsh.wire.Codec;
@@ -24,7 +23,8 @@ public final class TokenCopy {
     private static final Logger LOG = LoggerFactory.getLogger(TokenCopy.class);
     private static final int FORMAT_VERSION = 1;
     private static final Duration WRITE_INTERVAL = Duration.ofMillis(100);
-    private static final Codec<TokenTable> CODEC = Codecs.deriveCodec(TokenTable.class);
+    private static final Codec<TokenTable> CODEC =
+            Codecs.deriveCodec(TokenTable.class).withClusterVersion();
 
     private final Path file;
     private final NodeTokens tokens;
@@ -40,10 +40,7 @@ public final class TokenCopy {
     public static TokenCopy open(Path dataDirectory, NodeTokens tokens) throws IOException {
         Path file = dataDirectory.resolve(FILE_NAME);
         if (ChecksummedFile.isIntact(file)) {
-            return new TokenCopy(file, tokens, ChecksummedFile.read(file, FORMAT_VERSION, input -> {
-                input.readFormatVersion(LedgerSnapshot.FORMAT_VERSION);
-                return CODEC.read(input);
-            }));
+            return new TokenCopy(file, tokens, ChecksummedFile.read(file, FORMAT_VERSION, CODEC::read));
         }
         if (Files.exists(file)) {
             LOG.warn("Ignoring the damaged file={}; it is written again from the wallet's tokens", file);
@@ -82,10 +79,7 @@ public final class TokenCopy {
         TokenTable mergedTokens = storedTokens.mergeTable(table);
         if (!mergedTokens.equals(storedTokens)) {
             try {
-                ChecksummedFile.write(file, FORMAT_VERSION, output -> {
-                    output.writeInt(LedgerSnapshot.FORMAT_VERSION);
-                    CODEC.write(mergedTokens, output);
-                });
+                ChecksummedFile.write(file, FORMAT_VERSION, output -> CODEC.write(mergedTokens, output));
             } catch (UncheckedIOException exception) {
                 throw exception.getCause();
             }

@@ -9,7 +9,7 @@ import com.saltmarsh.transport.Transport;
 import com.saltmarsh.wire.Codec;
 import com.saltmarsh.wire.Codecs;
 import com.saltmarsh.wire.WireFormatException;
-import com.saltmarsh.wire.WireReader;
+import com.saltmarsh.wire.WireWriter;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -17,7 +17,7 @@ import java.util.function.Supplier;
 /** Tells the admin API which tokens a node applies. Each connection carries one reply. */
 public final class TokenService implements ConnectionListener {
     /** The service to offer on the peer port of wallet replicas and gateways. */
-    public static final Service SERVICE = new Service("tokens", 4);
+    public static final Service SERVICE = new Service("tokens");
 
     private static final int TIMEOUT_SECONDS = 5;
     private static final Codec<Report> CODEC = Codecs.deriveCodec(Report.class);
@@ -55,7 +55,7 @@ public final class TokenService implements ConnectionListener {
         FramedConnection connection = transport.connect(addressee, SERVICE, new ConnectionListener() {
             @Override
             public void onFrame(FramedConnection source, byte[] bytes, int offset, int length) {
-                Report report = CODEC.read(new WireReader(bytes, offset, length));
+                Report report = FramedConnection.readValue(CODEC, bytes, offset, length);
                 reply.complete(new Reply(report, ""));
             }
 
@@ -73,7 +73,9 @@ public final class TokenService implements ConnectionListener {
 
     @Override
     public void onOpen(FramedConnection connection) {
-        Thread.ofVirtual().name("token-reply").start(() -> connection.send(CODEC.encode(reportSupplier.get())));
+        Thread.ofVirtual()
+                .name("token-reply")
+                .start(() -> connection.sendValue(CODEC, reportSupplier.get(), new WireWriter()));
     }
 
     @Override

@@ -24,7 +24,7 @@ public record WalletBackup(long timeMillis, LedgerSnapshot snapshot, List<Path> 
     private static final int BUFFER_BYTES = 64 << 10;
 
     public WalletBackup(long timeMillis, LedgerSnapshot snapshot, List<Path> historyFiles) {
-        this(timeMillis, snapshot, historyFiles, LedgerSnapshot.FORMAT_VERSION);
+        this(timeMillis, snapshot, historyFiles, snapshot.selectFormatVersion());
     }
 
     public void write(OutputStream destination) throws IOException {
@@ -32,7 +32,7 @@ public record WalletBackup(long timeMillis, LedgerSnapshot snapshot, List<Path> 
         var output = new FastGzipOutputStream(destination);
         var content = new WireWriter((bytes, length) -> Uncheck.run(() -> output.write(bytes, 0, length)));
         content.writeString(FORMAT_NAME);
-        content.writeInt(LedgerSnapshot.FORMAT_VERSION);
+        content.writeFormatVersion(snapshot.selectFormatVersion());
         content.writeLong(timeMillis);
         LedgerSnapshot.CODEC.write(snapshot, content);
         content.writeInt(historyFiles.size());

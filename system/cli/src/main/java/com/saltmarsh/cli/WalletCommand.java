@@ -34,6 +34,8 @@ import picocli.CommandLine.Option;
             ReplicaCommands.ChangeReplicas.class,
             ReplicaCommands.TransferLeadership.class,
             ReplicaCommands.OverrideVoteFilter.class,
+            UpgradeCommands.Status.class,
+            UpgradeCommands.Finalize.class,
             TimeCommands.Show.class,
             TimeCommands.Correct.class,
             BackupCommands.Backup.class,

@@ -5,7 +5,7 @@ package com.saltmarsh.transport;
  * the connection. Any other exception goes to the thread's uncaught exception handler, which halts a node.
  */
 public interface ConnectionListener {
-    /** Both ends are authenticated and have the same protocol version, and the server is the addressee. */
+    /** Both ends are authenticated and have negotiated a cluster version, and the server is the addressee. */
     default void onOpen(FramedConnection connection) {}
 
     /** Delivers one frame. {@code bytes} is reused once this returns. */

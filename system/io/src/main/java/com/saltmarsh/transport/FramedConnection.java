@@ -1,5 +1,9 @@
 package com.saltmarsh.transport;
 
+import com.saltmarsh.wire.ClusterVersion;
+import com.saltmarsh.wire.Codec;
+import com.saltmarsh.wire.VersionTooOldException;
+import com.saltmarsh.wire.WireReader;
 import com.saltmarsh.wire.WireWriter;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -33,6 +37,7 @@ public final class FramedConnection {
 
     private volatile EventLoop loop;
     private volatile boolean isClosed;
+    private volatile int version;
     private volatile @Nullable ServerIdentity serverIdentity;
 
     FramedConnection(Channel channel, EventLoop loop, String peerDescription) {
@@ -47,6 +52,42 @@ public final class FramedConnection {
 
     public void send(WireWriter frame) {
         send(frame.array(), 0, frame.size());
+    }
+
+    /**
+     * Sends {@code value} in the negotiated version, or before the handshake ends in the oldest one that holds it. A frame
+     * starts with its version. A value that the peer cannot read closes the connection.
+     *
+     * @param buffer is overwritten
+     */
+    public <T> void sendValue(Codec<T> codec, T value, WireWriter buffer) {
+        buffer.clear();
+        int negotiatedVersion = version;
+        try {
+            if (negotiatedVersion == 0) {
+                codec.withClusterVersion().write(value, buffer);
+            } else {
+                buffer.writeFormatVersion(negotiatedVersion);
+                codec.write(value, buffer);
+            }
+        } catch (VersionTooOldException exception) {
+            LOG.warn("Closing connection to peer={}: {}", this, exception.getMessage());
+            close();
+            return;
+        }
+        send(buffer);
+    }
+
+    /** Decodes a frame of {@link #sendValue}. */
+    public static <T> T readValue(Codec<T> codec, byte[] bytes, int offset, int length) {
+        var input = new WireReader(bytes, offset, length);
+        input.readFormatVersion(ClusterVersion.SUPPORTED.newest());
+        return codec.read(input);
+    }
+
+    /** Returns the newest cluster version that both ends support, or 0 before the handshake ends. */
+    public int getVersion() {
+        return version;
     }
 
     /** Copies and queues one frame. It waits while the connection opens, and is dropped if the connection closes. */
@@ -140,7 +181,7 @@ public final class FramedConnection {
     }
 
     void setService(Service service) {
-        maxPendingBytes = service.maxPendingBytes();
+        maxPendingBytes = service.getMaxPendingBytes();
     }
 
     /** Sets both the idle time before the first TCP keepalive probe and the time between probes. */
@@ -153,6 +194,10 @@ public final class FramedConnection {
 
     void setServerIdentity(ServerIdentity identity) {
         serverIdentity = identity;
+    }
+
+    void setVersion(int negotiatedVersion) {
+        version = negotiatedVersion;
     }
 
     void markClosed() {

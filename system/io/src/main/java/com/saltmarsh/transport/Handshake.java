@@ -1,5 +1,6 @@
 package com.saltmarsh.transport;
 
+import com.saltmarsh.wire.VersionRange;
 import com.saltmarsh.wire.WireFormatException;
 import com.saltmarsh.wire.WireReader;
 import com.saltmarsh.wire.WireWriter;
@@ -7,30 +8,37 @@ import java.util.Map;
 import java.util.function.Supplier;
 
 /**
- * The first frame in each direction. The client sends a service name, its version and the {@link Addressee}. The server
- * replies with the reason for a refusal, or an empty string, and then its {@link ServerIdentity}. After a refusal it
- * delivers none of the client's frames.
+ * The first frame in each direction. The client sends a service name, its range of cluster versions and the {@link Addressee}.
+ * The server replies with the reason for a refusal, or an empty string, then its {@link ServerIdentity}, and the newest version
+ * that both support. After a refusal it delivers none of the client's frames.
  *
- * <p>The name, the version and the reason come first in every release, so that any two releases can report a mismatch.
+ * <p>These frames have no version of their own. A later release may only append to them.
  */
 final class Handshake {
+    /** Releases without cluster versions use no prefix, so both ends of such a connection report an unknown service. */
+    static final String CLUSTER_PREFIX = "cluster/";
+
     private static final Addressee.Match[] MATCHES = Addressee.Match.values();
 
     private final String servicePrefix;
+    private final Supplier<VersionRange> versions;
 
     /** Only ends with the same {@code servicePrefix} accept each other. */
-    Handshake(String servicePrefix) {
+    Handshake(String servicePrefix, Supplier<VersionRange> versions) {
         this.servicePrefix = servicePrefix;
+        this.versions = versions;
     }
 
-    boolean hasServicePrefix() {
-        return !servicePrefix.isEmpty();
+    boolean isIsolated() {
+        return !servicePrefix.equals(CLUSTER_PREFIX);
     }
 
     WireWriter encodeHello(Service service, Addressee addressee) {
+        VersionRange range = versions.get();
         var hello = new WireWriter();
-        hello.writeString(servicePrefix + service.name());
-        hello.writeInt(service.version());
+        hello.writeString(servicePrefix + service.getName());
+        hello.writeInt(range.oldest());
+        hello.writeInt(range.newest());
         hello.writeEnum(addressee.match());
         hello.writeString(addressee.name());
         hello.writeString(addressee.address());
@@ -44,35 +52,41 @@ final class Handshake {
             ServerIdentity identity,
             Map<Service, Supplier<ConnectionListener>> services) {
         String name = hello.readString();
-        int version = hello.readInt();
-        for (var entry : services.entrySet()) {
-            Service service = entry.getKey();
-            if (name.equals(servicePrefix + service.name()) && service.version() == version) {
-                var addressee = new Addressee(hello.readEnum(MATCHES), hello.readString(), hello.readString());
-                if (!addressee.matchesServer(identity)) {
-                    throw refuseHello(
-                            connection,
-                            identity,
-                            "the client dialed %s, but reached %s".formatted(addressee, identity));
-                }
-                connection.setService(service);
-                sendReply(connection, identity, "");
-                return entry.getValue().get();
-            }
+        var entry = services.entrySet().stream()
+                .filter(candidate ->
+                        name.equals(servicePrefix + candidate.getKey().getName()))
+                .findFirst()
+                .orElseThrow(() -> refuseHello(
+                        connection,
+                        identity,
+                        "the client requested service=%s, but the server has %s; the port is wrong, or the client's release is before 0.4.0"
+                                .formatted(
+                                        name,
+                                        services.keySet().stream()
+                                                .map(service -> servicePrefix + service.getName())
+                                                .sorted()
+                                                .toList())));
+        var clientVersions = new VersionRange(hello.readInt(), hello.readInt());
+        VersionRange serverVersions = versions.get();
+        int version = serverVersions
+                .findCommonVersion(clientVersions)
+                .orElseThrow(() -> refuseHello(
+                        connection,
+                        identity,
+                        "the client supports cluster versions %s, but the server accepts %s; install the release that the cluster runs"
+                                .formatted(clientVersions, serverVersions)));
+        var addressee = new Addressee(hello.readEnum(MATCHES), hello.readString(), hello.readString());
+        if (!addressee.matchesServer(identity)) {
+            throw refuseHello(
+                    connection, identity, "the client dialed %s, but reached %s".formatted(addressee, identity));
         }
-        throw refuseHello(
-                connection,
-                identity,
-                "the client requested service=%s version=%d, but the server supports %s"
-                        .formatted(
-                                name,
-                                version,
-                                services.keySet().stream()
-                                        .map(service -> service.name() + " version=" + service.version())
-                                        .toList()));
+        connection.setService(entry.getKey());
+        connection.setVersion(version);
+        sendReply(connection, identity, "");
+        return entry.getValue().get();
     }
 
-    /** Records the server's identity in {@code connection}. Throws {@link WireFormatException} for a refusal. */
+    /** Records the server's identity and the version in {@code connection}. Throws {@link WireFormatException} for a refusal. */
     static void readReply(FramedConnection connection, WireReader reply) {
         String refusal = reply.readString();
         // The refusal of another release can end after its reason.
@@ -82,6 +96,7 @@ final class Handshake {
         if (!refusal.isEmpty()) {
             throw new WireFormatException(refusal);
         }
+        connection.setVersion(reply.readInt());
     }
 
     private static WireFormatException refuseHello(
@@ -95,6 +110,7 @@ final class Handshake {
         reply.writeString(refusal);
         reply.writeString(identity.name());
         reply.writeString(identity.advertisedAddress());
+        reply.writeInt(connection.getVersion());
         connection.send(reply);
     }
 }

@@ -1,6 +1,8 @@
 package com.saltmarsh.transport;
 
 import com.saltmarsh.security.ClusterTls;
+import com.saltmarsh.wire.ClusterVersion;
+import com.saltmarsh.wire.VersionRange;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.EventLoop;
@@ -38,22 +40,27 @@ public final class Transport {
     private final Handshake handshake;
 
     public Transport(EventLoopGroup group, ClusterTls tls) {
-        this(group, tls, "");
+        this(group, tls, () -> ClusterVersion.SUPPORTED);
     }
 
-    private Transport(EventLoopGroup group, ClusterTls tls, String servicePrefix) {
+    /** Creates a transport whose new connections use one of the current {@code versions}. */
+    public Transport(EventLoopGroup group, ClusterTls tls, Supplier<VersionRange> versions) {
+        this(group, tls, new Handshake(Handshake.CLUSTER_PREFIX, versions));
+    }
+
+    private Transport(EventLoopGroup group, ClusterTls tls, Handshake handshake) {
         this.group = group;
         this.tls = tls;
-        this.handshake = new Handshake(servicePrefix);
+        this.handshake = handshake;
     }
 
     /** Returns a transport on the same event loops whose handshake succeeds only with itself. */
     public Transport createIsolatedTransport() {
-        return new Transport(group, tls, UUID.randomUUID() + "/");
+        return new Transport(group, tls, new Handshake(UUID.randomUUID() + "/", () -> ClusterVersion.SUPPORTED));
     }
 
     public boolean isIsolated() {
-        return handshake.hasServicePrefix();
+        return handshake.isIsolated();
     }
 
     /** Listens as the node {@code name}, which advertises the address that it binds. */

@@ -26,7 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
 class CertificateRotationTest {
-    private static final Service ECHO = new Service("echo", 1);
+    private static final Service ECHO = new Service("echo");
 
     @TempDir
     Path directory;

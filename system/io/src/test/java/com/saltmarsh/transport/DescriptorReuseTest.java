@@ -26,7 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
 class DescriptorReuseTest {
-    private static final Service ECHO = new Service("echo", 1);
+    private static final Service ECHO = new Service("echo");
     /** A new socket gets the lowest free descriptor, and earlier tests can have left gaps. */
     private static final int CONNECTION_COUNT = 8;
 

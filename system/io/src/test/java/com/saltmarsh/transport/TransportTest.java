@@ -4,6 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.saltmarsh.security.ClusterTls;
 import com.saltmarsh.security.SecretsDirectory;
+import com.saltmarsh.wire.ClusterVersion;
+import com.saltmarsh.wire.Codec;
+import com.saltmarsh.wire.Codecs;
+import com.saltmarsh.wire.Since;
+import com.saltmarsh.wire.VersionRange;
+import com.saltmarsh.wire.WireWriter;
 import io.netty.channel.EventLoopGroup;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,7 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
 class TransportTest {
-    private static final Service ECHO = new Service("echo", 1);
+    private static final Service ECHO = new Service("echo");
 
     @TempDir
     Path directory;
@@ -66,9 +72,30 @@ class TransportTest {
     }
 
     @Test
-    void refusesAnotherVersion() throws Exception {
-        transport.connect(addressee, new Service("echo", 2), client).send(new byte[1]);
+    void refusesClientWithoutCommonVersion() throws Exception {
+        int newerVersion = ClusterVersion.SUPPORTED.newest() + 1;
+        new Transport(group, ClusterTls.load(directory), () -> new VersionRange(newerVersion, newerVersion))
+                .connect(addressee, ECHO, client)
+                .send(new byte[1]);
         assertNeverOpened();
+    }
+
+    public record Note(@Since(1000) String text) {}
+
+    @Test
+    void writesInTheNewestCommonVersionAndClosesForANewerValue() throws Exception {
+        Codec<Note> codec = Codecs.deriveCodec(Note.class);
+        FramedConnection connection = new Transport(group, ClusterTls.load(directory), () -> new VersionRange(1, 1000))
+                .connect(addressee, ECHO, client);
+        connection.sendValue(codec, new Note(""), new WireWriter());
+        assertThat(client.frames.take()).containsExactly(ClusterVersion.SUPPORTED.oldest());
+
+        connection.sendValue(codec, new Note(""), new WireWriter());
+        assertThat(client.frames.take()).containsExactly(ClusterVersion.SUPPORTED.newest());
+
+        connection.sendValue(codec, new Note("new"), new WireWriter());
+        client.closed.get();
+        assertThat(client.frames).isEmpty();
     }
 
     @Test
@@ -151,7 +178,7 @@ class TransportTest {
 
     @Test
     void closesWhenPendingBytesExceedLimit() throws Exception {
-        FramedConnection connection = transport.connect(addressee, new Service("echo", 1, 1000), client);
+        FramedConnection connection = transport.connect(addressee, ECHO.withMaxPendingBytes(1000), client);
         connection.getEventLoop().execute(() -> IntStream.range(0, 3).forEach(_ -> connection.send(new byte[600])));
         assertThat(client.closed.get().isClosed()).isTrue();
     }

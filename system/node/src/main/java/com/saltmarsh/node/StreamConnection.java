@@ -10,14 +10,13 @@ import com.saltmarsh.transport.ConnectionListener;
 import com.saltmarsh.transport.FramedConnection;
 import com.saltmarsh.transport.Service;
 import com.saltmarsh.transport.Transport;
-import com.saltmarsh.wire.WireReader;
 import com.saltmarsh.wire.WireWriter;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Either end of the connection between a bidder and its gateway or a witness. A frame is one message. */
 public final class StreamConnection implements Connection, ConnectionListener {
-    public static final Service SERVICE = new Service("stream", 4, 32 << 20);
+    public static final Service SERVICE = new Service("stream").withMaxPendingBytes(32 << 20);
 
     private final ProtocolDriver driver;
     private final WireWriter frame = new WireWriter();
@@ -36,9 +35,12 @@ public final class StreamConnection implements Connection, ConnectionListener {
 
     @Override
     public void send(Message message) {
-        frame.clear();
-        MessageCodec.INSTANCE.write(message, frame);
-        Objects.requireNonNull(socket).send(frame);
+        Objects.requireNonNull(socket).sendValue(MessageCodec.INSTANCE, message, frame);
+    }
+
+    @Override
+    public int getVersion() {
+        return Objects.requireNonNull(socket).getVersion();
     }
 
     @Override
@@ -58,7 +60,7 @@ public final class StreamConnection implements Connection, ConnectionListener {
 
     @Override
     public void onFrame(FramedConnection connection, byte[] bytes, int offset, int length) {
-        Message message = MessageCodec.INSTANCE.read(new WireReader(bytes, offset, length));
+        Message message = FramedConnection.readValue(MessageCodec.INSTANCE, bytes, offset, length);
         // The kernel resets the option after each pause in the traffic.
         if (message instanceof OfferCopy || message instanceof CopyAck) {
             connection.delayAcknowledgements();

@@ -9,7 +9,6 @@ import com.saltmarsh.transport.ConnectionListener;
 import com.saltmarsh.transport.FramedConnection;
 import com.saltmarsh.transport.ServerIdentity;
 import com.saltmarsh.transport.Service;
-import com.saltmarsh.wire.WireReader;
 import com.saltmarsh.wire.WireWriter;
 import java.util.Objects;
 import java.util.concurrent.Executor;
@@ -31,7 +30,7 @@ import org.slf4j.LoggerFactory;
  * replica with many connections has the idle ones pinged less often, so that their packets do not grow with the fleet.
  */
 public final class WalletConnection implements Connection, ConnectionListener {
-    public static final Service SERVICE = new Service("wallet", 7);
+    public static final Service SERVICE = new Service("wallet");
     private static final Logger LOG = LoggerFactory.getLogger(WalletConnection.class);
     private static final byte[] PING = new byte[0];
     private static final long CHECK_INTERVAL_MILLIS = PingTimer.CHECK_INTERVAL.toMillis();
@@ -102,6 +101,11 @@ public final class WalletConnection implements Connection, ConnectionListener {
     }
 
     @Override
+    public int getVersion() {
+        return Objects.requireNonNull(socket).getVersion();
+    }
+
+    @Override
     public long getOverdueNanos() {
         return overdueNanos;
     }
@@ -125,7 +129,7 @@ public final class WalletConnection implements Connection, ConnectionListener {
         if (length == 0) {
             return;
         }
-        Message message = MessageCodec.INSTANCE.read(new WireReader(bytes, offset, length));
+        Message message = FramedConnection.readValue(MessageCodec.INSTANCE, bytes, offset, length);
         pingTimer.onMessageReceived();
         if (message instanceof Message.PingInterval(int checkCount)) {
             pingTimer.raiseInterval(checkCount);
@@ -168,9 +172,7 @@ public final class WalletConnection implements Connection, ConnectionListener {
     }
 
     private void writeMessage(FramedConnection openSocket, Message message) {
-        var frame = new WireWriter();
-        MessageCodec.INSTANCE.write(message, frame);
-        openSocket.send(frame);
+        openSocket.sendValue(MessageCodec.INSTANCE, message, new WireWriter());
         pingTimer.onSend();
         isReplyExpected = true;
     }

@@ -1,6 +1,7 @@
 package com.saltmarsh.protocol;
 
 import com.saltmarsh.protocol.message.Message;
+import com.saltmarsh.wire.ClusterVersion;
 
 /** An ordered message channel that loses only a suffix. Neither method calls back into the protocol. */
 public interface Connection {
@@ -12,6 +13,11 @@ public interface Connection {
 
     /** Closes the connection after an attempt to send the queued messages. */
     void close();
+
+    /** Returns the newest cluster version whose messages the peer reads, or 0 while that is unknown. */
+    default int getVersion() {
+        return ClusterVersion.SUPPORTED.newest();
+    }
 
     /** Returns for how long the peer's next ping has been overdue. Only connections to a wallet replica have pings. */
     default long getOverdueNanos() {

@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A request frame is id, type, cluster id and body. A response frame is id, error code, and body or error message.
  */
 public final class RaftTransport implements AutoCloseable {
-    private static final Service SERVICE = new Service("raft", 6);
+    private static final Service SERVICE = new Service("raft");
     private static final RequestType[] REQUEST_TYPES = RequestType.values();
     private static final int MAX_HEADER_BYTES = 48;
     /** A silent connection is replaced, because TCP's retransmission backoff would outlast the partition. */

@@ -17,6 +17,7 @@ import com.saltmarsh.receipt.replication.StoreMessage;
 import com.saltmarsh.transport.Address;
 import com.saltmarsh.transport.ConnectionListener;
 import com.saltmarsh.transport.ServerSocket;
+import com.saltmarsh.wire.WireWriter;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -170,8 +171,8 @@ class ReceiptBackupTest {
     @Test
     void replacesStoreThatAnswersButFallsBehind() throws Exception {
         Executor delayedExecutor = CompletableFuture.delayedExecutor(400, TimeUnit.MILLISECONDS);
-        ConnectionListener slowListener = (connection, _, _, _) ->
-                delayedExecutor.execute(() -> connection.send(StoreMessage.CODEC.encode(new StoreMessage.Done())));
+        ConnectionListener slowListener = (connection, _, _, _) -> delayedExecutor.execute(
+                () -> connection.sendValue(StoreMessage.CODEC, new StoreMessage.Done(), new WireWriter()));
         try (ServerSocket slow = first.transport.listen(
                 new Address("127.0.0.1", 0), "slow", Map.of(ReceiptNode.SERVICE, () -> slowListener))) {
             var slowInfo =

@@ -36,7 +36,7 @@ public final class Codecs {
     /** Derives the codec of a tagged union. A tag is an index in {@code variants}, so new variants go at the end. */
     public static <T> Codec<T> deriveUnionCodec(List<Class<? extends T>> variants) {
         List<Codec<Object>> codecs =
-                variants.stream().map(Codecs::deriveUntypedCodec).toList();
+                variants.stream().map(Codecs::deriveVariantCodec).toList();
         return new Codec<>(
                 (value, output) -> {
                     int tag = variants.indexOf(value.getClass());
@@ -51,6 +51,20 @@ public final class Codecs {
                     }
                     return variants.get(tag).cast(codecs.get(tag).read(input));
                 });
+    }
+
+    private static Codec<Object> deriveVariantCodec(Class<?> variant) {
+        Codec<Object> codec = deriveUntypedCodec(variant);
+        Since since = variant.getAnnotation(Since.class);
+        if (since == null) {
+            return codec;
+        }
+        return new Codec<>(
+                (value, output) -> {
+                    output.requireVersion(since.value(), variant.getSimpleName());
+                    codec.write(value, output);
+                },
+                codec.reader());
     }
 
     @SuppressWarnings("unchecked") // Each branch builds the codec of exactly the given type.
@@ -115,8 +129,15 @@ public final class Codecs {
             return codec;
         }
         int firstVersion = since.value();
+        String subject = component.getDeclaringRecord().getSimpleName() + "." + component.getName();
         return new Codec<>(
-                codec.writer(),
+                (value, output) -> {
+                    if (output.getFormatVersion() >= firstVersion) {
+                        codec.write(value, output);
+                    } else if (!Arrays.equals(codec.encode(value), codec.encode(codec.decode(ZERO_BYTES)))) {
+                        throw new VersionTooOldException(subject, firstVersion, output.getFormatVersion());
+                    }
+                },
                 input -> codec.read(input.getFormatVersion() >= firstVersion ? input : new WireReader(ZERO_BYTES)));
     }
 

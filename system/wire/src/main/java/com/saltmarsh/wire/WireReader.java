@@ -49,6 +49,11 @@ public final class WireReader {
         }
     }
 
+    /** Sets the version of input that is nested in another reader's. */
+    public void setFormatVersion(int version) {
+        formatVersion = version;
+    }
+
     /** Returns the version that {@link #readFormatVersion} read. Input without one is newer than every version. */
     public int getFormatVersion() {
         return formatVersion;

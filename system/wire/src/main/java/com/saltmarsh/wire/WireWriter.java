@@ -23,6 +23,7 @@ public final class WireWriter {
     private final @Nullable Sink sink;
     private byte[] buffer;
     private int size;
+    private int formatVersion = Integer.MAX_VALUE;
 
     public WireWriter() {
         this(256);
@@ -37,6 +38,29 @@ public final class WireWriter {
     public WireWriter(Sink sink) {
         this.sink = sink;
         buffer = new byte[STREAM_BUFFER_BYTES];
+    }
+
+    /** Writes {@code version}, and then writes the remaining output in it. */
+    public void writeFormatVersion(int version) {
+        writeInt(version);
+        formatVersion = version;
+    }
+
+    /** Sets the version of output that is nested in another writer's. */
+    public void setFormatVersion(int version) {
+        formatVersion = version;
+    }
+
+    /** Output without a version is newer than every version. */
+    public int getFormatVersion() {
+        return formatVersion;
+    }
+
+    /** Throws {@link VersionTooOldException}, which names {@code subject}, if the output's version is below {@code firstVersion}. */
+    public void requireVersion(int firstVersion, String subject) {
+        if (formatVersion < firstVersion) {
+            throw new VersionTooOldException(subject, firstVersion, formatVersion);
+        }
     }
 
     /** Writes an unsigned LEB128 integer. A negative value takes ten bytes. */

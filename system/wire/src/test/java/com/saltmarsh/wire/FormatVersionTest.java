@@ -31,6 +31,30 @@ public class FormatVersionTest {
     }
 
     @Test
+    void writesOlderVersionThatOlderReaderReads() {
+        Codec<NewRow> codec = Codecs.deriveCodec(NewRow.class).withVersion(1);
+
+        assertThat(OLD_CODEC.decode(codec.encode(new NewRow(7, new Limit(0, List.of()), "a"))))
+                .isEqualTo(new OldRow(7, "a"));
+        assertThatThrownBy(() -> codec.encode(NEW_ROW))
+                .isInstanceOf(VersionTooOldException.class)
+                .hasMessage("NewRow.limit needs cluster version 2, but version 1 is in use");
+    }
+
+    @Since(3)
+    public record NewVariant() {}
+
+    @Test
+    void findsOldestVersionThatHoldsAValue() {
+        Codec<Record> codec = Codecs.deriveUnionCodec(List.of(OldRow.class, NewRow.class, NewVariant.class));
+        var versions = new VersionRange(1, 4);
+
+        assertThat(codec.findOldestVersion(new OldRow(7, "a"), versions)).isEqualTo(1);
+        assertThat(codec.findOldestVersion(NEW_ROW, versions)).isEqualTo(2);
+        assertThat(codec.findOldestVersion(new NewVariant(), versions)).isEqualTo(3);
+    }
+
+    @Test
     void refusesNewerData() {
         assertThatThrownBy(() -> OLD_CODEC.decode(NEW_CODEC.encode(NEW_ROW)))
                 .isInstanceOf(WireFormatException.class)

@@ -2,7 +2,6 @@ package com.saltmarsh.node.wallet;
 
 import com.saltmarsh.protocol.ledger.Command;
 import com.saltmarsh.protocol.ledger.CommandCodec;
-import com.saltmarsh.protocol.ledger.LedgerSnapshot;
 import com.saltmarsh.wire.Codec;
 
 /**
@@ -18,8 +17,4 @@ record LogEntry(int formatVersion, long proposalId, Command command) {
                 CommandCodec.INSTANCE.write(entry.command(), output);
             },
             input -> new LogEntry(input.getFormatVersion(), input.readLong(), CommandCodec.INSTANCE.read(input)));
-
-    LogEntry(long proposalId, Command command) {
-        this(LedgerSnapshot.FORMAT_VERSION, proposalId, command);
-    }
 }

@@ -11,6 +11,7 @@ import com.saltmarsh.protocol.Clock;
 import com.saltmarsh.protocol.EventListener.Event;
 import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.ledger.AdminCommand;
+import com.saltmarsh.protocol.ledger.Command;
 import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.LeaderCommand;
 import com.saltmarsh.protocol.ledger.Ledger;
@@ -30,6 +31,9 @@ import com.saltmarsh.raft.ReplicaStatus;
 import com.saltmarsh.raft.StateMachine;
 import com.saltmarsh.transport.ConnectionListener;
 import com.saltmarsh.transport.EventLoops;
+import com.saltmarsh.wire.ClusterVersion;
+import com.saltmarsh.wire.VersionRange;
+import com.saltmarsh.wire.VersionTooOldException;
 import com.saltmarsh.wire.WireReader;
 import com.saltmarsh.wire.WireWriter;
 import io.netty.channel.EventLoop;
@@ -76,6 +80,9 @@ final class ReplicatedWallet implements WalletAccess {
     private final AppendBatcher appendBatcher;
     private final ProtocolDriver driver;
     private final WalletMetrics metrics;
+
+    /** From the version that is active in this replica's ledger. Until that is loaded, the oldest one is safe to write. */
+    private volatile VersionRange usableVersions = ClusterVersion.SUPPORTED;
 
     ReplicatedWallet(
             RaftConfig config,
@@ -186,7 +193,14 @@ final class ReplicatedWallet implements WalletAccess {
     @Override
     public CompletableFuture<CommandResult> proposeCommand(AdminCommand command, Duration timeout) {
         long proposalId = random.nextLong(1, Long.MAX_VALUE);
-        byte[] entry = StorageFormat.ENTRY_CODEC.encode(new LogEntry(proposalId, command));
+        byte[] entry;
+        try {
+            entry = encodeEntry(proposalId, command);
+        } catch (VersionTooOldException exception) {
+            return CompletableFuture.completedFuture(new CommandResult.Refused(
+                    CommandResult.Reason.WRONG_STATE,
+                    exception.getMessage() + "; upgrade every node, and run 'saltmarsh wallet finalize-upgrade'"));
+        }
         var result = new CompletableFuture<CommandResult>();
         pendingProposals.put(proposalId, result);
         return trackQuorum(() -> log.proposeEntry(entry, result, timeout))
@@ -231,6 +245,27 @@ final class ReplicatedWallet implements WalletAccess {
         return log.findLeader().map(ReplicaStatus::name);
     }
 
+    VersionRange getUsableVersions() {
+        return usableVersions;
+    }
+
+    private byte[] encodeEntry(long proposalId, Command command) {
+        return StorageFormat.ENTRY_CODEC.encode(new LogEntry(usableVersions.oldest(), proposalId, command));
+    }
+
+    /** Halts a replica that was rolled back just before an activation. */
+    private void followClusterVersion() {
+        int activeVersion = replica.getLedger().getClusterVersion();
+        if (activeVersion > usableVersions.newest()) {
+            throw new IllegalStateException(
+                    "cluster version %d is active, but this release supports %s; install the release that the cluster runs"
+                            .formatted(activeVersion, ClusterVersion.SUPPORTED));
+        }
+        if (activeVersion != usableVersions.oldest()) {
+            usableVersions = new VersionRange(activeVersion, usableVersions.newest());
+        }
+    }
+
     private <T> CompletableFuture<T> trackQuorum(Supplier<CompletableFuture<T>> request) {
         long startMillis = clock.getEpochMillis();
         return request.get().thenApply(result -> {
@@ -242,7 +277,7 @@ final class ReplicatedWallet implements WalletAccess {
     private final class CommandLog implements ReplicatedLog {
         @Override
         public void append(long term, LeaderCommand command) {
-            appendBatcher.addEntry(term, StorageFormat.ENTRY_CODEC.encode(new LogEntry(0, command)));
+            appendBatcher.addEntry(term, encodeEntry(0, command));
         }
 
         @Override
@@ -287,6 +322,11 @@ final class ReplicatedWallet implements WalletAccess {
         @Override
         public void onMessage(WalletConnection connection, Message message) {
             metrics.countMessage(message);
+            // The handshake of its next connection tells the node why.
+            if (connection.getVersion() < usableVersions.oldest()) {
+                connection.close();
+                return;
+            }
             if (message instanceof Message.TokenRequest request) {
                 sendTokenLease(connection, request);
                 return;
@@ -320,6 +360,7 @@ final class ReplicatedWallet implements WalletAccess {
         @Override
         public void applyEntry(long index, long term, LogEntry entry) {
             CommandResult result = replica.applyCommand(index, term, entry.formatVersion(), entry.command());
+            followClusterVersion();
             tokens.setTokens(replica.getLedger().getTokens());
             history.onCommandApplied(replica.getLedger(), entry.command(), result);
             CompletableFuture<CommandResult> proposal = pendingProposals.get(entry.proposalId());
@@ -385,6 +426,7 @@ final class ReplicatedWallet implements WalletAccess {
         @Override
         public void restoreSnapshot(LedgerSnapshot snapshot) {
             replica.restoreSnapshot(snapshot);
+            followClusterVersion();
             tokens.setTokens(replica.getLedger().getTokens());
             history.getAuditArchive()
                     .archiveSegments(replica.getLedger().getCampaigns().getAuditLog());

@@ -11,6 +11,7 @@ import com.saltmarsh.admin.TimeApi;
 import com.saltmarsh.admin.TokenApi;
 import com.saltmarsh.admin.TokenMigration;
 import com.saltmarsh.admin.TokenService;
+import com.saltmarsh.admin.UpgradeApi;
 import com.saltmarsh.admin.WalletBackup;
 import com.saltmarsh.http.HealthEndpoints;
 import com.saltmarsh.http.HttpServer;
@@ -101,9 +102,12 @@ public final class WalletNode {
         process.getTokens().setRecoveryToken(RecoverySecret.replaceSecret(options.getDataDirectory()));
         var raftTransport = new RaftTransport(process.getTls());
         int peerThreadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 3, 1, 4);
-        var transport = new Transport(EventLoops.createLowLatencyGroup("peer-io", peerThreadCount), process.getTls());
         var wallet = new ReplicatedWallet(
                 raftConfig, raftTransport, timeouts, new SystemClock(), process.getRegistry(), process.getNodeTokens());
+        var transport = new Transport(
+                EventLoops.createLowLatencyGroup("peer-io", peerThreadCount),
+                process.getTls(),
+                wallet::getUsableVersions);
         Clock clock = wallet.getLedgerClock();
         var receipts =
                 ReceiptNode.openOnWallet(options.getDataDirectory(), archive, process.getTls(), process.getRegistry());
@@ -144,6 +148,7 @@ public final class WalletNode {
         adminApi.addRoutes(router);
         adminApi.startSamplingSpend();
         new TimeApi(wallet, raftConfig.address(), wallet::measureClockOffsets).addRoutes(router);
+        new UpgradeApi(wallet).addRoutes(router);
         receiptApi.addRoutes(router);
         receiptApi.startLeaderTasks(wallet.getLog()::isLeading, process.getRegistry());
         new TokenApi(wallet, transport).addRoutes(router);
@@ -192,6 +197,7 @@ public final class WalletNode {
             throws IOException, InterruptedException {
         var ledger = new Ledger(LedgerSnapshot.createEmpty());
         var _ = ledger.applyCommand(0, 0, new AdminCommand.InitializeTokens(NodeTokens.createTable(tokens)));
+        var _ = ledger.applyCommand(0, 0, new AdminCommand.ActivateVersion(LedgerSnapshot.FORMAT_VERSION));
         LedgerSnapshot snapshot = ledger.captureSnapshot();
         try (var _ = DataDirectory.lock(dataDirectory)) {
             ClusterIdentity identity = RaftBootstrap.formatWithSnapshot(

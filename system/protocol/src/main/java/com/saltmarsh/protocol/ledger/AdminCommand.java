@@ -254,6 +254,9 @@ public sealed interface AdminCommand extends Command {
             @Since(3) List<DailySpend.FormerAdvertiser> formerAdvertisers)
             implements AdminCommand {}
 
+    /** Raises the active cluster version to {@code version}, unless a node lacks it. The entry is in the version before. */
+    record ActivateVersion(int version) implements AdminCommand {}
+
     /** Lowers ledger time to {@code timeMillis}. It changes no account and no day. */
     record CorrectTime(long expectedCorrectionCount, long timeMillis) implements AdminCommand {}
 }

@@ -12,6 +12,7 @@ import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
 import com.saltmarsh.protocol.model.TokenTable;
+import com.saltmarsh.wire.ClusterVersion;
 import com.saltmarsh.wire.Codec;
 import com.saltmarsh.wire.Codecs;
 import com.saltmarsh.wire.Since;
@@ -36,9 +37,10 @@ public record LedgerSnapshot(
         @Since(3) long maxAsOfMillis,
         @Since(4) long nextAdjustmentId,
         @Since(4) Topology.Snapshot topology,
-        @Since(4) LedgerTime time) {
-    /** The version of the stored forms of the ledger: its snapshots, commands and backups. */
-    public static final int FORMAT_VERSION = 4;
+        @Since(4) LedgerTime time,
+        @Since(4) int clusterVersion) {
+    /** The newest version of the stored forms of the ledger: its snapshots, commands and backups. */
+    public static final int FORMAT_VERSION = ClusterVersion.SUPPORTED.newest();
 
     public static final Codec<LedgerSnapshot> CODEC = Codecs.deriveCodec(LedgerSnapshot.class);
 
@@ -139,6 +141,12 @@ public record LedgerSnapshot(
                 0,
                 0,
                 Topology.Snapshot.EMPTY,
-                LedgerTime.UNKNOWN);
+                LedgerTime.UNKNOWN,
+                0);
+    }
+
+    /** Returns the version in which this state is stored. */
+    public int selectFormatVersion() {
+        return VersionRules.selectVersionInUse(clusterVersion);
     }
 }

@@ -74,6 +74,9 @@ public interface LedgerView {
      */
     LedgerSnapshot captureQuerySnapshot();
 
+    /** Returns the active cluster version. Nothing of a later version may be stored or used. */
+    int getClusterVersion();
+
     /** Returns a campaign's balance. {@code readStartMillis} is the time just before the read barrier began. */
     default SpendReport getSpendReport(int campaignIndex, long readStartMillis) {
         return getSpendReport(campaignIndex, readStartMillis, Map.of());

@@ -13,7 +13,7 @@ import com.saltmarsh.wire.WireWriter;
 import com.saltmarsh.wire.Writable;
 import java.time.Duration;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /** Anything that one node sends to another. Messages are immutable. */
 public sealed interface Message
@@ -91,15 +91,16 @@ public sealed interface Message
      */
     record CatalogRequest(long afterVersion, long completeVersion) implements Message {}
 
-    /** Catalog entries in revision order. They are compressed once, however many connections send this delta. */
+    /** Catalog entries in revision order. They are compressed once for each version, however many connections send this delta. */
     final class CatalogDelta implements Message, Writable {
         private static final Codec<CatalogEntry> ENTRY_CODEC = Codecs.deriveCodec(CatalogEntry.class);
         private static final int MAX_UNCOMPRESSED_BYTES = 32 << 20;
 
         private final List<CatalogEntry> entries;
         private final long ledgerVersion;
-        private int uncompressedSize;
-        private byte @Nullable [] compressedEntries;
+        private volatile List<Encoding> encodings = List.of();
+
+        private record Encoding(int formatVersion, int uncompressedSize, byte[] compressedEntries) {}
 
         public CatalogDelta(List<CatalogEntry> entries, long ledgerVersion) {
             this.entries = entries;
@@ -117,18 +118,31 @@ public sealed interface Message
 
         @Override
         public void write(WireWriter output) {
-            if (compressedEntries == null) {
-                int byteCount = entries.stream()
-                        .mapToInt(entry -> entry.definition().getByteCount())
-                        .sum();
-                var uncompressed = new WireWriter(byteCount + 64 * entries.size() + 1);
-                uncompressed.writeList(entries, ENTRY_CODEC.writer());
-                uncompressedSize = uncompressed.size();
-                compressedEntries = Zstd.compress(uncompressed.toByteArray(), 1);
-            }
-            output.writeInt(uncompressedSize);
-            output.writeBytes(compressedEntries);
+            Encoding encoding = encodeEntries(output.getFormatVersion());
+            output.writeInt(encoding.uncompressedSize());
+            output.writeBytes(encoding.compressedEntries());
             output.writeLong(ledgerVersion);
+        }
+
+        /** Concurrent calls can compress twice, which is harmless. */
+        private Encoding encodeEntries(int formatVersion) {
+            List<Encoding> knownEncodings = encodings;
+            for (Encoding encoding : knownEncodings) {
+                if (encoding.formatVersion() == formatVersion) {
+                    return encoding;
+                }
+            }
+            int byteCount = entries.stream()
+                    .mapToInt(entry -> entry.definition().getByteCount())
+                    .sum();
+            var uncompressed = new WireWriter(byteCount + 64 * entries.size() + 1);
+            uncompressed.setFormatVersion(formatVersion);
+            uncompressed.writeList(entries, ENTRY_CODEC.writer());
+            var encoding =
+                    new Encoding(formatVersion, uncompressed.size(), Zstd.compress(uncompressed.toByteArray(), 1));
+            encodings =
+                    Stream.concat(knownEncodings.stream(), Stream.of(encoding)).toList();
+            return encoding;
         }
 
         @Override
@@ -143,9 +157,9 @@ public sealed interface Message
                         "catalog delta size=%d exceeds limit=%d".formatted(size, MAX_UNCOMPRESSED_BYTES));
             }
             try {
-                return new CatalogDelta(
-                        new WireReader(Zstd.decompress(input.readBytes(), size)).readList(ENTRY_CODEC.reader()),
-                        input.readLong());
+                var uncompressed = new WireReader(Zstd.decompress(input.readBytes(), size));
+                uncompressed.setFormatVersion(input.getFormatVersion());
+                return new CatalogDelta(uncompressed.readList(ENTRY_CODEC.reader()), input.readLong());
             } catch (ZstdException exception) {
                 throw new WireFormatException("catalog delta cannot be decompressed: " + exception.getMessage());
             }

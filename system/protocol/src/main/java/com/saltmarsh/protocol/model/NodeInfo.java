@@ -1,14 +1,31 @@
 package com.saltmarsh.protocol.model;
 
+import com.saltmarsh.wire.ClusterVersion;
+import com.saltmarsh.wire.Since;
+
 /**
  * The identity and location of a node.
  *
  * @param incarnation a random number drawn at each start of the process
  * @param zone empty if the deployment has no zones
  * @param peerAddress the {@code host:port} that other nodes connect to
+ * @param newestVersion the newest cluster version that the node's release supports
  */
 public record NodeInfo(
-        Role role, String name, long incarnation, String hostId, String zone, String peerAddress, String httpUrl) {
+        Role role,
+        String name,
+        long incarnation,
+        String hostId,
+        String zone,
+        String peerAddress,
+        String httpUrl,
+        @Since(4) int newestVersion) {
+    /** Describes a node of this release. */
+    public NodeInfo(
+            Role role, String name, long incarnation, String hostId, String zone, String peerAddress, String httpUrl) {
+        this(role, name, incarnation, hostId, zone, peerAddress, httpUrl, ClusterVersion.SUPPORTED.newest());
+    }
+
     /** The three levels of the system. */
     public enum Role {
         WALLET,

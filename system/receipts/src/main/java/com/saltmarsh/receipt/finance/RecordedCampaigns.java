@@ -9,7 +9,6 @@ import com.saltmarsh.protocol.ledger.AdminCommand.CampaignChange;
 import com.saltmarsh.protocol.ledger.CampaignState;
 import com.saltmarsh.protocol.ledger.CampaignTable;
 import com.saltmarsh.protocol.ledger.DailySpend.FormerAdvertiser;
-import com.saltmarsh.protocol.ledger.LedgerSnapshot;
 import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.ledger.PendingRestore;
 import com.saltmarsh.protocol.model.NodeInfo;
@@ -37,7 +36,7 @@ public final class RecordedCampaigns {
     private static final String AUDIT_TOKEN_NAME = "(restore)";
     private static final Duration MEMBERSHIP_TIMEOUT = Duration.ofSeconds(2);
     private static final Codec<StoredCampaign> CODEC =
-            Codecs.deriveCodec(StoredCampaign.class).withVersion(LedgerSnapshot.FORMAT_VERSION);
+            Codecs.deriveCodec(StoredCampaign.class).withClusterVersion();
 
     /** One entry of the table. */
     public record StoredCampaign(CampaignState state, List<FormerAdvertiser> formerAdvertisers) {}

@@ -3,7 +3,6 @@ package com.saltmarsh.receipt.finance;
 import com.saltmarsh.protocol.ledger.DailySpend;
 import com.saltmarsh.protocol.ledger.DailySpend.ClosedDays;
 import com.saltmarsh.protocol.ledger.DailySpend.DaySegment;
-import com.saltmarsh.protocol.ledger.LedgerSnapshot;
 import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.model.DailyRow;
 import com.saltmarsh.protocol.model.DailyTotals;
@@ -43,9 +42,8 @@ public final class RecordedDays {
     private static final int REVISION_BITS = 30;
     private static final int ROWS_PER_PART = 16_384;
     private static final Codec<DailySpend> ROLLUP_CODEC =
-            Codecs.deriveCodec(DailySpend.class).withVersion(LedgerSnapshot.FORMAT_VERSION);
-    private static final Codec<Rows> ROWS_CODEC =
-            Codecs.deriveCodec(Rows.class).withVersion(LedgerSnapshot.FORMAT_VERSION);
+            Codecs.deriveCodec(DailySpend.class).withClusterVersion();
+    private static final Codec<Rows> ROWS_CODEC = Codecs.deriveCodec(Rows.class).withClusterVersion();
 
     /** The stored form of one part of a closed day. */
     public record Rows(List<DailyRow> rows) {}

@@ -2,7 +2,6 @@ package com.saltmarsh.receipt.finance;
 
 import com.saltmarsh.protocol.ledger.Accounts;
 import com.saltmarsh.protocol.ledger.Accounts.Field;
-import com.saltmarsh.protocol.ledger.LedgerSnapshot;
 import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.ledger.PrunedReceipts.StreamBound;
 import com.saltmarsh.protocol.model.Amounts;
@@ -23,8 +22,7 @@ import java.util.stream.IntStream;
  */
 public final class RecordedPresumedSpend {
     static final String TABLE_NAME = "presumed";
-    private static final Codec<State> CODEC =
-            Codecs.deriveCodec(State.class).withVersion(LedgerSnapshot.FORMAT_VERSION);
+    private static final Codec<State> CODEC = Codecs.deriveCodec(State.class).withClusterVersion();
 
     /** The presumed and the total spend of one campaign. */
     public record Balance(int campaignIndex, long presumedMicros, long spentMicros) {}

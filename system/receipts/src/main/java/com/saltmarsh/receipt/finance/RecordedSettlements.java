@@ -3,7 +3,6 @@ package com.saltmarsh.receipt.finance;
 import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.ClosedStream;
 import com.saltmarsh.protocol.ledger.Ledger;
-import com.saltmarsh.protocol.ledger.LedgerSnapshot;
 import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.ledger.PendingRestore;
 import com.saltmarsh.protocol.ledger.PrunedReceipts.LogBound;
@@ -41,8 +40,7 @@ public final class RecordedSettlements {
     /** Covers the difference between the clocks of the wallet and the gateways. */
     private static final Duration PRUNE_MARGIN = Duration.ofMinutes(1);
 
-    private static final Codec<State> CODEC =
-            Codecs.deriveCodec(State.class).withVersion(LedgerSnapshot.FORMAT_VERSION);
+    private static final Codec<State> CODEC = Codecs.deriveCodec(State.class).withClusterVersion();
 
     /**
      * The stored form.

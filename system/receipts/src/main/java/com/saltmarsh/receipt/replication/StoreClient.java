@@ -8,7 +8,7 @@ import com.saltmarsh.transport.Addressee;
 import com.saltmarsh.transport.ConnectionListener;
 import com.saltmarsh.transport.FramedConnection;
 import com.saltmarsh.transport.Transport;
-import com.saltmarsh.wire.WireReader;
+import com.saltmarsh.wire.WireWriter;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -66,7 +66,7 @@ public final class StoreClient implements AutoCloseable {
         if (session == null || session.connection().isClosed()) {
             session = openSession();
         }
-        session.connection().send(StoreMessage.CODEC.encode(request));
+        session.connection().sendValue(StoreMessage.CODEC, request, new WireWriter());
     }
 
     <T extends StoreMessage> T awaitReply(Class<T> replyType) throws IOException {
@@ -94,7 +94,7 @@ public final class StoreClient implements AutoCloseable {
         FramedConnection connection = transport.connect(addressee, StoreMessage.SERVICE, new ConnectionListener() {
             @Override
             public void onFrame(FramedConnection source, byte[] bytes, int offset, int length) {
-                replies.offer(StoreMessage.CODEC.read(new WireReader(bytes, offset, length)));
+                replies.offer(FramedConnection.readValue(StoreMessage.CODEC, bytes, offset, length));
             }
 
             @Override

@@ -16,7 +16,7 @@ import java.util.List;
 
 /** The protocol of a receipt store. A connection carries one request at a time, and each request gets one reply. */
 public sealed interface StoreMessage {
-    Service SERVICE = new Service("receipt-store", 5);
+    Service SERVICE = new Service("receipt-store");
 
     Codec<StoreMessage> CODEC = Codecs.deriveUnionCodec(List.of(
             Done.class,

@@ -14,7 +14,7 @@ import com.saltmarsh.transport.ConnectionListener;
 import com.saltmarsh.transport.FramedConnection;
 import com.saltmarsh.transport.Transport;
 import com.saltmarsh.wire.WireFormatException;
-import com.saltmarsh.wire.WireReader;
+import com.saltmarsh.wire.WireWriter;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.time.Duration;
@@ -76,7 +76,7 @@ public final class StoreServer implements ConnectionListener {
         if (isBusy.getAndSet(true)) {
             throw new WireFormatException("a request arrived before the reply to the previous one");
         }
-        StoreMessage request = StoreMessage.CODEC.read(new WireReader(bytes, offset, length));
+        StoreMessage request = FramedConnection.readValue(StoreMessage.CODEC, bytes, offset, length);
         worker.execute(() -> {
             StoreMessage reply;
             try {
@@ -86,7 +86,7 @@ public final class StoreServer implements ConnectionListener {
                 reply = new StoreMessage.Failure(Failures.describeFailure(exception));
             }
             isBusy.set(false);
-            connection.send(StoreMessage.CODEC.encode(reply));
+            connection.sendValue(StoreMessage.CODEC, reply, new WireWriter());
         });
     }
 

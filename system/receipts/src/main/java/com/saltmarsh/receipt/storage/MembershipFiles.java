@@ -1,7 +1,6 @@
 package com.saltmarsh.receipt.storage;
 
 import com.saltmarsh.protocol.ledger.ClusterHistory;
-import com.saltmarsh.protocol.ledger.LedgerSnapshot;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.wire.Codec;
 import com.saltmarsh.wire.Codecs;
@@ -32,7 +31,8 @@ public final class MembershipFiles {
     private static final String RESTORE_CONFLICT =
             "a restored wallet that has replaced this one; start that wallet, or restore a backup";
 
-    private static final Codec<Membership> CODEC = Codecs.deriveCodec(Membership.class);
+    private static final Codec<Membership> CODEC =
+            Codecs.deriveCodec(Membership.class).withClusterVersion();
 
     private final Path directory;
     private volatile String lastConflict = "";
@@ -117,7 +117,6 @@ public final class MembershipFiles {
                 .filter(stored -> Membership.TIME_ORDER.compare(stored, membership) >= 0)
                 .isEmpty()) {
             var payload = new WireWriter();
-            payload.writeInt(LedgerSnapshot.FORMAT_VERSION);
             CODEC.write(membership, payload);
             Path temporaryFile = Files.write(
                     directory.resolve("membership.tmp"),
@@ -160,7 +159,6 @@ public final class MembershipFiles {
                         List.of(),
                         List.of()));
             }
-            input.readFormatVersion(LedgerSnapshot.FORMAT_VERSION);
             return Optional.of(CODEC.read(input));
         } catch (NoSuchFileException _) {
             return Optional.empty();
