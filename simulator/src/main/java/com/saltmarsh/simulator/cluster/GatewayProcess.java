@@ -1,21 +1,27 @@
 package com.saltmarsh.simulator.cluster;
 
+import com.saltmarsh.protocol.bidder.Matcher;
+import com.saltmarsh.protocol.bidder.Ranker;
 import com.saltmarsh.protocol.cell.Caller;
 import com.saltmarsh.protocol.cell.Cell;
 import com.saltmarsh.protocol.cell.CellConfig;
 import com.saltmarsh.protocol.cell.Delivery;
+import com.saltmarsh.protocol.cell.RankingPermit;
 import com.saltmarsh.protocol.cell.RequestStage;
 import com.saltmarsh.protocol.model.LeaseTerms;
 import com.saltmarsh.protocol.model.NoBidReason;
+import com.saltmarsh.protocol.model.Ranking;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the production {@link Cell}, and checks that it answers each request once and before the deadline. */
 public final class GatewayProcess extends SimulatedProcess {
-    /** From a worker's write until the cell's thread learns of it. */
-    private static final long MAX_RESULT_DELAY_NANOS = 200_000;
+    /** From a worker's ranking or write until the cell's thread learns of it. */
+    private static final long MAX_HANDOVER_NANOS = 200_000;
 
     private final SimulatedReceiptLog log;
     private final Cell cell;
+    private final @Nullable Ranker ranker;
     private int unansweredCount;
 
     GatewayProcess(SimulatedCluster cluster, SimulatedNode node) {
@@ -23,12 +29,10 @@ public final class GatewayProcess extends SimulatedProcess {
         ClusterConfig config = cluster.getConfig();
         var terms = new LeaseTerms(info, config.durability(), config.grantMode(), config.witnesses());
         log = new SimulatedReceiptLog(this);
+        Matcher matcher = config.embedsBidder() ? config.matcherFactory().apply(info.incarnation()) : null;
+        ranker = matcher == null ? null : new Ranker(matcher, this::publishEvent);
         cell = new Cell(
-                new CellConfig(terms, config.deadline(), config.timeouts()),
-                clock,
-                log,
-                this::publishEvent,
-                config.embedsBidder() ? config.matcherFactory().apply(info.incarnation()) : null);
+                new CellConfig(terms, config.deadline(), config.timeouts()), clock, log, this::publishEvent, matcher);
     }
 
     @Override
@@ -59,10 +63,27 @@ public final class GatewayProcess extends SimulatedProcess {
 
     /** Delivers a bid request now. {@code caller} gets no answer if the process crashes first. */
     public void submitRequest(byte[] body, Caller caller) {
-        submitInput(() -> {
-            unansweredCount++;
-            cell.onRequest(body, clock.getNanos(), new CheckedCaller(caller));
-        });
+        RankingPermit permit = cell.getRankingPermit();
+        if (cluster.deliveryDelay == null
+                || ranker == null
+                || permit == null
+                || isPaused()
+                || !permit.isValid(clock.getNanos())) {
+            submitInput(() -> {
+                unansweredCount++;
+                cell.onRequest(body, clock.getNanos(), new CheckedCaller(caller, null));
+            });
+            return;
+        }
+        // The index and the money can change before the cell gets the ranking.
+        var checkedCaller = new CheckedCaller(caller, permit.rankRequest(ranker, body));
+        long arrivalNanos = clock.getNanos();
+        scheduler.scheduleAfter(
+                scheduler.getRandom().nextLong(MAX_HANDOVER_NANOS),
+                () -> submitInput(() -> {
+                    unansweredCount++;
+                    cell.onRequest(body, arrivalNanos, checkedCaller);
+                }));
     }
 
     public int getUnansweredCount() {
@@ -101,11 +122,18 @@ public final class GatewayProcess extends SimulatedProcess {
 
     private final class CheckedCaller implements Caller {
         private final Caller caller;
+        private final @Nullable Ranking ranking;
         private final long arrivalNanos = scheduler.getNanos();
         private boolean answered;
 
-        CheckedCaller(Caller caller) {
+        CheckedCaller(Caller caller, @Nullable Ranking ranking) {
             this.caller = caller;
+            this.ranking = ranking;
+        }
+
+        @Override
+        public @Nullable Ranking getRanking() {
+            return ranking;
         }
 
         /** The worker's check of the permission is decided now, so that observers see the cell's state at the handover. */
@@ -146,7 +174,7 @@ public final class GatewayProcess extends SimulatedProcess {
 
         private void finishDelivery(Delivery delivery, Delivery.Result result) {
             scheduler.scheduleAfter(
-                    scheduler.getRandom().nextLong(MAX_RESULT_DELAY_NANOS),
+                    scheduler.getRandom().nextLong(MAX_HANDOVER_NANOS),
                     () -> submitInput(() -> delivery.finish(result)));
         }
 

@@ -51,6 +51,7 @@ public final class SimulatedCluster {
         scheduler.scheduleEvery(SimulatedConnection.LIVENESS_CHECK_INTERVAL, this::checkPings);
     }
 
+    /** Makes the gateways' workers rank requests, and write responses after {@code delay}. */
     public void setDeliveryDelay(Latencies.Distribution delay) {
         deliveryDelay = delay;
     }

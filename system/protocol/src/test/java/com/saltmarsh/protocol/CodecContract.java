@@ -63,6 +63,8 @@ public abstract class CodecContract {
             assertThat(decoded)
                     .as("seed=%d", seed)
                     .usingRecursiveComparison()
+                    // It travels only on the in-memory connection of an embedded bidder.
+                    .ignoringFieldsMatchingRegexes(".*\\.ranking")
                     .withComparatorForType(Comparator.comparing(Amounts::toString), Amounts.class)
                     .withEqualsForType(
                             (first, second) -> listValues(first).equals(listValues(second)), LongColumn.class)

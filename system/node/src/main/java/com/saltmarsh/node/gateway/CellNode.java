@@ -6,12 +6,15 @@ import com.saltmarsh.node.ProtocolDriver;
 import com.saltmarsh.node.StreamConnection;
 import com.saltmarsh.node.SystemClock;
 import com.saltmarsh.node.WalletDialer;
+import com.saltmarsh.protocol.bidder.IndexMatcher;
 import com.saltmarsh.protocol.bidder.Matcher;
+import com.saltmarsh.protocol.bidder.RequestMatcher;
 import com.saltmarsh.protocol.cell.Caller;
 import com.saltmarsh.protocol.cell.Cell;
 import com.saltmarsh.protocol.cell.CellConfig;
 import com.saltmarsh.protocol.cell.Delivery;
 import com.saltmarsh.protocol.cell.EmbeddedState;
+import com.saltmarsh.protocol.cell.RankingPermit;
 import com.saltmarsh.protocol.cell.ReceiptLog;
 import com.saltmarsh.protocol.message.CellMessage.LogReport;
 import com.saltmarsh.receipt.LogListener;
@@ -22,6 +25,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
@@ -32,6 +36,7 @@ public final class CellNode implements AutoCloseable {
     private final Cell cell;
     private final Duration deadline;
     private final EventLoop loop;
+    private final @Nullable Matcher embeddedMatcher;
     private final ProtocolDriver driver;
     private final WalletDialer walletDialer;
 
@@ -50,6 +55,7 @@ public final class CellNode implements AutoCloseable {
         deadline = config.deadline();
         driver = new ProtocolDriver(context.loop(), cell);
         loop = context.loop();
+        this.embeddedMatcher = embeddedMatcher;
         walletDialer = WalletDialer.create(context, driver);
         addGauges(context.registry());
     }
@@ -71,6 +77,25 @@ public final class CellNode implements AutoCloseable {
 
     Duration getDeadline() {
         return deadline;
+    }
+
+    /** Returns a matcher for one more thread, or null if the gateway has no embedded bidder whose index threads can share. */
+    @Nullable
+    RequestMatcher createReader() {
+        return embeddedMatcher instanceof IndexMatcher index
+                ? index.createReader(ThreadLocalRandom.current().nextLong())
+                : null;
+    }
+
+    /** See {@link Cell#getRankingPermit}. */
+    @Nullable
+    RankingPermit getRankingPermit() {
+        return cell.getRankingPermit();
+    }
+
+    /** See {@link Cell#isSampleDue}. */
+    boolean isSampleDue(long arrivalNanos) {
+        return cell.isSampleDue(arrivalNanos);
     }
 
     EventLoop getLoop() {

@@ -35,7 +35,12 @@ public final class GatewayNode implements AutoCloseable {
         var templates = new TemplateCache();
         var timeouts = BidServer.Timeouts.of(cell.getDeadline());
         for (EventLoop loop : workerLoops) {
-            var worker = new Worker(loop, cell, new BidRenderer(templates, context.events()), metrics.createRecorder());
+            var worker = new Worker(
+                    loop,
+                    cell,
+                    new BidRenderer(templates, context.events()),
+                    metrics.createRecorder(),
+                    context.events());
             servers.add(new BidServer(loop, workerLoops.size(), tokens, health, timeouts, worker));
         }
         httpSocket = BidServer.listen(servers, binding);

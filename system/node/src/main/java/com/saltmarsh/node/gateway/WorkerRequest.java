@@ -5,6 +5,7 @@ import com.saltmarsh.protocol.cell.Caller;
 import com.saltmarsh.protocol.cell.Delivery;
 import com.saltmarsh.protocol.cell.RequestStage;
 import com.saltmarsh.protocol.model.NoBidReason;
+import com.saltmarsh.protocol.model.Ranking;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -33,13 +34,20 @@ final class WorkerRequest implements Caller {
     int openIndex = NO_INDEX;
 
     private final int tmaxMillis;
+    private final @Nullable Ranking ranking;
     private final BatchChannel<WorkerRequest> answerChannel;
 
-    WorkerRequest(byte[] body, BidExchange exchange, int tmaxMillis, BatchChannel<WorkerRequest> answerChannel) {
+    WorkerRequest(
+            byte[] body,
+            BidExchange exchange,
+            int tmaxMillis,
+            @Nullable Ranking ranking,
+            BatchChannel<WorkerRequest> answerChannel) {
         this.body = body;
         this.arrivalNanos = exchange.getArrivalNanos();
         this.exchange = exchange;
         this.tmaxMillis = tmaxMillis;
+        this.ranking = ranking;
         this.answerChannel = answerChannel;
     }
 
@@ -50,6 +58,11 @@ final class WorkerRequest implements Caller {
     @Override
     public int getTmaxMillis() {
         return tmaxMillis;
+    }
+
+    @Override
+    public @Nullable Ranking getRanking() {
+        return ranking;
     }
 
     @Override

@@ -40,6 +40,7 @@ public sealed class IndexReader implements RequestMatcher permits IndexMatcher {
      * Returns the result of {@code matcher} for one instant of the campaigns. It runs again if a change overlaps it, so
      * it must match the parsed request from its first impression, and must have no side effect.
      */
+    @Override
     public <T> T readSnapshot(Supplier<T> matcher) {
         return searcher.readSnapshot(matcher);
     }

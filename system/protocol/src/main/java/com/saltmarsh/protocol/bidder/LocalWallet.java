@@ -1,9 +1,5 @@
 package com.saltmarsh.protocol.bidder;
 
-import com.saltmarsh.auction.MatchTimeoutException;
-import com.saltmarsh.auction.WorkLimitException;
-import com.saltmarsh.openrtb.BidRequest;
-import com.saltmarsh.openrtb.InvalidRequestException;
 import com.saltmarsh.protocol.EventListener;
 import com.saltmarsh.protocol.message.AuctionReply;
 import com.saltmarsh.protocol.message.AuctionReply.NoOffer;
@@ -15,8 +11,8 @@ import com.saltmarsh.protocol.model.Candidate;
 import com.saltmarsh.protocol.model.LongColumn;
 import com.saltmarsh.protocol.model.NoBidReason;
 import com.saltmarsh.protocol.model.Offer;
+import com.saltmarsh.protocol.model.Ranking;
 import com.saltmarsh.protocol.model.RefusedPrice;
-import com.saltmarsh.protocol.model.StoredBid;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -25,11 +21,9 @@ import java.util.List;
 final class LocalWallet {
     private static final long RECALL_PERIOD_MILLIS = 4000;
 
-    /** The result for one impression. It becomes an offer only once the whole request has been matched. */
-    private record Match(String impressionId, boolean funded, List<Candidate> candidates) {}
-
     private final Matcher matcher;
-    private final EventListener listener;
+    private final Ranker ranker;
+    private final Ranker.RunnerUpPolicy runnerUpPolicy = this::needsRunnersUp;
     private final RetainedOffers retainedOffers;
     private final EarlyGrantRequester grants;
     /** A balance is negative while a recall has overtaken offers that the gateway has not seen yet. */
@@ -42,7 +36,7 @@ final class LocalWallet {
     private long recallPeriod;
 
     LocalWallet(Matcher matcher, RetainedOffers retainedOffers, EarlyGrantRequester grants, EventListener listener) {
-        this.listener = listener;
+        this.ranker = new Ranker(matcher, listener);
         this.matcher = matcher;
         this.retainedOffers = retainedOffers;
         this.grants = grants;
@@ -77,95 +71,63 @@ final class LocalWallet {
             recallPeriod = epochMillis / RECALL_PERIOD_MILLIS;
             recalledCampaigns.clear();
         }
-        List<Match> matches = new ArrayList<>();
-        BidRequest request;
-        boolean exhaustedMatch;
-        try {
-            request = matcher.parseRequest(auction.body());
-            if (request.test()) {
-                return new NoOffer(NoBidReason.TEST);
-            }
-            if (!matcher.tryReserveBids(request, auction.storedBids())) {
-                return new NoOffer(NoBidReason.UNAVAILABLE);
-            }
-            deadline.applyTmax(request.tmaxMillis());
-            exhaustedMatch = matchImpressions(request, auction.storedBids(), candidateLimit, epochMillis, matches);
-        } catch (MatchTimeoutException _) {
-            matches.forEach(this::undoDebit);
-            return new NoOffer(NoBidReason.TIMEOUT);
-        } catch (InvalidRequestException | WorkLimitException exception) {
-            matches.forEach(this::undoDebit);
-            return new Rejection(String.valueOf(exception.getMessage()));
-        } catch (RuntimeException exception) {
-            // The gateway would repeat the request on each bidder that halted.
-            matches.forEach(this::undoDebit);
-            listener.onFailure("cannot match a request", exception);
-            return new NoOffer(NoBidReason.UNAVAILABLE);
+        Ranking ranking = auction.ranking();
+        if (ranking == null || lacksRunnersUp(ranking)) {
+            ranking = ranker.rankRequest(
+                    auction.body(),
+                    auction.storedBids(),
+                    runnerUpPolicy,
+                    candidateLimit,
+                    epochMillis,
+                    deadline::applyTmax);
         }
-        if (matches.isEmpty()) {
-            return new NoOffer(exhaustedMatch ? NoBidReason.BUDGET : NoBidReason.NO_MATCH);
+        return createOffers(ranking, epochMillis);
+    }
+
+    private boolean needsRunnersUp(int campaignIndex, long micros) {
+        return slices.get(campaignIndex) < micros || recalledCampaigns.get(campaignIndex);
+    }
+
+    /** Returns whether a worker expected a slice to fund a winner, and other requests have spent that money since. */
+    private boolean lacksRunnersUp(Ranking ranking) {
+        List<Ranking.Impression> impressions = ranking.impressions();
+        for (int index = 0; index < impressions.size(); index++) {
+            Candidate winner = impressions.get(index).candidates().getFirst();
+            long micros =
+                    index == 0 ? winner.priceMicros() : Ranker.sumWinningPrices(impressions.subList(0, index), winner);
+            if (!impressions.get(index).listsRunnersUp() && slices.get(winner.campaignIndex()) < micros) {
+                return true;
+            }
         }
-        String requestId = request.id();
-        List<Offer> offers = new ArrayList<>(matches.size());
-        for (Match match : matches) {
-            long sequence = retainedOffers.getNextSequence();
-            int requestedCount = match.funded()
-                    ? 0
-                    : grants.requestGrant(
-                            retainedOffers.getStreamId(), sequence, match.candidates(), request.tmaxMillis());
-            var offer = new Offer(sequence, match.impressionId(), match.funded(), requestedCount, match.candidates());
-            retainedOffers.addOffer(requestId, offer, epochMillis);
+        return false;
+    }
+
+    /** Debits each winner that its slice can fund, and retains the offers. */
+    AuctionReply createOffers(Ranking ranking, long epochMillis) {
+        List<Ranking.Impression> impressions = ranking.impressions();
+        if (impressions.isEmpty()) {
+            String error = ranking.error();
+            return error == null ? new NoOffer(ranking.noBidReason()) : new Rejection(error);
+        }
+        List<Offer> offers = new ArrayList<>(impressions.size());
+        for (int index = 0; index < impressions.size(); index++) {
+            Offer offer = createOffer(impressions.get(index), ranking.tmaxMillis());
+            retainedOffers.addOffer(ranking.requestId(), offer, epochMillis);
             offers.add(offer);
         }
-        return new Offers(requestId, request.tmaxMillis(), offers);
+        return new Offers(ranking.requestId(), ranking.tmaxMillis(), offers);
     }
 
-    /** Adds to {@code matches}, and returns whether an impression lacks a match only for lack of budget. */
-    private boolean matchImpressions(
-            BidRequest request, List<StoredBid> storedBids, int candidateLimit, long epochMillis, List<Match> matches) {
-        boolean exhaustedMatch = false;
-        int unfundedCount = 0; // Each unfunded offer can take the last bid of one campaign on the later lists.
-        for (int index = 0; index < request.impressions().size(); index++) {
-            matcher.startMatch(request, index, epochMillis);
-            if (!storedBids.isEmpty()
-                    && StoredBid.findCandidate(
-                                    storedBids, request.impressions().get(index).id())
-                            != null) {
-                continue;
-            }
-            Candidate winner = matcher.nextCandidate();
-            if (winner == null) {
-                exhaustedMatch = exhaustedMatch || matcher.hasExhaustedMatch();
-                continue;
-            }
-            boolean funded = slices.get(winner.campaignIndex()) >= winner.priceMicros();
-            List<Candidate> candidates = funded && !recalledCampaigns.get(winner.campaignIndex())
-                    ? List.of(winner)
-                    : listCandidates(winner, candidateLimit + unfundedCount);
-            matches.add(new Match(request.impressions().get(index).id(), funded, candidates));
-            if (funded) {
-                slices.add(winner.campaignIndex(), -winner.priceMicros());
-            } else {
-                unfundedCount++;
-            }
+    private Offer createOffer(Ranking.Impression impression, int tmaxMillis) {
+        List<Candidate> candidates = impression.candidates();
+        Candidate winner = candidates.getFirst();
+        long sequence = retainedOffers.getNextSequence();
+        if (slices.get(winner.campaignIndex()) < winner.priceMicros()) {
+            int requestedCount = grants.requestGrant(retainedOffers.getStreamId(), sequence, candidates, tmaxMillis);
+            return new Offer(sequence, impression.id(), false, requestedCount, candidates);
         }
-        return exhaustedMatch;
-    }
-
-    private void undoDebit(Match match) {
-        if (match.funded()) {
-            Candidate winner = match.candidates().getFirst();
-            slices.add(winner.campaignIndex(), winner.priceMicros());
-        }
-    }
-
-    private List<Candidate> listCandidates(Candidate winner, int candidateLimit) {
-        List<Candidate> candidates = new ArrayList<>(candidateLimit);
-        Candidate candidate = winner;
-        while (candidate != null) {
-            candidates.add(candidate);
-            candidate = candidates.size() < candidateLimit ? matcher.nextCandidate() : null;
-        }
-        return candidates;
+        slices.add(winner.campaignIndex(), -winner.priceMicros());
+        boolean dropsRunnersUp = candidates.size() > 1 && !recalledCampaigns.get(winner.campaignIndex());
+        return new Offer(sequence, impression.id(), true, 0, dropsRunnersUp ? List.of(winner) : candidates);
     }
 }

@@ -7,12 +7,18 @@ import com.saltmarsh.protocol.model.Candidate;
 import com.saltmarsh.protocol.model.StoredBid;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Parses requests and ranks campaigns on one thread. */
 public interface RequestMatcher {
     /** The result is valid until the next call. */
     BidRequest parseRequest(ByteRange body) throws InvalidRequestException;
+
+    /** See {@link IndexReader#readSnapshot}. A matcher that no other thread changes runs {@code matcher} once. */
+    default <T> T readSnapshot(Supplier<T> matcher) {
+        return matcher.get();
+    }
 
     /** A matcher whose work can be long throws {@code MatchTimeoutException} once {@code deadlineCheck} is true. */
     default void setDeadlineCheck(BooleanSupplier deadlineCheck) {}

@@ -27,6 +27,7 @@ final class ActiveLease {
     final WitnessTable witnessTable;
 
     private final CellAdmission admission;
+    private final OfferFunder funder;
     private final CellConfig config;
     private final Clock clock;
     private final Ticker ticker;
@@ -63,7 +64,7 @@ final class ActiveLease {
                 new SpendReporter(id, config, clock, link, wallet, unusedGrants, limiter, log, streams, witnessTable);
         supersededEntries = new SupersededEntries(ticker);
         var selector = new CandidateSelector(wallet, supersededEntries);
-        var funder = new OfferFunder(wallet, selector, unusedGrants, reporter, ticker);
+        funder = new OfferFunder(wallet, selector, unusedGrants, reporter, ticker);
         var grants = new GrantRequester(id, funder, selector, limiter, link, clock, config);
         recorder = new ReceiptRecorder(id, config, clock, link, log, selector);
         var tuning = GatewayTuning.create(deadlineNanos);
@@ -130,6 +131,25 @@ final class ActiveLease {
             return EmbeddedState.SERVING;
         }
         return stream.chain.getNextCopies().canCopyOffers() ? EmbeddedState.BLOCKED : EmbeddedState.LACKS_COPIES;
+    }
+
+    /** Returns {@code previous} if it is still accurate, and null if the embedded bidder takes no requests. */
+    @Nullable
+    RankingPermit renewRankingPermit(@Nullable RankingPermit previous) {
+        BidderStream stream = streamTable.findEmbeddedStream();
+        long nowNanos = clock.getNanos();
+        if (stream == null
+                || !isServing()
+                || !reporter.isLeaseValid(nowNanos)
+                || log.isStalled()
+                || !router.isRoutable(stream)) {
+            return null;
+        }
+        long expiryNanos = nowNanos + Math.min(RankingPermit.TTL_NANOS, reporter.getLeaseExpiryNanos() - nowNanos);
+        int candidateLimit = funder.getCandidateLimit();
+        return previous != null && previous.isCurrent(expiryNanos, candidateLimit, stream.slices.balances)
+                ? previous
+                : new RankingPermit(expiryNanos, candidateLimit, log.getLedgerClock(), stream.slices.balances);
     }
 
     private void onWitnessed(PendingRequest request) {

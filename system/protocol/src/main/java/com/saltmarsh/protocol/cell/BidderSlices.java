@@ -1,11 +1,10 @@
 package com.saltmarsh.protocol.cell;
 
 import com.saltmarsh.protocol.model.Amounts;
-import com.saltmarsh.protocol.model.LongColumn;
 
 /** The gateway's record of one bidder's slices, and the changes that the bidder has not been sent yet. */
 final class BidderSlices {
-    final LongColumn balances = new LongColumn();
+    final SharedBalances balances = new SharedBalances();
     Amounts sliceChanges = new Amounts();
     Amounts exhaustionChanges = new Amounts();
     /** These are hints, which wait for an update that is sent for another reason. */

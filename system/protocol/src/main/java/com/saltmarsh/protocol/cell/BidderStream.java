@@ -158,7 +158,7 @@ final class BidderStream {
         if (connection != null) {
             long intervalNanos = Math.max(0, nowNanos - lastUpdateNanos);
             List<AuctionRequest> auctions = new ArrayList<>(batchRequests.size());
-            batchRequests.forEach(request -> auctions.add(request.createAuctionRequest(nowNanos)));
+            batchRequests.forEach(request -> auctions.add(request.createAuctionRequest(isEmbedded(), nowNanos)));
             connection.send(new AuctionBatch(
                     takeUpdate(nowNanos),
                     batchCandidateLimit,

@@ -4,8 +4,10 @@ import com.saltmarsh.protocol.model.Candidate;
 import com.saltmarsh.protocol.model.CatalogEntry;
 import com.saltmarsh.protocol.model.FundingSource;
 import com.saltmarsh.protocol.model.NoBidReason;
+import com.saltmarsh.protocol.model.Ranking;
 import com.saltmarsh.protocol.model.Receipt;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The sender of one bid request. It gets exactly one answer, on the cell's thread. No method may call back into the cell. */
 public interface Caller {
@@ -15,6 +17,11 @@ public interface Caller {
     /** Returns the request's {@code tmax} if it is known before a bidder replies, or else 0. */
     default int getTmaxMillis() {
         return 0;
+    }
+
+    /** Returns what a worker has found with a {@link RankingPermit}, or null if the request is unparsed. */
+    default @Nullable Ranking getRanking() {
+        return null;
     }
 
     /**

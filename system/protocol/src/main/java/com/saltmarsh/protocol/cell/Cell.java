@@ -32,6 +32,7 @@ import com.saltmarsh.protocol.model.CatalogEntry;
 import com.saltmarsh.protocol.model.CopyPlacement;
 import com.saltmarsh.protocol.model.LeaseState;
 import com.saltmarsh.protocol.model.NoBidReason;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The protocol logic of a gateway: it follows the wallet leader and holds one cell lease after another. */
@@ -50,6 +51,7 @@ public final class Cell implements ProtocolNode {
     private final ReplicaLatencies replicaLatencies;
     private final @Nullable EmbeddedBidder embeddedBidder;
     private @Nullable ActiveLease lease;
+    private volatile @Nullable RankingPermit rankingPermit;
     private long highestCommitIndex;
     /** A second request to the same leader would fence the lease that the first one opens. */
     private boolean isLeaseRequested;
@@ -256,7 +258,27 @@ public final class Cell implements ProtocolNode {
             bidderDelayNanos = embeddedBidder.poll();
             delayNanos = pollLease();
         }
+        renewRankingPermit();
         return Math.min(delayNanos, bidderDelayNanos);
+    }
+
+    /** Workers read the field for each request, so it is written only when it changes. */
+    private void renewRankingPermit() {
+        RankingPermit previous = rankingPermit;
+        RankingPermit renewed = lease == null ? null : lease.renewRankingPermit(previous);
+        if (!Objects.equals(renewed, previous)) {
+            rankingPermit = renewed;
+        }
+    }
+
+    /** Returns null while requests go to standalone bidders. Any thread may call this. */
+    public @Nullable RankingPermit getRankingPermit() {
+        return rankingPermit;
+    }
+
+    /** Returns whether the cell needs to see the next request even if it has no candidate. Any thread may call this. */
+    public boolean isSampleDue(long arrivalNanos) {
+        return sampler.isSampleDue(arrivalNanos);
     }
 
     private long pollLease() {

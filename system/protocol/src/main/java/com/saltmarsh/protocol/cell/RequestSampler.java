@@ -14,10 +14,15 @@ final class RequestSampler {
 
     private final ArrayDeque<Sample> samples = new ArrayDeque<>();
     private int totalBytes;
-    private long nextSampleNanos;
+    private volatile long nextSampleNanos;
 
     RequestSampler(long nowNanos) {
         nextSampleNanos = nowNanos - MAX_SAMPLE_COUNT * INTERVAL_NANOS;
+    }
+
+    /** Any thread may call this. */
+    boolean isSampleDue(long arrivalNanos) {
+        return arrivalNanos - nextSampleNanos >= 0;
     }
 
     /** Takes one request per interval on average, and a whole burst after an idle period. */
