@@ -10,7 +10,12 @@ import org.jspecify.annotations.Nullable;
 /** Reads UTF-8 JSON without allocation. It copies the body into a reused buffer, and decodes strings where they are. */
 public final class InPlaceCursor implements JsonCursor {
     private static final long BYTE_ORDER_MARK = 0xBFBBEF;
+    private static final short COMMA_AND_QUOTE = ',' | ('"' << 8);
+    private static final short QUOTE_AND_COLON = '"' | (':' << 8);
     private static final int FIELD_COUNT = Field.values().length;
+
+    /** An integer of this many digits, times {@link #DECIMAL_ONE}, fits into a {@code long}. */
+    private static final int MAX_PLAIN_DIGIT_COUNT = 9;
 
     /** The depth of {@code imp[].pmp.deals[].durfloors[]}, the deepest object that is read. */
     private static final int MAX_SCHEMA_DEPTH = 8;
@@ -23,18 +28,18 @@ public final class InPlaceCursor implements JsonCursor {
     private byte[] text = {};
     private int position;
     private int depth;
-    private boolean isAtContainerStart;
     private long lastToken;
 
-    /** By depth, the serial number of the open container. */
-    private final long[] containerNumbers = new long[MAX_SCHEMA_DEPTH + 1];
+    /** The total length of the earlier documents. An offset is an index plus this, so it is never reused. */
+    private long documentOffset;
 
-    // By depth and field, the container that last had the name, and the index of the name's first byte.
-    private final long[] nameContainerNumbers = new long[containerNumbers.length * FIELD_COUNT];
-    private final int[] nameIndexes = new int[nameContainerNumbers.length];
+    /** By depth, the offset of the open container. */
+    private final long[] containerOffsets = new long[MAX_SCHEMA_DEPTH + 1];
+
+    /** By depth and field, the offset of the name's last occurrence. */
+    private final long[] nameOffsets = new long[containerOffsets.length * FIELD_COUNT];
 
     private final IntArrayList supersededNameIndexes = new IntArrayList();
-    private long containerCount;
 
     /**
      * Returns a copy of a document in which each member that a later one supersedes has an unknown name, or null if
@@ -76,19 +81,19 @@ public final class InPlaceCursor implements JsonCursor {
         return !supersededNameIndexes.isEmpty();
     }
 
-    private void recordName(Field field, int nameIndex) {
-        int slot = depth * FIELD_COUNT + field.ordinal();
-        if (nameContainerNumbers[slot] == containerNumbers[depth]) {
-            supersededNameIndexes.add(nameIndexes[slot]);
+    private void recordName(int ordinal, int nameIndex) {
+        int slot = depth * FIELD_COUNT + ordinal;
+        if (nameOffsets[slot] > containerOffsets[depth]) {
+            supersededNameIndexes.add((int) (nameOffsets[slot] - documentOffset));
         }
-        nameContainerNumbers[slot] = containerNumbers[depth];
-        nameIndexes[slot] = nameIndex;
+        nameOffsets[slot] = documentOffset + nameIndex;
     }
 
     @Override
     public void openDocument(byte[] newBody, int offset, int length) throws InvalidRequestException {
         body = newBody;
         bodyOffset = offset;
+        documentOffset += bodyLength + 1;
         bodyLength = length;
         if (text.length < length + Words.PADDING_BYTES) {
             text = new byte[Math.max(length + Words.PADDING_BYTES, 2 * text.length)];
@@ -133,7 +138,8 @@ public final class InPlaceCursor implements JsonCursor {
         } else if (text[position] != '{') {
             throw createTypeError("must be an object");
         }
-        enterContainer();
+        containerOffsets[depth + 1] = documentOffset + position;
+        enterContainer('}');
     }
 
     @Override
@@ -141,41 +147,86 @@ public final class InPlaceCursor implements JsonCursor {
         if (text[position] != '[') {
             throw createTypeError("must be an array");
         }
-        enterContainer();
+        enterContainer(']');
     }
 
     @Override
     public @Nullable Field nextField() throws InvalidRequestException {
+        byte[] bytes = text;
+        int index = position;
         try {
-            while (moveToNextMember(/* isInObject= */ true)) {
-                JsonLexer.checkFieldName(text, position);
-                int nameIndex = position + 1;
-                Field field = FieldTable.findField(text, readQuotedString());
-                if (field != null) {
-                    recordName(field, nameIndex);
+            while (true) {
+                if (Words.readPair(bytes, index) == COMMA_AND_QUOTE) {
+                    index++;
+                } else {
+                    index = skipWhitespace(bytes, index);
+                    if (bytes[index] == '}') {
+                        leaveContainer(index);
+                        return null;
+                    }
+                    index = JsonLexer.skipComma(bytes, index, /* isInObject= */ true);
+                    JsonLexer.checkFieldName(bytes, index);
                 }
-                position = JsonLexer.skipColon(text, position);
-                if (field != null && text[position] != 'n') {
-                    return field;
+                int nameIndex = index + 1;
+                long lowWord = Words.readWord(bytes, nameIndex);
+                long flags = JsonLexer.flagSpecialBytes(lowWord);
+                long highWord = 0;
+                int length = 0;
+                if (flags != 0) {
+                    lowWord &= getBytesBelow(flags);
+                } else {
+                    highWord = Words.readWord(bytes, nameIndex + Long.BYTES);
+                    flags = JsonLexer.flagSpecialBytes(highWord);
+                    highWord &= getBytesBelow(flags);
+                    length = Long.BYTES;
                 }
-                position = JsonLexer.skipValue(text, position, depth);
+                length += Long.numberOfTrailingZeros(flags) >>> 3;
+                int ordinal;
+                if (flags != 0 && Words.readPair(bytes, nameIndex + length) == QUOTE_AND_COLON) {
+                    ordinal = FieldTable.findOrdinal(lowWord, highWord, length);
+                    index = skipWhitespace(bytes, nameIndex + length + 2);
+                } else {
+                    position = index;
+                    ordinal = FieldTable.findOrdinal(bytes, readQuotedString());
+                    index = JsonLexer.skipColon(bytes, position);
+                }
+                if (ordinal != FieldTable.UNKNOWN) {
+                    recordName(ordinal, nameIndex);
+                    if (bytes[index] != 'n') {
+                        position = index;
+                        return FieldTable.FIELDS[ordinal];
+                    }
+                }
+                index = JsonLexer.skipValue(bytes, index, depth);
             }
-            return null;
         } catch (SyntaxException exception) {
             throw createSyntaxError(exception);
         }
     }
 
+    /** Returns a mask of the bytes below the lowest flag. */
+    private static long getBytesBelow(long flags) {
+        return (flags ^ (flags - 1)) >>> Byte.SIZE;
+    }
+
     @Override
     public boolean nextElement() throws InvalidRequestException {
+        byte[] bytes = text;
+        int index = position;
         try {
-            while (moveToNextMember(/* isInObject= */ false)) {
-                if (text[position] != 'n') {
+            while (true) {
+                index = skipWhitespace(bytes, index);
+                if (bytes[index] == ']') {
+                    leaveContainer(index);
+                    return false;
+                }
+                index = JsonLexer.skipComma(bytes, index, /* isInObject= */ false);
+                if (bytes[index] != 'n') {
+                    position = index;
                     return true;
                 }
-                position = JsonLexer.skipScalar(text, position);
+                index = JsonLexer.skipScalar(bytes, index);
             }
-            return false;
         } catch (SyntaxException exception) {
             throw createSyntaxError(exception);
         }
@@ -192,6 +243,16 @@ public final class InPlaceCursor implements JsonCursor {
 
     @Override
     public long readString() throws InvalidRequestException {
+        byte[] bytes = text;
+        int start = position + 1;
+        if (bytes[position] == '"') {
+            int end = JsonLexer.findSpecialByte(bytes, start);
+            if (bytes[end] == '"') {
+                position = end + 1;
+                lastToken = Spans.createSpan(start, end);
+                return lastToken;
+            }
+        }
         if (!isAtStringOrNumber()) {
             throw createTypeError("must be a string");
         }
@@ -200,6 +261,44 @@ public final class InPlaceCursor implements JsonCursor {
 
     @Override
     public long tryReadDecimal() throws InvalidRequestException {
+        long value = readPlainDecimal();
+        return value == NOT_A_NUMBER ? tryReadAnyDecimal() : value;
+    }
+
+    /** Reads a short number without sign or exponent in one pass, or returns {@link #NOT_A_NUMBER} and does not move. */
+    private long readPlainDecimal() {
+        byte[] bytes = text;
+        int start = position;
+        int index = start;
+        long value = 0;
+        byte next = bytes[index];
+        for (; Decimals.isDigit(next); next = bytes[++index]) {
+            value = 10 * value + next - '0';
+        }
+        int digitCount = index - start;
+        if (digitCount != 1 && (digitCount == 0 || digitCount > MAX_PLAIN_DIGIT_COUNT || bytes[start] == '0')) {
+            return NOT_A_NUMBER;
+        }
+        long unit = DECIMAL_ONE;
+        if (next == '.') {
+            int pointIndex = index;
+            for (next = bytes[++index]; Decimals.isDigit(next); next = bytes[++index]) {
+                value = 10 * value + next - '0';
+                unit /= 10;
+            }
+            if (index == pointIndex + 1 || index > pointIndex + 1 + EXACT_DECIMAL_COUNT) {
+                return NOT_A_NUMBER;
+            }
+        }
+        if ((next | 0x20) == 'e') {
+            return NOT_A_NUMBER;
+        }
+        position = index;
+        lastToken = Spans.createSpan(start, index);
+        return value * unit;
+    }
+
+    private long tryReadAnyDecimal() throws InvalidRequestException {
         if (!isAtStringOrNumber()) {
             skipValue();
             return NOT_A_NUMBER;
@@ -213,10 +312,15 @@ public final class InPlaceCursor implements JsonCursor {
 
     @Override
     public long readDecimal() throws InvalidRequestException {
+        long value = readPlainDecimal();
+        return value == NOT_A_NUMBER ? readAnyDecimal() : value;
+    }
+
+    private long readAnyDecimal() throws InvalidRequestException {
         if (!isAtStringOrNumber()) {
             throw createTypeError("must be a number");
         }
-        long value = tryReadDecimal();
+        long value = tryReadAnyDecimal();
         if (value == NOT_A_NUMBER) {
             boolean isTooLong = Spans.getLength(lastToken) > MAX_QUOTED_NUMBER_LENGTH;
             throw createValueError(isTooLong ? "must be a number" : "must be a decimal number");
@@ -246,24 +350,23 @@ public final class InPlaceCursor implements JsonCursor {
         return text[position] <= '9';
     }
 
-    /** The schema is far shallower than the limit on depth, so only skipped values need to check it. */
-    private void enterContainer() {
-        position++;
-        containerNumbers[++depth] = ++containerCount;
-        isAtContainerStart = true;
+    /**
+     * Writes a comma before the first member, so that every member is read alike. The schema is far shallower than the
+     * limit on depth, so only skipped values need to check it.
+     */
+    private void enterContainer(char closingBracket) {
+        byte[] bytes = text;
+        int index = skipWhitespace(bytes, position + 1);
+        if (bytes[index] != closingBracket) {
+            bytes[--index] = ',';
+        }
+        position = index;
+        depth++;
     }
 
-    private boolean moveToNextMember(boolean isInObject) throws SyntaxException {
-        int index = skipWhitespace(text, position);
-        boolean isFirst = isAtContainerStart;
-        isAtContainerStart = false;
-        if (text[index] == (isInObject ? '}' : ']')) {
-            position = index + 1;
-            depth--;
-            return false;
-        }
-        position = isFirst ? index : JsonLexer.skipComma(text, index, isInObject);
-        return true;
+    private void leaveContainer(int bracketIndex) {
+        position = bracketIndex + 1;
+        depth--;
     }
 
     private long readScalar() throws InvalidRequestException {

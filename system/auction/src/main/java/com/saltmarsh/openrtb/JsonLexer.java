@@ -64,7 +64,11 @@ final class JsonLexer {
 
     /** Skips a value that is inside {@code outerDepth} containers. */
     static int skipValue(byte[] text, int index, int outerDepth) throws SyntaxException {
-        return isContainerStart(text[index]) ? skipContainer(text, index, outerDepth) : skipScalar(text, index);
+        byte first = text[index];
+        if (first == '"') {
+            return skipBytes(text, index);
+        }
+        return isContainerStart(first) ? skipContainer(text, index, outerDepth) : skipScalar(text, index);
     }
 
     static boolean isContainerStart(byte value) {
@@ -82,16 +86,19 @@ final class JsonLexer {
     /** Returns the index of the next quote, backslash, control byte or non-ASCII byte. */
     static int findSpecialByte(byte[] text, int start) {
         for (int index = start; ; index += Long.BYTES) {
-            long word = Words.readWord(text, index);
-            // XOR with 2 maps the quote to 0x20 and keeps control bytes below it, so one subtraction finds both.
-            long quotesAndControls = (word ^ (2 * LOW_BITS)) - 0x21 * LOW_BITS;
-            long backslashes = (word ^ ('\\' * LOW_BITS)) - LOW_BITS;
-            // A borrow can flag the bytes above a special byte, so only the lowest flag is exact.
-            long flags = (quotesAndControls | backslashes | word) & HIGH_BITS;
+            long flags = flagSpecialBytes(Words.readWord(text, index));
             if (flags != 0) {
                 return index + (Long.numberOfTrailingZeros(flags) >>> 3);
             }
         }
+    }
+
+    /** Sets the high bit of the first special byte. A borrow can flag the bytes above it too. */
+    static long flagSpecialBytes(long word) {
+        // XOR with 2 maps the quote to 0x20 and keeps control bytes below it, so one subtraction finds both.
+        long quotesAndControls = (word ^ (2 * LOW_BITS)) - 0x21 * LOW_BITS;
+        long backslashes = (word ^ ('\\' * LOW_BITS)) - LOW_BITS;
+        return (quotesAndControls | backslashes | word) & HIGH_BITS;
     }
 
     /**
@@ -126,7 +133,8 @@ final class JsonLexer {
     private static int skipWhitespaceRun(byte[] text, int start) {
         int index = start;
         while (text[index] == ' ' || text[index] == '\n' || text[index] == '\r' || text[index] == '\t') {
-            index++;
+            // Indentation is a run of spaces.
+            index += 1 + (Long.numberOfTrailingZeros(Words.readWord(text, index + 1) ^ (' ' * LOW_BITS)) >>> 3);
         }
         return index;
     }

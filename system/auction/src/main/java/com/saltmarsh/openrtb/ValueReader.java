@@ -184,6 +184,9 @@ final class ValueReader {
         byte[] text = json.getText();
         int end = Spans.getEnd(value);
         int index = Spans.getStart(value);
+        if (Words.findNameEnd(text, index, end) == end) {
+            return;
+        }
         while (index < end) {
             int partStart = index;
             while (index < end && !isSeparator(text[index]) && !(splitsAtSpaces && isSpace(text[index]))) {
