@@ -2,8 +2,6 @@ package com.saltmarsh.auction;
 
 import com.saltmarsh.campaign.Creative;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongImmutableList;
-import it.unimi.dsi.fastutil.longs.LongList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,8 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param domainTerms the advertiser's host and its parent domains
  */
-record AdvertiserClass(long seatTerm, LongList domainTerms, long domainBloomFilter, long bundleTerm)
-        implements CreativeClass {
+record AdvertiserClass(long seatTerm, TermList domainTerms, long bundleTerm) implements CreativeClass {
 
     static AdvertiserClass of(String seat, Creative creative, Terms terms) {
         var domainTerms = new LongArrayList();
@@ -24,11 +21,25 @@ record AdvertiserClass(long seatTerm, LongList domainTerms, long domainBloomFilt
             domain = dotIndex < 0 ? "" : domain.substring(dotIndex + 1);
         }
         long bundleTerm = terms.hashAppId(creative.metadata().appBundle());
-        return new AdvertiserClass(
-                terms.hashId(seat),
-                new LongImmutableList(domainTerms),
-                TermSet.computeBloomFilter(domainTerms),
-                bundleTerm);
+        return new AdvertiserClass(terms.hashId(seat), TermList.wrap(domainTerms.toLongArray()), bundleTerm);
+    }
+
+    /** {@link #findViolation} returns null if this has no bit in common with {@link #computeBloomFilter}. */
+    static long computeRestrictionFilter(Query query) {
+        return query.allowedSeats.isEmpty()
+                ? query.blockedSeats.getBloomFilter()
+                        | query.blockedAdvertisers.getBloomFilter()
+                        | query.blockedApps.getBloomFilter()
+                : -1;
+    }
+
+    long computeBloomFilter() {
+        return (1L << seatTerm) | domainTerms.bloomFilter | (1L << bundleTerm);
+    }
+
+    @Override
+    public long computeFingerprint() {
+        return domainTerms.computeFingerprint(Terms.combineHash(seatTerm, bundleTerm));
     }
 
     @Override
@@ -39,7 +50,7 @@ record AdvertiserClass(long seatTerm, LongList domainTerms, long domainBloomFilt
         if (query.blockedSeats.contains(seatTerm)) {
             return Rule.BSEAT;
         }
-        if (query.blockedAdvertisers.containsAny(domainTerms, domainBloomFilter)) {
+        if (query.blockedAdvertisers.containsAny(domainTerms)) {
             return Rule.BADV;
         }
         return query.blockedApps.contains(bundleTerm) ? Rule.BAPP : null;

@@ -3,8 +3,6 @@ package com.saltmarsh.auction;
 import com.saltmarsh.campaign.Creative;
 import com.saltmarsh.campaign.MarkupFacts;
 import com.saltmarsh.openrtb.AdCom;
-import it.unimi.dsi.fastutil.longs.LongImmutableList;
-import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param typeTerms the {@code btype} codes that describe the markup
  * @param mraidTerms the frameworks of which the markup needs one; empty unless it uses MRAID
  */
-record BannerClass(Common common, LongList typeTerms, boolean hasScript, LongList mimeTerms, LongList mraidTerms)
+record BannerClass(Common common, TermList typeTerms, boolean hasScript, TermList mimeTerms, TermList mraidTerms)
         implements MarkupClass {
     private static final int TEXT_TYPE = 1;
     private static final int IMAGE_TYPE = 2;
@@ -32,9 +30,14 @@ record BannerClass(Common common, LongList typeTerms, boolean hasScript, LongLis
                 Common.of(creative, terms),
                 MarkupClass.hashCodes(listTypes(facts), terms),
                 facts.hasScript(),
-                new LongImmutableList(
-                        mimeTypes.stream().mapToLong(terms::hashIgnoringCase).toArray()),
+                TermList.of(mimeTypes, terms::hashIgnoringCase),
                 MarkupClass.hashCodes(facts.usesMraid() ? AdCom.MRAID_FRAMEWORKS : List.of(), terms));
+    }
+
+    @Override
+    public long computeFingerprint() {
+        long fingerprint = Terms.combineHash(common.computeFingerprint(), hasScript ? 1 : 0);
+        return mraidTerms.computeFingerprint(mimeTerms.computeFingerprint(typeTerms.computeFingerprint(fingerprint)));
     }
 
     @Override

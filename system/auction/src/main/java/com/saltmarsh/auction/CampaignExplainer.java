@@ -3,7 +3,6 @@ package com.saltmarsh.auction;
 import com.saltmarsh.campaign.Campaign;
 import com.saltmarsh.openrtb.BidRequest;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -22,12 +21,13 @@ public final class CampaignExplainer {
     public record Winner(Campaign campaign, int creativeIndex, long priceMicros) {}
 
     private final Terms terms = new Terms(0);
+    private final CampaignEncoder encoder = new CampaignEncoder(terms);
     private final Query query = new Query(terms);
     private final Evaluator evaluator = new Evaluator(query);
     private final IndexedCampaign campaign;
 
     public CampaignExplainer(Campaign campaign) {
-        this.campaign = IndexedCampaign.of(0, 0, campaign, terms);
+        this.campaign = encoder.encode(0, campaign);
     }
 
     /** Returns a decision for each impression, as if no other campaign took part. */
@@ -37,9 +37,6 @@ public final class CampaignExplainer {
 
     /** Returns a decision for each impression, in pods whose slots go to the higher bids of {@code winnersByImpression}. */
     public List<Decision> evaluateRequest(BidRequest request, Map<Integer, Winner> winnersByImpression) {
-        Map<Integer, IndexedCreative> winningCreatives = new HashMap<>();
-        winnersByImpression.forEach((index, winner) ->
-                winningCreatives.put(index, IndexedCreative.of(winner.campaign(), winner.creativeIndex(), terms)));
         List<Decision> decisions = new ArrayList<>();
         query.loadRequest(request, WorkCounter.computeStepLimit(1));
         for (int index = 0; index < request.impressions().size(); index++) {
@@ -47,9 +44,11 @@ public final class CampaignExplainer {
             Rule violation = evaluator.evaluate(campaign);
             Winner winner = winnersByImpression.get(index);
             if (violation == null && (winner == null || winner.priceMicros() <= evaluator.priceMicros())) {
-                query.reserveCreative(campaign.creatives[evaluator.creativeIndex()]);
-            } else if (winningCreatives.containsKey(index)) {
-                query.reserveCreative(winningCreatives.get(index));
+                query.reserveCreative(campaign, evaluator.creativeIndex());
+            } else if (winner != null) {
+                IndexedCampaign winningCampaign = encoder.encode(0, winner.campaign());
+                query.reserveCreative(winningCampaign, winner.creativeIndex());
+                encoder.release(winningCampaign);
             }
             if (violation == null) {
                 decisions.add(new Decision(null, evaluator.priceMicros()));

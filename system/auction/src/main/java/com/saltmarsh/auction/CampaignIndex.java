@@ -33,6 +33,7 @@ public final class CampaignIndex {
     // Searchers read these, and never write them.
     final SequenceLock lock = new SequenceLock();
     final Terms terms;
+    final CampaignEncoder encoder;
     final PostingTable postingTable = new PostingTable(this::getCampaign);
     final Signatures signatures = new Signatures();
     final TermFilters termFilters = new TermFilters();
@@ -44,12 +45,16 @@ public final class CampaignIndex {
     private final Int2IntOpenHashMap videoCountsByDurationSeconds = new Int2IntOpenHashMap();
     private final Int2IntOpenHashMap termFilterIdsByPausedIndex = new Int2IntOpenHashMap();
     private final BitSet activeIndexes = new BitSet();
-    private @Nullable IndexedCampaign[] campaigns = new IndexedCampaign[0];
+
+    /** The arrays of {@link IndexedCampaign}. */
+    private long[] @Nullable [] campaigns = {};
+
     private int campaignCount;
 
     public CampaignIndex(long tieSeed) {
         termFilterIdsByPausedIndex.defaultReturnValue(TermFilters.UNRESTRICTED);
         terms = new Terms(tieSeed);
+        encoder = new CampaignEncoder(terms);
         writerSearcher = createSearcher(tieSeed);
     }
 
@@ -67,9 +72,8 @@ public final class CampaignIndex {
     public void put(int campaignIndex, long revision, Campaign campaign, Set<CampaignPart> keptParts) {
         Objects.checkIndex(campaignIndex, MAX_CAMPAIGN_COUNT);
         checkPrices(campaign);
-        IndexedCampaign indexed = keptParts.isEmpty()
-                ? IndexedCampaign.of(campaignIndex, revision, campaign, terms)
-                : getCampaign(campaignIndex).applyEdit(revision, campaign, keptParts, terms);
+        IndexedCampaign indexed = encoder.encode(
+                campaignIndex, revision, campaign, keptParts, keptParts.isEmpty() ? null : getCampaign(campaignIndex));
         lock.beginWrite();
         try {
             replaceCampaign(indexed, campaign.status() == Campaign.Status.ACTIVE);
@@ -79,15 +83,19 @@ public final class CampaignIndex {
     }
 
     private void replaceCampaign(IndexedCampaign indexed, boolean isActive) {
-        int campaignIndex = indexed.campaignIndex;
+        int campaignIndex = indexed.getCampaignIndex();
         if (campaignIndex >= campaigns.length) {
             campaigns = Arrays.copyOf(campaigns, 2 * campaignIndex + 16);
         }
         // Creating the posting first keeps the filters that the edit does not change.
         long[] posting = isActive ? createPosting(indexed) : null;
         int previousFilterId = deactivateCampaign(campaignIndex);
-        campaignCount += campaigns[campaignIndex] == null ? 1 : 0;
-        campaigns[campaignIndex] = indexed;
+        if (campaigns[campaignIndex] == null) {
+            campaignCount++;
+        } else {
+            encoder.release(getCampaign(campaignIndex));
+        }
+        campaigns[campaignIndex] = indexed.getWords();
         activeIndexes.set(campaignIndex, posting != null);
         if (posting == null) {
             termFilterIdsByPausedIndex.put(campaignIndex, previousFilterId);
@@ -105,6 +113,7 @@ public final class CampaignIndex {
             lock.beginWrite();
             try {
                 termFilters.releaseFilter(deactivateCampaign(campaignIndex));
+                encoder.release(getCampaign(campaignIndex));
                 campaigns[campaignIndex] = null;
                 campaignCount--;
             } finally {
@@ -158,8 +167,9 @@ public final class CampaignIndex {
 
     /** Returns whether the index has the campaign in {@code revision}. */
     public boolean hasRevision(int campaignIndex, long revision) {
-        IndexedCampaign campaign = campaignIndex < campaigns.length ? campaigns[campaignIndex] : null;
-        return campaign != null && campaign.revision == revision;
+        return campaignIndex < campaigns.length
+                && campaigns[campaignIndex] != null
+                && getCampaign(campaignIndex).getRevision() == revision;
     }
 
     /** Returns the searcher of the thread that writes the index, which needs no snapshot. */
@@ -181,7 +191,11 @@ public final class CampaignIndex {
         return campaignCount;
     }
 
-    IndexedCampaign getCampaign(int campaignIndex) {
+    private IndexedCampaign getCampaign(int campaignIndex) {
+        return new IndexedCampaign(encoder).wrap(getWords(campaignIndex));
+    }
+
+    long[] getWords(int campaignIndex) {
         return Objects.requireNonNull(campaigns[campaignIndex]);
     }
 
@@ -190,14 +204,14 @@ public final class CampaignIndex {
     }
 
     private long[] createPosting(IndexedCampaign campaign) {
-        long signature = signatures.computeSignature(campaign, refusedPrices.get(campaign.campaignIndex));
+        long signature = signatures.computeSignature(campaign, refusedPrices.get(campaign.getCampaignIndex()));
         int decidedDimensions = PostingTable.findKeyDimensions(campaign) | signatures.findExactDimensions(signature);
         int termFilterId = termFilters.acquireFilter(campaign, ALL_DIMENSIONS & ~decidedDimensions);
         long[] posting = new long[Postings.WORD_COUNT];
-        posting[Postings.SORT_KEY] = Postings.encodeSortKey(campaign.bidPriceMicros, campaign.campaignIndex);
+        posting[Postings.SORT_KEY] = campaign.getSortKey();
         posting[Postings.SIGNATURE] = signature;
-        posting[Postings.CREATIVE_FILTERS] = creativeFilters.acquireFilters(campaign);
-        posting[Postings.LIMITS] = Postings.encodeLimits(campaign.maxPriceMicros, termFilterId);
+        posting[Postings.CREATIVE_FILTERS] = creativeFilters.acquireFilters(campaign, encoder);
+        posting[Postings.LIMITS] = Postings.encodeLimits(campaign.getMaxPriceMicros(), termFilterId);
         return posting;
     }
 
@@ -206,14 +220,14 @@ public final class CampaignIndex {
         int termFilterId = Postings.getTermFilterId(postingTable.getPostingWord(campaign, Postings.LIMITS));
         creativeFilters.releaseFilters(postingTable.getPostingWord(campaign, Postings.CREATIVE_FILTERS));
         postingTable.removePostings(campaign);
-        slotFilters.removeCampaign(campaign.campaignIndex);
+        slotFilters.removeCampaign(campaign.getCampaignIndex());
         countVideos(campaign, -1);
         return termFilterId;
     }
 
     private void countVideos(IndexedCampaign campaign, int increment) {
-        for (IndexedCreative creative : campaign.creatives) {
-            int seconds = creative.getDurationSeconds();
+        for (int index = 0; index < campaign.getCreativeCount(); index++) {
+            int seconds = campaign.getDurationSeconds(index);
             if (seconds > 0 && videoCountsByDurationSeconds.addTo(seconds, increment) + increment == 0) {
                 videoCountsByDurationSeconds.remove(seconds);
             }

@@ -115,13 +115,14 @@ final class ChunkBitmaps {
         IndexedCampaign campaign = campaigns.apply(Postings.getCampaignIndex(getWord(slot, Postings.SORT_KEY)));
         int offset = 0;
         while (offset < schedules.length
-                && (schedules[offset] != campaign.startMillis || schedules[offset + 1] != campaign.endMillis)) {
+                && (schedules[offset] != campaign.getStartMillis()
+                        || schedules[offset + 1] != campaign.getEndMillis())) {
             offset += 3;
         }
         if (offset == schedules.length) {
             schedules = Arrays.copyOf(schedules, offset + 3);
-            schedules[offset] = campaign.startMillis;
-            schedules[offset + 1] = campaign.endMillis;
+            schedules[offset] = campaign.getStartMillis();
+            schedules[offset + 1] = campaign.getEndMillis();
         }
         schedules[offset + 2] |= 1L << slot;
     }

@@ -7,4 +7,7 @@ sealed interface CreativeClass permits AdvertiserClass, ContentClass, MarkupClas
     /** Returns the first rule by which {@code query} excludes the creatives of this class, or null. */
     @Nullable
     Rule findViolation(Query query);
+
+    /** Returns a 64-bit hash of every component. Classes with one fingerprint are interned as one. */
+    long computeFingerprint();
 }

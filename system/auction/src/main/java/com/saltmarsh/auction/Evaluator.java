@@ -12,8 +12,13 @@ import org.jspecify.annotations.Nullable;
  * wins, and then the first in the request.
  */
 final class Evaluator {
+    static final int UNKNOWN_DEAL = -1;
+
     private final Query query;
     private final IntArrayList allowedCreativeIndexes = new IntArrayList();
+    private int checkedCreativeCount;
+    private boolean checksAdvertiser;
+    private boolean checksContent;
     private Rule latestViolation = Rule.FORMAT;
     private long refusedPriceMicros;
     private long priceMicros;
@@ -28,28 +33,44 @@ final class Evaluator {
     /** Returns null if the campaign may bid, or else the rule that stopped the creative and deal that got furthest. */
     @Nullable
     Rule evaluate(IndexedCampaign campaign) {
-        return evaluate(campaign, RefusedPrices.NONE);
+        refusedPriceMicros = RefusedPrices.NONE;
+        checksAdvertiser = checksContent = true;
+        Rule violation = query.findImpressionViolation();
+        return violation == null ? evaluateCampaign(campaign, UNKNOWN_DEAL) : violation;
     }
 
-    /** A bid at {@code newRefusedPriceMicros} or more violates {@link Rule#FLOOR}, like one above the maximum price. */
+    /**
+     * Like {@link #evaluate}, but skips the rules that a Bloom filter or the campaign's posting has decided. A bid at
+     * {@code newRefusedPriceMicros} or more violates {@link Rule#FLOOR}, like one above the maximum price.
+     *
+     * @param matchedDealIndex one of the campaign's deals if its targeting is known to match, or else {@link
+     *     #UNKNOWN_DEAL}
+     */
     @Nullable
-    Rule evaluate(IndexedCampaign campaign, long newRefusedPriceMicros) {
+    Rule evaluateCandidate(IndexedCampaign campaign, long newRefusedPriceMicros, int matchedDealIndex) {
         refusedPriceMicros = newRefusedPriceMicros;
+        checksAdvertiser = (campaign.getAdvertiserFilter() & query.advertiserFilter) != 0;
+        checksContent = (campaign.getContentFilter() & query.contentFilter) != 0;
+        return evaluateCampaign(campaign, matchedDealIndex);
+    }
+
+    private @Nullable Rule evaluateCampaign(IndexedCampaign campaign, int matchedDealIndex) {
         query.work.countSteps(2 * WorkCounter.OBJECT_STEPS);
-        Rule violation = query.findImpressionViolation();
-        if (violation == null) {
-            violation = findTargetingViolation(campaign);
-        }
+        Rule violation = matchedDealIndex == UNKNOWN_DEAL ? findTargetingViolation(campaign) : null;
         if (violation != null) {
             return violation;
         }
-        selectCreatives(campaign);
-        if (allowedCreativeIndexes.isEmpty()) {
+        allowedCreativeIndexes.clear();
+        checkedCreativeCount = 0;
+        latestViolation = Rule.FORMAT;
+        if (!findNextCreative(campaign)) {
             return latestViolation;
         }
         priceMicros = 0;
         lowestFloorMicros = Long.MAX_VALUE;
-        if (!evaluateDeals(campaign)) {
+        if (matchedDealIndex != UNKNOWN_DEAL && (query.getDealCount() == 1 || campaign.getTermCount(Terms.DEAL) == 1)) {
+            evaluateDeal(campaign, matchedDealIndex);
+        } else if (!evaluateDeals(campaign)) {
             return explainMissingDeal(campaign);
         }
         return priceMicros > 0 ? null : latestViolation;
@@ -89,17 +110,42 @@ final class Evaluator {
         return campaign.matchesDimension(dimension, query.getTerms(dimension));
     }
 
-    private void selectCreatives(IndexedCampaign campaign) {
-        allowedCreativeIndexes.clear();
-        latestViolation = Rule.FORMAT;
-        for (int index = 0; index < campaign.creatives.length; index++) {
-            Rule violation = campaign.creatives[index].findViolation(query);
-            if (violation == null) {
-                allowedCreativeIndexes.add(index);
-            } else {
+    /** Appends the next creative that the impression allows to {@link #allowedCreativeIndexes}, if there is one. */
+    private boolean findNextCreative(IndexedCampaign campaign) {
+        while (checkedCreativeCount < campaign.getCreativeCount()) {
+            int index = checkedCreativeCount++;
+            query.work.countSteps(WorkCounter.OBJECT_STEPS);
+            if (query.getTerms(Terms.FORMAT).contains(campaign.getFormatTerm(index))) {
+                Rule violation = findCreativeViolation(campaign, index);
+                if (violation == null) {
+                    allowedCreativeIndexes.add(index);
+                    return true;
+                }
                 latestViolation = Rule.selectLater(latestViolation, violation);
             }
         }
+        return false;
+    }
+
+    /** Returns the first rule that excludes a creative of an offered format on every deal, or null. */
+    private @Nullable Rule findCreativeViolation(IndexedCampaign campaign, int index) {
+        query.work.countSteps(CreativeFilters.KIND_COUNT * WorkCounter.OBJECT_STEPS);
+        Rule violation = checksAdvertiser ? campaign.getAdvertiser(index).findViolation(query) : null;
+        if (violation == null && checksContent) {
+            violation = campaign.getContent(index).findViolation(query);
+        }
+        if (violation == null) {
+            violation = campaign.getMarkup(index).findViolation(query);
+        }
+        if (violation != null) {
+            return violation;
+        }
+        if (query.isDuplicateInPod(campaign, index)) {
+            return Rule.PODDEDUPE;
+        }
+        return !query.excludedCreativeIds.isEmpty() && query.excludedCreativeIds.contains(campaign.getIdTerm(index))
+                ? Rule.EXCLUDED_CREATIVES
+                : null;
     }
 
     /** Evaluates the common deals by iterating over the shorter list, and returns whether there is one. */
@@ -123,7 +169,7 @@ final class Evaluator {
     }
 
     private void evaluateDeal(IndexedCampaign campaign, int offeredIndex) {
-        for (int index = 0; index < allowedCreativeIndexes.size(); index++) {
+        for (int index = 0; index < allowedCreativeIndexes.size() || findNextCreative(campaign); index++) {
             Rule violation = evaluateBid(campaign, offeredIndex, allowedCreativeIndexes.getInt(index));
             if (violation == null) {
                 return;
@@ -135,12 +181,13 @@ final class Evaluator {
     /** Keeps the bid of one creative on one deal if it is the best so far, or returns the rule that forbids it. */
     private @Nullable Rule evaluateBid(IndexedCampaign campaign, int offeredIndex, int allowedIndex) {
         query.work.countSteps(WorkCounter.OBJECT_STEPS);
-        IndexedCreative creative = campaign.creatives[allowedIndex];
-        Rule violation = query.findDealViolation(offeredIndex, creative.advertiser());
+        Rule violation = query.hasDealAllowList(offeredIndex)
+                ? query.findDealViolation(offeredIndex, campaign.getAdvertiser(allowedIndex))
+                : null;
         if (violation != null) {
             return violation;
         }
-        long floorMicros = query.getFloorMicros(offeredIndex, creative.getDurationSeconds());
+        long floorMicros = query.getFloorMicros(offeredIndex, campaign.getDurationSeconds(allowedIndex));
         boolean isFixedPrice = query.isFixedPrice(offeredIndex);
         if (isFixedPrice && floorMicros > query.getFloorMicros(offeredIndex)) {
             return Rule.FIXED_PRICE;
@@ -148,8 +195,8 @@ final class Evaluator {
         if (floorMicros > CampaignValidator.MAX_PRICE_MICROS) {
             return Rule.UNUSABLE_FLOOR;
         }
-        long bidMicros = isFixedPrice ? floorMicros : Math.max(campaign.bidPriceMicros, floorMicros);
-        if (floorMicros > campaign.maxPriceMicros || !RefusedPrices.canPay(refusedPriceMicros, bidMicros)) {
+        long bidMicros = isFixedPrice ? floorMicros : Math.max(campaign.getBidPriceMicros(), floorMicros);
+        if (floorMicros > campaign.getMaxPriceMicros() || !RefusedPrices.canPay(refusedPriceMicros, bidMicros)) {
             lowestFloorMicros = Math.min(lowestFloorMicros, floorMicros);
             return Rule.FLOOR;
         }

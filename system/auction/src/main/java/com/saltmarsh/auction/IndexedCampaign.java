@@ -1,148 +1,216 @@
 package com.saltmarsh.auction;
 
-import com.saltmarsh.campaign.Campaign;
-import com.saltmarsh.campaign.CampaignPart;
-import com.saltmarsh.campaign.Targeting;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.time.Instant;
 import java.util.Arrays;
-import java.util.List;
-import java.util.Set;
-import java.util.function.ToLongFunction;
-import org.jspecify.annotations.Nullable;
 
-/** The part of a campaign that decides its eligibility and price, with short lists in one array to save cache misses. */
+/**
+ * A reusable view of the part of a campaign that decides its eligibility and price. That part is one immutable array,
+ * so a match reads a few adjacent cache lines, and a collector has one object without references. The array has:
+ *
+ * <ol>
+ *   <li>the header, up to {@link #CREATIVES};
+ *   <li>for each creative: its format, the ids of its advertiser and content classes, and the id of its markup class
+ *       with the end of its keys;
+ *   <li>for each dimension: its sorted terms, or the id of a shared list;
+ *   <li>for each creative its keys: the term of its id, followed by a video's pod keys;
+ *   <li>the start time and the end time.
+ * </ol>
+ */
 final class IndexedCampaign {
     static final int NO_MATCH = -1;
 
-    /** Above the limit on creatives, so the formats are always inline. */
-    private static final int MAX_INLINE_TERMS = 128;
+    /** See {@link Postings#SORT_KEY}. */
+    static final int SORT_KEY = 0;
 
-    private static final int OFFSET_BITS = Long.SIZE / Terms.DIMENSION_COUNT;
-    private static final @Nullable SharedTermList[] NO_SHARED_LISTS = new SharedTermList[Terms.DIMENSION_COUNT];
+    /** See {@link #encodeLimits}. */
+    static final int LIMITS = 1;
 
-    final int campaignIndex;
-    final long revision;
-    final long bidPriceMicros;
-    final long maxPriceMicros;
-    final long startMillis;
-    final long endMillis;
-    final IndexedCreative[] creatives;
+    static final int REVISION = 2;
 
-    /** The sorted terms of each dimension that has no shared list. */
-    private final long[] inlineTerms;
+    /** The end of each dimension relative to the first term, in {@link #OFFSET_BITS} each. */
+    static final int END_OFFSETS = 3;
 
-    /** The end of each dimension in {@link #inlineTerms}, in {@link #OFFSET_BITS} each. */
-    private final long endOffsets;
+    // The unions of the Bloom filters of the creatives' classes.
+    static final int ADVERTISER_FILTER = 4;
+    static final int CONTENT_FILTER = 5;
 
-    private final @Nullable SharedTermList[] sharedLists;
+    static final int CREATIVES = 6;
+    static final int CREATIVE_LENGTH = 3;
+    static final int OFFSET_BITS = Long.SIZE / Terms.DIMENSION_COUNT;
 
-    private IndexedCampaign(
-            int campaignIndex,
-            long revision,
-            Campaign campaign,
-            IndexedCreative[] creatives,
-            long[] inlineTerms,
-            long endOffsets,
-            @Nullable SharedTermList[] sharedLists) {
-        this.campaignIndex = campaignIndex;
-        this.revision = revision;
-        bidPriceMicros = campaign.bidPriceMicros();
-        maxPriceMicros = campaign.maxBidPriceMicros();
-        startMillis = roundUpToMillis(campaign.startTime(), Long.MIN_VALUE);
-        endMillis = roundUpToMillis(campaign.endTime(), Long.MAX_VALUE);
-        this.creatives = creatives;
-        this.inlineTerms = inlineTerms;
-        this.endOffsets = endOffsets;
-        this.sharedLists = sharedLists;
+    private static final int CREATIVE_COUNT_BITS = 12;
+    private static final int MAX_PRICE_SHIFT = 24;
+    private static final long[] NO_WORDS = {};
+
+    private final CampaignEncoder encoder;
+    private long[] words = NO_WORDS;
+
+    IndexedCampaign(CampaignEncoder encoder) {
+        this.encoder = encoder;
     }
 
-    static IndexedCampaign of(int campaignIndex, long revision, Campaign campaign, Terms terms) {
-        return create(campaignIndex, revision, campaign, indexCreatives(campaign, terms), null, terms);
+    static long encodeLimits(long maxPriceMicros, int sharedDimensions, int creativeCount) {
+        return (maxPriceMicros << MAX_PRICE_SHIFT) | ((long) sharedDimensions << CREATIVE_COUNT_BITS) | creativeCount;
     }
 
-    /** Returns {@code edit} with the {@code keptParts} of this campaign, at a cost that their size does not raise. */
-    IndexedCampaign applyEdit(long newRevision, Campaign edit, Set<CampaignPart> keptParts, Terms terms) {
-        IndexedCreative[] newCreatives =
-                keptParts.contains(CampaignPart.CREATIVES) ? creatives : indexCreatives(edit, terms);
-        boolean keepsTargeting = keptParts.contains(CampaignPart.TARGETING);
-        return keepsTargeting && keptParts.contains(CampaignPart.CREATIVES)
-                ? new IndexedCampaign(campaignIndex, newRevision, edit, creatives, inlineTerms, endOffsets, sharedLists)
-                : create(campaignIndex, newRevision, edit, newCreatives, keepsTargeting ? this : null, terms);
+    static int getCreativeOffset(int creativeIndex) {
+        return CREATIVES + creativeIndex * CREATIVE_LENGTH;
     }
 
-    private static IndexedCampaign create(
-            int campaignIndex,
-            long revision,
-            Campaign campaign,
-            IndexedCreative[] creatives,
-            @Nullable IndexedCampaign targetingSource,
-            Terms terms) {
-        var allInlineTerms = new LongArrayList();
-        @Nullable SharedTermList[] lists = targetingSource == null ? NO_SHARED_LISTS : targetingSource.sharedLists;
-        long offsets = 0;
-        for (int dimension = 0; dimension < Terms.DIMENSION_COUNT; dimension++) {
-            long[] sortedTerms = targetingSource == null || dimension == Terms.FORMAT
-                    ? hashDimension(dimension, campaign.targeting(), creatives, terms)
-                    : targetingSource.copyInlineTerms(dimension);
-            if (sortedTerms.length <= MAX_INLINE_TERMS) {
-                allInlineTerms.addElements(allInlineTerms.size(), sortedTerms);
-            } else {
-                lists = lists.clone();
-                lists[dimension] = terms.internValue(new SharedTermList(sortedTerms));
-            }
-            offsets |= (long) allInlineTerms.size() << (dimension * OFFSET_BITS);
-        }
-        return new IndexedCampaign(
-                campaignIndex, revision, campaign, creatives, allInlineTerms.toLongArray(), offsets, lists);
+    IndexedCampaign wrap(long[] newWords) {
+        words = newWords;
+        return this;
     }
 
-    private static IndexedCreative[] indexCreatives(Campaign campaign, Terms terms) {
-        var creatives = new IndexedCreative[campaign.creatives().size()];
-        Arrays.setAll(creatives, index -> IndexedCreative.of(campaign, index, terms));
-        return creatives;
+    long[] getWords() {
+        return words;
     }
 
-    private long[] copyInlineTerms(int dimension) {
-        return Arrays.copyOfRange(inlineTerms, getStartOffset(dimension), getEndOffset(dimension));
+    long getSortKey() {
+        return words[SORT_KEY];
+    }
+
+    int getCampaignIndex() {
+        return Postings.getCampaignIndex(getSortKey());
+    }
+
+    long getRevision() {
+        return words[REVISION];
+    }
+
+    long getBidPriceMicros() {
+        return Postings.getBidPriceMicros(getSortKey());
+    }
+
+    long getMaxPriceMicros() {
+        return words[LIMITS] >>> MAX_PRICE_SHIFT;
+    }
+
+    long getStartMillis() {
+        return words[words.length - 2];
+    }
+
+    long getEndMillis() {
+        return words[words.length - 1];
     }
 
     boolean hasSchedule() {
-        return startMillis != Long.MIN_VALUE || endMillis != Long.MAX_VALUE;
+        return getStartMillis() != Long.MIN_VALUE || getEndMillis() != Long.MAX_VALUE;
     }
 
     boolean isScheduledAt(long epochMillis) {
-        return epochMillis >= startMillis && epochMillis < endMillis;
+        return epochMillis >= getStartMillis() && epochMillis < getEndMillis();
+    }
+
+    /** See {@link AdvertiserClass#computeBloomFilter}. */
+    long getAdvertiserFilter() {
+        return words[ADVERTISER_FILTER];
+    }
+
+    /** See {@link ContentClass#computeBloomFilter}. */
+    long getContentFilter() {
+        return words[CONTENT_FILTER];
+    }
+
+    int getCreativeCount() {
+        return (int) words[LIMITS] & ((1 << CREATIVE_COUNT_BITS) - 1);
+    }
+
+    long getFormatTerm(int creativeIndex) {
+        return words[getCreativeOffset(creativeIndex)];
+    }
+
+    int getAdvertiserId(int creativeIndex) {
+        return (int) (words[getCreativeOffset(creativeIndex) + 1] >>> Integer.SIZE);
+    }
+
+    int getContentId(int creativeIndex) {
+        return (int) words[getCreativeOffset(creativeIndex) + 1];
+    }
+
+    int getMarkupId(int creativeIndex) {
+        return (int) (words[getCreativeOffset(creativeIndex) + 2] >>> Integer.SIZE);
+    }
+
+    AdvertiserClass getAdvertiser(int creativeIndex) {
+        return encoder.advertisers.get(getAdvertiserId(creativeIndex));
+    }
+
+    ContentClass getContent(int creativeIndex) {
+        return encoder.contents.get(getContentId(creativeIndex));
+    }
+
+    MarkupClass getMarkup(int creativeIndex) {
+        return encoder.markups.get(getMarkupId(creativeIndex));
+    }
+
+    /** Returns the duration of a video, or 0 for another format. */
+    int getDurationSeconds(int creativeIndex) {
+        return getFormatTerm(creativeIndex) == Terms.VIDEO
+                ? ((VideoClass) getMarkup(creativeIndex)).durationSeconds()
+                : 0;
+    }
+
+    long getIdTerm(int creativeIndex) {
+        return words[getKeysOffset(creativeIndex)];
+    }
+
+    int getPodKeyCount(int creativeIndex) {
+        return getKeysOffset(creativeIndex + 1) - getKeysOffset(creativeIndex) - 1;
+    }
+
+    long getPodKey(int creativeIndex, int keyIndex) {
+        return words[getKeysOffset(creativeIndex) + 1 + keyIndex];
+    }
+
+    /** For the creative count, returns the end of the last creative's keys. */
+    int getKeysOffset(int creativeIndex) {
+        return getTermsOffset(Terms.DIMENSION_COUNT)
+                + (creativeIndex == 0 ? 0 : (int) words[getCreativeOffset(creativeIndex) - 1]);
+    }
+
+    boolean isShared(int dimension) {
+        return (words[LIMITS] & (1L << (CREATIVE_COUNT_BITS + dimension))) != 0;
+    }
+
+    int getSharedListId(int dimension) {
+        return (int) words[getTermsOffset(dimension)];
+    }
+
+    /** For the dimension count, returns the end of the last dimension. */
+    int getTermsOffset(int dimension) {
+        long startOffsets = dimension == 0 ? 0 : words[END_OFFSETS] >>> ((dimension - 1) * OFFSET_BITS);
+        return getCreativeOffset(getCreativeCount()) + ((int) startOffsets & ((1 << OFFSET_BITS) - 1));
     }
 
     int getTermCount(int dimension) {
-        SharedTermList list = sharedLists[dimension];
-        return list == null ? getEndOffset(dimension) - getStartOffset(dimension) : list.sortedTerms.length;
+        return isShared(dimension)
+                ? getSharedList(dimension).length
+                : getTermsOffset(dimension + 1) - getTermsOffset(dimension);
     }
 
     long getTerm(int dimension, int termIndex) {
-        SharedTermList list = sharedLists[dimension];
-        return list == null ? inlineTerms[getStartOffset(dimension) + termIndex] : list.sortedTerms[termIndex];
+        return isShared(dimension) ? getSharedList(dimension)[termIndex] : words[getTermsOffset(dimension) + termIndex];
     }
 
     boolean hasTerm(int dimension, long term) {
-        SharedTermList list = sharedLists[dimension];
-        if (list != null) {
-            return Arrays.binarySearch(list.sortedTerms, term) >= 0;
+        if (isShared(dimension)) {
+            return Arrays.binarySearch(getSharedList(dimension), term) >= 0;
         }
-        int startOffset = getStartOffset(dimension);
-        int endOffset = getEndOffset(dimension);
+        int startOffset = getTermsOffset(dimension);
+        int endOffset = getTermsOffset(dimension + 1);
         return endOffset - startOffset <= TermSet.MAX_LINEAR_SIZE
-                ? TermSet.containsLinear(inlineTerms, startOffset, endOffset, term)
-                : Arrays.binarySearch(inlineTerms, startOffset, endOffset, term) >= 0;
+                ? TermSet.containsLinear(words, startOffset, endOffset, term)
+                : Arrays.binarySearch(words, startOffset, endOffset, term) >= 0;
     }
 
     /** Returns a 64-bit hash of a dimension's terms. Their sum is one, because each term is a seeded hash. */
     long computeFingerprint(int dimension) {
+        if (isShared(dimension)) {
+            return encoder.sharedLists.getFingerprint(getSharedListId(dimension));
+        }
         long fingerprint = 0;
-        for (int index = getTermCount(dimension) - 1; index >= 0; index--) {
-            fingerprint += getTerm(dimension, index);
+        for (int offset = getTermsOffset(dimension); offset < getTermsOffset(dimension + 1); offset++) {
+            fingerprint += words[offset];
         }
         return fingerprint;
     }
@@ -171,48 +239,7 @@ final class IndexedCampaign {
         return termCount == 0;
     }
 
-    private int getStartOffset(int dimension) {
-        return extractOffset(endOffsets << OFFSET_BITS, dimension);
-    }
-
-    private int getEndOffset(int dimension) {
-        return extractOffset(endOffsets, dimension);
-    }
-
-    private static int extractOffset(long offsets, int dimension) {
-        return (int) (offsets >>> (dimension * OFFSET_BITS)) & ((1 << OFFSET_BITS) - 1);
-    }
-
-    private static long[] hashDimension(int dimension, Targeting targeting, IndexedCreative[] creatives, Terms terms) {
-        return switch (dimension) {
-            case Terms.DEAL ->
-                targeting.dealIds().isEmpty()
-                        ? new long[] {Terms.OPEN_AUCTION}
-                        : hashValues(targeting.dealIds(), terms::hashId);
-            case Terms.DOMAIN -> hashValues(targeting.domains(), terms::hashTargetedDomain);
-            case Terms.SEGMENT -> hashValues(targeting.segments(), terms::hashId);
-            case Terms.FORMAT -> hashValues(Arrays.asList(creatives), IndexedCreative::formatTerm);
-            case Terms.COUNTRY -> hashValues(targeting.countries(), terms::hashCountry);
-            case Terms.DEVICE_TYPE -> hashValues(targeting.deviceTypes(), type -> terms.hashNumber(type));
-            default -> throw new IllegalArgumentException("dimension=%d does not exist".formatted(dimension));
-        };
-    }
-
-    /** Returns the distinct terms of {@code values} in ascending order. */
-    private static <T> long[] hashValues(List<T> values, ToLongFunction<T> hasher) {
-        long[] sortedTerms = new long[values.size()];
-        Arrays.setAll(sortedTerms, index -> hasher.applyAsLong(values.get(index)));
-        LongArrays.radixSort(sortedTerms);
-        int distinctCount = 0;
-        for (long term : sortedTerms) {
-            if (distinctCount == 0 || term != sortedTerms[distinctCount - 1]) {
-                sortedTerms[distinctCount++] = term;
-            }
-        }
-        return distinctCount == sortedTerms.length ? sortedTerms : Arrays.copyOf(sortedTerms, distinctCount);
-    }
-
-    private static long roundUpToMillis(@Nullable Instant time, long defaultMillis) {
-        return time == null ? defaultMillis : time.plusNanos(999_999).toEpochMilli();
+    private long[] getSharedList(int dimension) {
+        return encoder.sharedLists.get(getSharedListId(dimension));
     }
 }

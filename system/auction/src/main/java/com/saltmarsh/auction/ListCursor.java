@@ -51,18 +51,40 @@ final class ListCursor {
         if (isAtCandidate || priceMicros < minPriceMicros) {
             return;
         }
-        position = scanner.findCandidate(list, position, pricing, minPriceMicros);
-        priceMicros = position == PostingScanner.END
-                ? NO_PRICE
-                : pricing.getPriceMicros(list.getWord(position, Postings.SORT_KEY));
+        moveTo(scanner.findCandidate(list, position, pricing, minPriceMicros));
         isAtCandidate = priceMicros >= minPriceMicros;
     }
 
     /** Leaves the current candidate. {@link #priceMicros} stays the same only if the next one is tied with it. */
     void skipCandidate() {
-        position++;
+        long tiedPriceMicros = priceMicros;
+        moveTo(list.getNextPosition(position));
         isAtCandidate = false;
-        seekCandidate(priceMicros);
+        seekCandidate(tiedPriceMicros);
+    }
+
+    /** Leaves the current candidate and returns true, unless the next posting has the same price. */
+    boolean trySkipUntiedCandidate() {
+        int nextPosition = list.getNextPosition(position);
+        long nextPriceMicros = getPriceMicros(nextPosition);
+        if (nextPriceMicros == priceMicros) {
+            return false;
+        }
+        position = nextPosition;
+        priceMicros = nextPriceMicros;
+        isAtCandidate = false;
+        return true;
+    }
+
+    private void moveTo(int newPosition) {
+        position = newPosition;
+        priceMicros = getPriceMicros(newPosition);
+    }
+
+    private long getPriceMicros(int postingPosition) {
+        return postingPosition == PostingScanner.END
+                ? NO_PRICE
+                : pricing.getPriceMicros(list.getWord(postingPosition, Postings.SORT_KEY));
     }
 
     /** Returns the number of positions from the current candidate to the last posting with its price. */

@@ -2,9 +2,6 @@ package com.saltmarsh.auction;
 
 import com.saltmarsh.campaign.Creative;
 import com.saltmarsh.openrtb.AdCom;
-import it.unimi.dsi.fastutil.longs.LongImmutableList;
-import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,12 +9,17 @@ import org.jspecify.annotations.Nullable;
 sealed interface MarkupClass extends CreativeClass permits BannerClass, VideoClass {
 
     /** The properties that banners and videos have in common. */
-    record Common(boolean hasInsecureResource, LongList attributeTerms, LongList requiredApiTerms) {
+    record Common(boolean hasInsecureResource, TermList attributeTerms, TermList requiredApiTerms) {
         static Common of(Creative creative, Terms terms) {
             return new Common(
                     creative.facts().hasInsecureResource(),
                     hashCodes(AdCom.listAttributes(creative), terms),
                     hashCodes(creative.metadata().apiFrameworks(), terms));
+        }
+
+        long computeFingerprint() {
+            return requiredApiTerms.computeFingerprint(
+                    attributeTerms.computeFingerprint(Terms.combineHash(0, hasInsecureResource ? 1 : 0)));
         }
 
         @Nullable
@@ -39,9 +41,7 @@ sealed interface MarkupClass extends CreativeClass permits BannerClass, VideoCla
         };
     }
 
-    static LongList hashCodes(List<Integer> codes, Terms terms) {
-        long[] codeTerms = new long[codes.size()];
-        Arrays.setAll(codeTerms, index -> terms.hashNumber(codes.get(index)));
-        return new LongImmutableList(codeTerms);
+    static TermList hashCodes(List<Integer> codes, Terms terms) {
+        return TermList.of(codes, code -> terms.encodeCode(code));
     }
 }

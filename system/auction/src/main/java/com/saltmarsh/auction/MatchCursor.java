@@ -9,7 +9,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,8 +25,6 @@ public final class MatchCursor {
 
     /** Sampling ends after one draw for this many positions, and the remaining candidates are then listed. */
     private static final int POSITIONS_PER_DRAW = 16;
-    /** The cost of opening a pricing or a list. It also bounds the memory of their pools. */
-    private static final int POOL_ENTRY_STEPS = 8;
 
     private record PodWinner(int campaignIndex, int creativeIndex, int dealIndex, long priceMicros) {}
 
@@ -36,23 +33,9 @@ public final class MatchCursor {
     private final PostingScanner scanner;
     private final Evaluator evaluator;
     private final SplittableRandom random;
-    private final PostingTable.ListVisitor listOpener = this::openList;
+    private final ListCursors cursors;
+    private final IndexedCampaign campaign;
     private final TermSet dealFloorsMicros = new TermSet();
-
-    // These rarely grow, because the first growth after a warm-up would deoptimize the match.
-    private Pricing[] pricings = {};
-    private ListCursor[] cursors = {};
-
-    // Copies from each cursor, with which a runner-up is found without reading hundreds of cursors.
-    private long[] upperBoundsMicros = {};
-    private long[] lowerBoundsMicros = {};
-    private int pricingCount;
-    private int cursorCount;
-    private long pricingSerialNumber;
-
-    // The impressions of a request usually start with the same deal, whose lists are then looked up once.
-    private long firstDealTerm;
-    private int firstDealCursorCount;
 
     // The tie at the current price. Its cursors' positions are numbered consecutively from their offsets.
     private final IntArrayList tiedCursorIndexes = new IntArrayList();
@@ -84,6 +67,8 @@ public final class MatchCursor {
         this.index = index;
         this.query = query;
         scanner = new PostingScanner(index, query);
+        cursors = new ListCursors(index.postingTable, query, scanner);
+        campaign = new IndexedCampaign(index.encoder);
         evaluator = new Evaluator(query);
         random = new SplittableRandom(tieSeed);
     }
@@ -93,7 +78,7 @@ public final class MatchCursor {
         if (!findNext()) {
             return false;
         }
-        query.reserveCreative(index.getCampaign(campaignIndex).creatives[creativeIndex]);
+        query.reserveCreative(campaign, creativeIndex);
         return true;
     }
 
@@ -120,7 +105,7 @@ public final class MatchCursor {
     }
 
     public long revision() {
-        return index.getCampaign(campaignIndex).revision;
+        return campaign.getRevision();
     }
 
     /** Returns the index of the campaign's first creative that the impression and the deal allow. */
@@ -148,14 +133,14 @@ public final class MatchCursor {
     void loadRequest(
             BidRequest request, long newEpochMillis, long stepLimit, List<FilledImpression> filledImpressions) {
         epochMillis = newEpochMillis;
-        firstDealCursorCount = 0;
+        cursors.invalidate();
         remainingRunnerUpSteps = stepLimit / 4;
         skippedImpressionIndexes.clear();
         podWinners.clear();
         query.loadRequest(request, stepLimit);
         for (FilledImpression filled : filledImpressions) {
             query.selectImpression(filled.impressionIndex());
-            query.reserveCreative(index.getCampaign(filled.campaignIndex()).creatives[filled.creativeIndex()]);
+            query.reserveCreative(campaign.wrap(index.getWords(filled.campaignIndex())), filled.creativeIndex());
             skippedImpressionIndexes.set(filled.impressionIndex());
         }
         // The winners of a pod are reserved before any runner-up.
@@ -176,7 +161,7 @@ public final class MatchCursor {
         if (indexVersion != index.lock.getVersion()) {
             indexVersion = index.lock.getVersion();
             podWinners.clear();
-            firstDealCursorCount = 0;
+            cursors.invalidate();
             query.renewCacheKey();
         }
         query.selectImpression(impressionIndex);
@@ -191,8 +176,7 @@ public final class MatchCursor {
 
     private void closeLists() {
         podWinner = null;
-        pricingCount = 0;
-        cursorCount = 0;
+        cursors.clear();
         remainingDrawCount = 0;
         tiedCursorIndexes.clear();
         listedCandidates.clear();
@@ -208,72 +192,25 @@ public final class MatchCursor {
             if (query.hasDurationFloors(dealIndex) && !query.isFixedPrice(dealIndex)) {
                 openDurationPricings(dealIndex);
             } else {
-                openPricing(dealIndex, query.getFloorMicros(dealIndex));
+                cursors.addPricing(dealIndex, query.getFloorMicros(dealIndex));
             }
         }
+        cursors.finishOpening();
     }
 
     private void openDurationPricings(int dealIndex) {
         dealFloorsMicros.clear();
         if (!query.acceptsOnlyVideos()) {
             dealFloorsMicros.add(query.getFloorMicros(dealIndex));
-            openPricing(dealIndex, query.getFloorMicros(dealIndex));
+            cursors.addPricing(dealIndex, query.getFloorMicros(dealIndex));
         }
         for (IntIterator durations = index.getVideoDurationsSeconds().iterator(); durations.hasNext(); ) {
             int durationSeconds = durations.nextInt();
             long floorMicros = query.getFloorMicros(dealIndex, durationSeconds);
             if (query.allowsDuration(durationSeconds) && dealFloorsMicros.add(floorMicros)) {
-                openPricing(dealIndex, floorMicros);
+                cursors.addPricing(dealIndex, floorMicros);
             }
         }
-    }
-
-    private void openPricing(int dealIndex, long floorMicros) {
-        query.work.countSteps(POOL_ENTRY_STEPS);
-        if (pricingCount == pricings.length) {
-            pricings = growPool(pricings, () -> new Pricing(query));
-        }
-        pricings[pricingCount].reset(++pricingSerialNumber, dealIndex, floorMicros);
-        if (scanner.excludesAllCampaigns(pricings[pricingCount])) {
-            return;
-        }
-        pricingCount++;
-        if (pricingCount == 1 && firstDealCursorCount > 0 && firstDealTerm == query.getDealTerm(dealIndex)) {
-            while (cursorCount < firstDealCursorCount) {
-                cursors[cursorCount].rewind();
-                copyBounds(cursorCount++);
-            }
-            return;
-        }
-        index.postingTable.findLists(query, dealIndex, listOpener);
-        if (pricingCount == 1) {
-            firstDealTerm = query.getDealTerm(dealIndex);
-            firstDealCursorCount = cursorCount;
-        }
-    }
-
-    private void openList(Object packedList, int audienceDimension, int termIndex) {
-        query.work.countSteps(POOL_ENTRY_STEPS);
-        Pricing pricing = pricings[pricingCount - 1];
-        if (cursorCount == cursors.length) {
-            cursors = growPool(cursors, () -> new ListCursor(scanner, pricing));
-            upperBoundsMicros = Arrays.copyOf(upperBoundsMicros, cursors.length);
-            lowerBoundsMicros = Arrays.copyOf(lowerBoundsMicros, cursors.length);
-        }
-        cursors[cursorCount].open(packedList, pricing, audienceDimension, termIndex);
-        copyBounds(cursorCount++);
-    }
-
-    private void copyBounds(int cursorIndex) {
-        query.work.countSteps(2);
-        upperBoundsMicros[cursorIndex] = cursors[cursorIndex].priceMicros;
-        lowerBoundsMicros[cursorIndex] = cursors[cursorIndex].getLowerBoundMicros();
-    }
-
-    private static <T> T[] growPool(T[] pool, Supplier<T> factory) {
-        T[] grown = Arrays.copyOf(pool, 2 * pool.length + 64);
-        Arrays.setAll(grown, index -> index < pool.length ? pool[index] : factory.get());
-        return grown;
     }
 
     private boolean findNext() {
@@ -285,16 +222,35 @@ public final class MatchCursor {
             seekPodWinner(podWinner);
             return true;
         }
-        do {
-            if (sampleTie()) {
-                return true;
+        while (!(isInTie() && drawFromTie())) {
+            cursors.findHighest(tiedCursorIndexes);
+            if (tiedCursorIndexes.isEmpty()) {
+                return false;
             }
-            listTie();
-            if (drawListedCandidate()) {
-                return true;
+            ListCursor cursor = cursors.get(tiedCursorIndexes.getInt(0));
+            int position = cursor.position;
+            if (tiedCursorIndexes.size() > 1 || !cursor.trySkipUntiedCandidate()) {
+                startTie();
+            } else {
+                cursors.copyBounds(tiedCursorIndexes.popInt());
+                if (acceptCandidate(cursor, position)) {
+                    return true;
+                }
             }
-        } while (startTie());
-        return false;
+        }
+        return true;
+    }
+
+    private boolean isInTie() {
+        return !tiedCursorIndexes.isEmpty() || !listedCandidates.isEmpty();
+    }
+
+    private boolean drawFromTie() {
+        if (sampleTie()) {
+            return true;
+        }
+        listTie();
+        return drawListedCandidate();
     }
 
     /**
@@ -302,63 +258,30 @@ public final class MatchCursor {
      * creative, and its next one has a higher duration floor.
      */
     private void seekPodWinner(PodWinner winner) {
-        while (startTie() && cursors[tiedCursorIndexes.getInt(0)].priceMicros > winner.priceMicros()) {
+        cursors.findHighest(tiedCursorIndexes);
+        while (isInTie() && cursors.get(tiedCursorIndexes.getInt(0)).priceMicros > winner.priceMicros()) {
             listTie();
             listedCandidates.clear();
+            cursors.findHighest(tiedCursorIndexes);
         }
+        startTie();
+        campaign.wrap(index.getWords(winner.campaignIndex()));
         campaignIndex = winner.campaignIndex();
         creativeIndex = winner.creativeIndex();
         bidDealIndex = winner.dealIndex();
         priceMicros = winner.priceMicros();
     }
 
-    /** Finds the cursors with the highest remaining price, and returns false if no candidate remains. */
-    private boolean startTie() {
-        query.work.countSteps(cursorCount + cursorCount / 2);
-        long highestPriceMicros = findLowerBoundMicros();
-        for (int cursorIndex = 0; cursorIndex < cursorCount; cursorIndex++) {
-            if (upperBoundsMicros[cursorIndex] < highestPriceMicros) {
-                continue;
-            }
-            ListCursor cursor = cursors[cursorIndex];
-            cursor.seekCandidate(highestPriceMicros);
-            copyBounds(cursorIndex);
-            if (cursor.priceMicros > highestPriceMicros) {
-                highestPriceMicros = cursor.priceMicros;
-                tiedCursorIndexes.clear();
-            }
-            if (cursor.priceMicros == highestPriceMicros) {
-                tiedCursorIndexes.add(cursorIndex);
-            }
-        }
+    /** Prepares the draws among {@link #tiedCursorIndexes}. */
+    private void startTie() {
         tiedOffsets.clear();
         tiedPositionCount = 0;
         for (int tieIndex = 0; tieIndex < tiedCursorIndexes.size(); tieIndex++) {
             tiedOffsets.add(tiedPositionCount);
-            tiedPositionCount += cursors[tiedCursorIndexes.getInt(tieIndex)].countTiedPositions();
+            tiedPositionCount += cursors.get(tiedCursorIndexes.getInt(tieIndex)).countTiedPositions();
         }
         sampledCampaignIndexes.clear();
         remainingDrawCount = tiedPositionCount > MAX_LISTED_POSITIONS ? tiedPositionCount / POSITIONS_PER_DRAW : 0;
-        return !tiedCursorIndexes.isEmpty();
-    }
-
-    /** Returns a lower bound on the highest remaining price. It reads only postings that every order would read. */
-    private long findLowerBoundMicros() {
-        long lowerBoundMicros = ListCursor.NO_PRICE + 1;
-        long secondUpperBoundMicros = lowerBoundMicros;
-        int topIndex = 0;
-        for (int cursorIndex = 1; cursorIndex < cursorCount; cursorIndex++) {
-            boolean isHigher = upperBoundsMicros[cursorIndex] > upperBoundsMicros[topIndex];
-            int otherIndex = isHigher ? topIndex : cursorIndex;
-            topIndex = isHigher ? cursorIndex : topIndex;
-            lowerBoundMicros = Math.max(lowerBoundMicros, lowerBoundsMicros[otherIndex]);
-            secondUpperBoundMicros = Math.max(secondUpperBoundMicros, upperBoundsMicros[otherIndex]);
-        }
-        if (cursorCount == 0) {
-            return lowerBoundMicros;
-        }
-        cursors[topIndex].seekCandidate(secondUpperBoundMicros);
-        return Math.max(lowerBoundMicros, cursors[topIndex].getLowerBoundMicros());
     }
 
     /** Rejection sampling: every campaign that has not been returned has the same probability in each draw. */
@@ -369,9 +292,9 @@ public final class MatchCursor {
             long offset = random.nextLong(tiedPositionCount);
             int searchResult = Arrays.binarySearch(tiedOffsets.elements(), 0, tiedOffsets.size(), offset);
             int tieIndex = searchResult >= 0 ? searchResult : ~searchResult - 1;
-            ListCursor cursor = cursors[tiedCursorIndexes.getInt(tieIndex)];
+            ListCursor cursor = cursors.get(tiedCursorIndexes.getInt(tieIndex));
             int position = cursor.position + (int) (offset - tiedOffsets.getLong(tieIndex));
-            if (scanner.isCandidate(cursor.list, position, cursor.pricing) && acceptCandidate(cursor, position)) {
+            if (scanner.isCandidate(cursor.list, position, cursor.pricing) && acceptTiedCandidate(cursor, position)) {
                 sampledCampaignIndexes.add(campaignIndex);
                 return true;
             }
@@ -382,13 +305,13 @@ public final class MatchCursor {
     private void listTie() {
         while (!tiedCursorIndexes.isEmpty()) {
             int cursorIndex = tiedCursorIndexes.popInt();
-            ListCursor cursor = cursors[cursorIndex];
+            ListCursor cursor = cursors.get(cursorIndex);
             long tiedPriceMicros = cursor.priceMicros;
             while (cursor.priceMicros == tiedPriceMicros) {
                 listedCandidates.add(((long) cursorIndex << Integer.SIZE) | cursor.position);
                 cursor.skipCandidate();
             }
-            copyBounds(cursorIndex);
+            cursors.copyBounds(cursorIndex);
         }
     }
 
@@ -397,36 +320,50 @@ public final class MatchCursor {
             int lastIndex = listedCandidates.size() - 1;
             long candidate = listedCandidates.set(random.nextInt(lastIndex + 1), listedCandidates.getLong(lastIndex));
             listedCandidates.size(lastIndex);
-            if (acceptCandidate(cursors[(int) (candidate >>> Integer.SIZE)], (int) candidate)) {
+            if (acceptTiedCandidate(cursors.get((int) (candidate >>> Integer.SIZE)), (int) candidate)) {
                 return true;
             }
         }
         return false;
     }
 
+    private boolean acceptTiedCandidate(ListCursor cursor, int position) {
+        int tiedIndex = Postings.getCampaignIndex(cursor.list.getWord(position, Postings.SORT_KEY));
+        return !sampledCampaignIndexes.contains(tiedIndex) && acceptCandidate(cursor, position);
+    }
+
     private boolean acceptCandidate(ListCursor cursor, int position) {
         campaignIndex = Postings.getCampaignIndex(cursor.list.getWord(position, Postings.SORT_KEY));
-        IndexedCampaign campaign = index.getCampaign(campaignIndex);
-        if (sampledCampaignIndexes.contains(campaignIndex)
-                || (podWinner != null && podWinner.campaignIndex() == campaignIndex)) {
+        if (podWinner != null && podWinner.campaignIndex() == campaignIndex) {
             return false;
         }
-        Rule violation = evaluator.evaluate(campaign, scanner.getRefusedPriceMicros(campaignIndex));
+        // Without a term filter, the list's key and the signature have decided every dimension exactly.
+        boolean isTargetingMatched =
+                Postings.getTermFilterId(cursor.list.getWord(position, Postings.LIMITS)) == TermFilters.UNRESTRICTED;
+        Rule violation = evaluator.evaluateCandidate(
+                campaign.wrap(index.getWords(campaignIndex)),
+                scanner.getRefusedPriceMicros(campaignIndex, cursor.list.getWord(position, Postings.SIGNATURE)),
+                isTargetingMatched ? cursor.pricing.dealIndex : Evaluator.UNKNOWN_DEAL);
         if (violation == Rule.PODDEDUPE) {
             query.markIfDuplicate(campaign);
         }
         creativeIndex = evaluator.creativeIndex();
         bidDealIndex = evaluator.dealIndex();
         priceMicros = evaluator.priceMicros();
-        return violation == null && isCanonical(cursor, campaign);
+        if (violation != null || !isCanonical(cursor)) {
+            return false;
+        }
+        scanner.onCandidateAccepted();
+        return true;
     }
 
     /** Returns whether {@code cursor} has the pricing of the evaluated bid, and the campaign's first matching term. */
-    private boolean isCanonical(ListCursor cursor, IndexedCampaign campaign) {
+    private boolean isCanonical(ListCursor cursor) {
         int dimension = cursor.audienceDimension;
         return bidDealIndex == cursor.pricing.dealIndex
-                && cursor.pricing.appliesTo(campaign.creatives[creativeIndex].markup())
+                && cursor.pricing.appliesTo(campaign, creativeIndex)
                 && (cursor.termIndex == 0
+                        || campaign.getTermCount(dimension) == 1
                         || cursor.termIndex == campaign.findFirstTerm(dimension, query.getTerms(dimension)));
     }
 }

@@ -10,7 +10,6 @@ import com.saltmarsh.openrtb.Spans;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -72,8 +71,7 @@ final class Pods {
         Arrays.setAll(pods, _ -> new Pod());
     }
 
-    static long[] listKeys(Creative creative, Terms terms) {
-        var keys = new LongArrayList();
+    static void appendKeys(Creative creative, Terms terms, LongArrayList keys) {
         if (!creative.advertiserDomain().isEmpty()) {
             keys.add(createKey(AdCom.DEDUPLICATE_DOMAIN, terms.hashDomain(creative.advertiserDomain())));
         }
@@ -86,13 +84,17 @@ final class Pods {
         for (long urlHash : creative.facts().mediaUrlHashes()) {
             keys.add(createKey(AdCom.DEDUPLICATE_MEDIA_URL, terms.hashNumber(urlHash)));
         }
-        return keys.toLongArray();
     }
 
-    static LongList selectKeys(IndexedCreative creative, int setting) {
-        return LongList.of(Arrays.stream(creative.podKeys())
-                .filter(key -> (key & SETTING_MASK) == setting)
-                .toArray());
+    static TermList selectKeys(IndexedCampaign campaign, int creativeIndex, int setting) {
+        var keys = new LongArrayList();
+        for (int index = 0; index < campaign.getPodKeyCount(creativeIndex); index++) {
+            long key = campaign.getPodKey(creativeIndex, index);
+            if ((key & SETTING_MASK) == setting) {
+                keys.add(key);
+            }
+        }
+        return TermList.wrap(keys.toLongArray());
     }
 
     private static long createKey(int setting, long term) {
@@ -144,11 +146,12 @@ final class Pods {
                 : pod.maxSeconds - pod.reservedSeconds + longestReservedSeconds[impressionIndex];
     }
 
-    boolean isDuplicate(int impressionIndex, IndexedCreative creative) {
+    boolean isDuplicate(int impressionIndex, IndexedCampaign campaign, int creativeIndex) {
         if (!isInPod(impressionIndex)) {
             return false;
         }
-        for (long key : creative.podKeys()) {
+        for (int index = campaign.getPodKeyCount(creativeIndex) - 1; index >= 0; index--) {
+            long key = campaign.getPodKey(creativeIndex, index);
             if (isDuplicate(impressionIndex, key)) {
                 return true;
             }
@@ -172,13 +175,13 @@ final class Pods {
         if (lastReservingIndex >= impressionIndex) {
             return; // A reservation does not exclude a campaign from the slot that holds it.
         }
-        for (IndexedCreative creative : campaign.creatives) {
-            if (creative.formatTerm() == Terms.VIDEO && !isDuplicate(impressionIndex, creative)) {
+        for (int index = 0; index < campaign.getCreativeCount(); index++) {
+            if (campaign.getFormatTerm(index) == Terms.VIDEO && !isDuplicate(impressionIndex, campaign, index)) {
                 return;
             }
         }
-        duplicateMarks = LongArrays.grow(duplicateMarks, campaign.campaignIndex + 1);
-        duplicateMarks[campaign.campaignIndex] = computeMark(podIndexes[impressionIndex], impressionIndex);
+        duplicateMarks = LongArrays.grow(duplicateMarks, campaign.getCampaignIndex() + 1);
+        duplicateMarks[campaign.getCampaignIndex()] = computeMark(podIndexes[impressionIndex], impressionIndex);
     }
 
     boolean isMarkedAsDuplicate(int impressionIndex, int campaignIndex) {
@@ -193,8 +196,8 @@ final class Pods {
         return (requestCount * MAX_IMPRESSIONS + podIndex) * MAX_IMPRESSIONS + impressionIndex;
     }
 
-    void reserveCreative(int impressionIndex, IndexedCreative creative) {
-        if (!isInPod(impressionIndex) || !(creative.markup() instanceof VideoClass video)) {
+    void reserveCreative(int impressionIndex, IndexedCampaign campaign, int creativeIndex) {
+        if (!isInPod(impressionIndex) || !(campaign.getMarkup(creativeIndex) instanceof VideoClass video)) {
             return;
         }
         lastReservingIndex = Math.max(lastReservingIndex, impressionIndex);
@@ -206,7 +209,8 @@ final class Pods {
             pod.reservedSeconds += video.getPodSeconds() - ownSeconds;
             longestReservedSeconds[impressionIndex] = video.getPodSeconds();
         }
-        for (long key : creative.podKeys()) {
+        for (int index = campaign.getPodKeyCount(creativeIndex) - 1; index >= 0; index--) {
+            long key = campaign.getPodKey(creativeIndex, index);
             if (pod.deduplicates(key) && reservedKeys.add(qualifyKey(podIndex, key))) {
                 keyOwners.add(impressionIndex);
             }

@@ -37,6 +37,11 @@ final class PostingList {
         return (PostingList) packedList;
     }
 
+    /** Loads the first cache line of a result of {@link #pack}. See {@link ListMap#prefetch}. */
+    static long prefetch(Object packedList) {
+        return packedList instanceof long[] chunk ? chunk[getOffset(0)] : 0;
+    }
+
     static int getSize(long[] chunk) {
         return (int) chunk[SIZE_OFFSET];
     }
@@ -51,6 +56,12 @@ final class PostingList {
 
     static int getSlot(int position) {
         return position & (CHUNK_CAPACITY - 1);
+    }
+
+    /** Empties a list that has one chunk. */
+    PostingList clear() {
+        chunks[0] = EMPTY_CHUNK;
+        return this;
     }
 
     boolean isEmpty() {
@@ -71,6 +82,15 @@ final class PostingList {
 
     long getWord(int position, int wordIndex) {
         return chunks[getChunkIndex(position)][getOffset(getSlot(position)) + wordIndex];
+    }
+
+    /** Returns the position of the posting after the one at {@code position}, or {@link PostingScanner#END}. */
+    int getNextPosition(int position) {
+        int chunkIndex = getChunkIndex(position);
+        if (getSlot(position) + 1 < getSize(chunks[chunkIndex])) {
+            return position + 1;
+        }
+        return chunkIndex + 1 < chunks.length ? (chunkIndex + 1) * CHUNK_CAPACITY : PostingScanner.END;
     }
 
     ChunkBitmaps getBitmaps(int chunkIndex) {

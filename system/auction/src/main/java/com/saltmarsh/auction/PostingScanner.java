@@ -6,8 +6,8 @@ import org.jspecify.annotations.Nullable;
 final class PostingScanner {
     static final int END = Integer.MAX_VALUE;
 
-    /** Most searches end within this many candidates, for which the creative filters would only add cache misses. */
-    private static final int UNFILTERED_CANDIDATE_COUNT = 8;
+    /** Most searches drop fewer candidates than this, for which the creative filters would only add cache misses. */
+    private static final int UNFILTERED_CANDIDATE_COUNT = 16;
 
     private static final int POSTING_STEPS = 6;
     private static final int CHUNK_STEPS = 4;
@@ -19,16 +19,21 @@ final class PostingScanner {
     private final SlotFilters.Cache slotFilters;
     private final RefusedPrices refusedPrices;
     private final CampaignIndex campaigns;
+    private final IndexedCampaign scheduledCampaign;
     private long serialNumber;
     private long epochMillis;
     private long formatBits;
     private long requiredBits;
+
+    /** The candidates of this search that have not become a bid. */
     private long candidateCount;
+
     private int slotSettingMask;
 
     PostingScanner(CampaignIndex index, Query query) {
         this.query = query;
         campaigns = index;
+        scheduledCampaign = new IndexedCampaign(index.encoder);
         signatures = index.signatures;
         refusedPrices = index.refusedPrices;
         termFilters = index.termFilters.new Cache();
@@ -48,6 +53,10 @@ final class PostingScanner {
         epochMillis = newEpochMillis;
         formatBits = signatures.findFormatBits(query);
         requiredBits = signatures.findRequiredBits(query, isExhausted);
+    }
+
+    void onCandidateAccepted() {
+        candidateCount--;
     }
 
     /**
@@ -129,15 +138,16 @@ final class PostingScanner {
         return (signature & requiredBits) == requiredBits && (signature & formatBits) != 0;
     }
 
-    /** A search among the exhausted campaigns ignores budgets. */
-    long getRefusedPriceMicros(int campaignIndex) {
-        return (requiredBits & Signatures.FUNDED) == 0 ? RefusedPrices.NONE : refusedPrices.get(campaignIndex);
+    /** Reads the price only if it is at most the campaign's maximum. A search among the exhausted campaigns ignores it. */
+    long getRefusedPriceMicros(int campaignIndex, long signature) {
+        return (signature & Signatures.EXHAUSTED) == 0 || (requiredBits & Signatures.FUNDED) == 0
+                ? RefusedPrices.NONE
+                : refusedPrices.get(campaignIndex);
     }
 
     private boolean canPay(long signature, long sortKey, Pricing pricing) {
-        return (signature & Signatures.EXHAUSTED) == 0
-                || RefusedPrices.canPay(
-                        getRefusedPriceMicros(Postings.getCampaignIndex(sortKey)), pricing.getPriceMicros(sortKey));
+        return RefusedPrices.canPay(
+                getRefusedPriceMicros(Postings.getCampaignIndex(sortKey), signature), pricing.getPriceMicros(sortKey));
     }
 
     private boolean matchesLimits(long limits, Pricing pricing) {
@@ -147,7 +157,9 @@ final class PostingScanner {
 
     private boolean isScheduled(long signature, long sortKey) {
         return (signature & Signatures.HAS_SCHEDULE) == 0
-                || campaigns.getCampaign(Postings.getCampaignIndex(sortKey)).isScheduledAt(epochMillis);
+                || scheduledCampaign
+                        .wrap(campaigns.getWords(Postings.getCampaignIndex(sortKey)))
+                        .isScheduledAt(epochMillis);
     }
 
     /** No chunk of a list in the table is empty. */

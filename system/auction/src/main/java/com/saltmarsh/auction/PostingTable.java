@@ -1,14 +1,11 @@
 package com.saltmarsh.auction;
 
-import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.List;
+import it.unimi.dsi.fastutil.Hash;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
-import java.util.function.LongConsumer;
-import java.util.stream.Stream;
 
 /**
  * The posting lists, keyed by a deal and an audience term, which is a domain or a segment. Either part can be a
@@ -18,32 +15,28 @@ final class PostingTable {
     /** The audience dimension of a campaign whose keys have neither a domain nor a segment. */
     static final int NO_AUDIENCE = Terms.DIMENSION_COUNT;
 
+    static final long WILDCARD = 0;
+
     /** Bounds the duration of an edit or an exhaustion. */
     private static final int MAX_KEY_COUNT = 128;
 
     /** Keeps memory linear in the size of a campaign's lists. */
     private static final int MAX_KEYS_PER_TERM = 2;
 
-    private static final long WILDCARD = 0;
-
-    /** The table grows one shard at a time, because rehashing all keys at once would delay requests. */
-    private static final int SHARD_BITS = 6;
-
-    /** Receives the lists that a query reaches, each with the index of its audience term in the query. */
-    interface ListVisitor {
-        void visitList(Object packedList, int audienceDimension, int termIndex);
-    }
-
-    /** The values are results of {@link PostingList#pack}. */
-    private final List<Long2ObjectOpenHashMap<Object>> shards = Stream.generate(
-                    () -> new Long2ObjectOpenHashMap<Object>())
-            .limit(1 << SHARD_BITS)
-            .toList();
+    final ListMap lists = new ListMap();
 
     private final ChunkPool chunkPool = new ChunkPool();
+    private PostingList chunkView = new PostingList();
+    private final LongArrayList editedKeys = new LongArrayList();
 
-    /** A prefix is a deal with an audience dimension. A query skips the terms of a prefix that no campaign has. */
-    private final Long2IntOpenHashMap campaignCountsByPrefix = new Long2IntOpenHashMap();
+    /** By deal, the campaigns that are keyed by a domain in the low half, and by a segment in the high half. */
+    private final Long2LongOpenHashMap audienceCountsByDeal = new Long2LongOpenHashMap(64, Hash.FAST_LOAD_FACTOR);
+
+    private int wildcardDealCount;
+
+    /** Keeps the compiler from dropping the loads that prefetch. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSum;
 
     private final IntFunction<IndexedCampaign> campaigns;
     private long postingCount;
@@ -74,95 +67,100 @@ final class PostingTable {
     void removePostings(IndexedCampaign campaign) {
         countPrefixes(campaign, -1);
         editLists(campaign, list -> {
-            list.removePosting(getSortKey(campaign), chunkPool, campaigns);
+            list.removePosting(campaign.getSortKey(), chunkPool, campaigns);
             postingCount--;
         });
     }
 
     void flipSignatureBits(IndexedCampaign campaign, long bits) {
-        editLists(campaign, list -> list.flipSignatureBits(getSortKey(campaign), bits));
+        editLists(campaign, list -> list.flipSignatureBits(campaign.getSortKey(), bits));
     }
 
     /** Returns a word of the campaign's postings, which are all equal. */
     long getPostingWord(IndexedCampaign campaign, int wordIndex) {
-        PostingList list = getList(computeKey(campaign, 0, selectAudienceDimension(campaign), 0));
-        return list.getWord(list.findPosition(getSortKey(campaign)), wordIndex);
+        listKeys(campaign);
+        PostingList list = PostingList.unpack(Objects.requireNonNull(lists.get(editedKeys.getLong(0))), chunkView);
+        return list.getWord(list.findPosition(campaign.getSortKey()), wordIndex);
     }
 
-    void findLists(Query query, int dealIndex, ListVisitor visitor) {
-        findDealLists(query, query.getDealTerm(dealIndex), visitor);
-        findDealLists(query, WILDCARD, visitor);
+    /** Returns whether any campaign has too many deals to be keyed by them. */
+    boolean hasWildcardDeal() {
+        return wildcardDealCount > 0;
     }
 
-    private void findDealLists(Query query, long dealTerm, ListVisitor visitor) {
-        for (int dimension = Terms.DOMAIN; dimension <= Terms.SEGMENT; dimension++) {
-            long prefix = computePrefix(dealTerm, dimension);
-            if (campaignCountsByPrefix.containsKey(prefix)) {
-                TermSet terms = query.getTerms(dimension);
-                for (int termIndex = 0; termIndex < terms.size(); termIndex++) {
-                    visitList(prefix + terms.get(termIndex), dimension, termIndex, visitor);
-                }
-            }
-        }
-        visitList(computePrefix(dealTerm, NO_AUDIENCE) + WILDCARD, NO_AUDIENCE, 0, visitor);
+    /** Returns the argument of {@link #hasAudience}, with which a query skips the terms of an unused dimension. */
+    long getAudienceCounts(long dealTerm) {
+        return audienceCountsByDeal.get(dealTerm);
     }
 
-    private void visitList(long key, int audienceDimension, int termIndex, ListVisitor visitor) {
-        Object packedList = getShard(key).get(key);
-        if (packedList != null) {
-            visitor.visitList(packedList, audienceDimension, termIndex);
-        }
+    static boolean hasAudience(long audienceCounts, int dimension) {
+        return (int) (audienceCounts >>> getCountShift(dimension)) != 0;
+    }
+
+    static long hashDeal(long dealTerm) {
+        return Terms.combineHash(0, dealTerm);
+    }
+
+    /** Each dimension has its own odd multiplier, so that a domain and an equal segment have different keys. */
+    static long computeKey(long dealHash, int audienceDimension, long audienceTerm) {
+        return dealHash * (2 * audienceDimension + 1) + audienceTerm;
+    }
+
+    private static int getCountShift(int dimension) {
+        return (dimension - Terms.DOMAIN) * Integer.SIZE;
     }
 
     private void countPrefixes(IndexedCampaign campaign, int increment) {
+        wildcardDealCount += isKeyedByDeal(campaign) ? 0 : increment;
         int dimension = selectAudienceDimension(campaign);
         for (int index = 0; dimension != NO_AUDIENCE && index < countKeyDeals(campaign); index++) {
-            long prefix = computePrefix(getKeyDeal(campaign, index), dimension);
-            if (campaignCountsByPrefix.addTo(prefix, increment) + increment == 0) {
-                campaignCountsByPrefix.remove(prefix);
+            long dealTerm = getKeyDeal(campaign, index);
+            long delta = (long) increment << getCountShift(dimension);
+            if (audienceCountsByDeal.addTo(dealTerm, delta) + delta == 0) {
+                audienceCountsByDeal.remove(dealTerm);
             }
         }
     }
 
     private void editLists(IndexedCampaign campaign, Consumer<PostingList> editor) {
-        visitKeys(campaign, key -> {
-            Object packedList = getShard(key).get(key);
-            PostingList list =
-                    packedList == null ? new PostingList() : PostingList.unpack(packedList, new PostingList());
+        listKeys(campaign);
+        long sum = 0;
+        for (int index = 0; index < editedKeys.size(); index++) {
+            sum += lists.prefetch(editedKeys.getLong(index));
+        }
+        for (int index = 0; index < editedKeys.size(); index++) {
+            Object packedList = lists.get(editedKeys.getLong(index));
+            sum += packedList == null ? 0 : PostingList.prefetch(packedList);
+        }
+        prefetchSum = sum;
+        for (int index = 0; index < editedKeys.size(); index++) {
+            long key = editedKeys.getLong(index);
+            Object packedList = lists.get(key);
+            // The view itself is stored if the edit splits its chunk.
+            PostingList list = packedList == null ? chunkView.clear() : PostingList.unpack(packedList, chunkView);
             editor.accept(list);
             if (list.isEmpty()) {
-                getShard(key).remove(key);
+                lists.remove(key);
             } else if (!list.pack().equals(packedList)) {
-                getShard(key).put(key, list.pack());
+                lists.put(key, list.pack());
             }
-        });
-    }
-
-    private PostingList getList(long key) {
-        return PostingList.unpack(Objects.requireNonNull(getShard(key).get(key)), new PostingList());
-    }
-
-    private Long2ObjectOpenHashMap<Object> getShard(long key) {
-        return shards.get((int) (key >>> (Long.SIZE - SHARD_BITS)));
-    }
-
-    private static void visitKeys(IndexedCampaign campaign, LongConsumer visitor) {
-        int dimension = selectAudienceDimension(campaign);
-        int termCount = dimension == NO_AUDIENCE ? 1 : campaign.getTermCount(dimension);
-        for (int dealIndex = 0; dealIndex < countKeyDeals(campaign); dealIndex++) {
-            for (int termIndex = 0; termIndex < termCount; termIndex++) {
-                visitor.accept(computeKey(campaign, dealIndex, dimension, termIndex));
+            if (chunkView.getChunkCount() > 1) {
+                chunkView = new PostingList();
             }
         }
     }
 
-    private static long computeKey(IndexedCampaign campaign, int dealIndex, int dimension, int termIndex) {
-        return computePrefix(getKeyDeal(campaign, dealIndex), dimension)
-                + (dimension == NO_AUDIENCE ? WILDCARD : campaign.getTerm(dimension, termIndex));
-    }
-
-    private static long computePrefix(long dealTerm, int audienceDimension) {
-        return HashCommon.murmurHash3(dealTerm + ((long) audienceDimension << Integer.SIZE));
+    private void listKeys(IndexedCampaign campaign) {
+        editedKeys.clear();
+        int dimension = selectAudienceDimension(campaign);
+        int termCount = dimension == NO_AUDIENCE ? 1 : campaign.getTermCount(dimension);
+        for (int dealIndex = 0; dealIndex < countKeyDeals(campaign); dealIndex++) {
+            long dealHash = hashDeal(getKeyDeal(campaign, dealIndex));
+            for (int termIndex = 0; termIndex < termCount; termIndex++) {
+                long term = dimension == NO_AUDIENCE ? WILDCARD : campaign.getTerm(dimension, termIndex);
+                editedKeys.add(computeKey(dealHash, dimension, term));
+            }
+        }
     }
 
     private static int selectAudienceDimension(IndexedCampaign campaign) {
@@ -187,9 +185,5 @@ final class PostingTable {
 
     private static long getKeyDeal(IndexedCampaign campaign, int dealIndex) {
         return isKeyedByDeal(campaign) ? campaign.getTerm(Terms.DEAL, dealIndex) : WILDCARD;
-    }
-
-    private static long getSortKey(IndexedCampaign campaign) {
-        return Postings.encodeSortKey(campaign.bidPriceMicros, campaign.campaignIndex);
     }
 }

@@ -45,12 +45,13 @@ final class Pricing {
         if (creativeClass instanceof SlotClass slotClass) {
             return appliesToDuration(slotClass.durationSeconds());
         }
-        return !(creativeClass instanceof MarkupClass markup) || appliesTo(markup);
+        return !(creativeClass instanceof MarkupClass markup)
+                || appliesToDuration(markup instanceof VideoClass video ? video.durationSeconds() : 0);
     }
 
-    /** Returns whether {@link #floorMicros} is the deal's floor for creatives with {@code markup}. */
-    boolean appliesTo(MarkupClass markup) {
-        return appliesToDuration(markup instanceof VideoClass video ? video.durationSeconds() : 0);
+    /** Returns whether {@link #floorMicros} is the deal's floor for a creative. */
+    boolean appliesTo(IndexedCampaign campaign, int creativeIndex) {
+        return !hasDurationFloors || appliesToDuration(campaign.getDurationSeconds(creativeIndex));
     }
 
     private boolean appliesToDuration(int durationSeconds) {

@@ -9,7 +9,6 @@ import com.saltmarsh.openrtb.Impression.Deal;
 import com.saltmarsh.openrtb.Impression.Floors;
 import com.saltmarsh.openrtb.Spans;
 import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -54,6 +53,10 @@ final class Query {
     /** The deals that are omitted because no price is valid on them. */
     final TermSet unusableDeals = new TermSet(work);
 
+    // See AdvertiserClass#computeRestrictionFilter and ContentClass#computeRestrictionFilter.
+    long advertiserFilter;
+    long contentFilter;
+
     private final Terms terms;
     private final Pods pods;
     private final TermSet[] termsByDimension = new TermSet[Terms.DIMENSION_COUNT];
@@ -95,6 +98,8 @@ final class Query {
         loadStrings(blockedCategories, request.blockedCategories, Normalization.LOWER_CASE);
         loadStrings(allowedLanguages, request.allowedLanguages, Normalization.LOWER_CASE);
         loadStrings(allowedLanguageTags, request.allowedLanguageTags, Normalization.LOWER_CASE);
+        advertiserFilter = AdvertiserClass.computeRestrictionFilter(this);
+        contentFilter = ContentClass.computeRestrictionFilter(this);
         pods.loadRequest(request);
     }
 
@@ -110,14 +115,15 @@ final class Query {
         impressionViolation = findViolation(getRequest(), impression);
         markupCacheKey = 0;
         loadFormats(impression);
-        loadMedia(banner, impression.banner);
-        loadMedia(video, impression.video);
-        loadNumbers(blockedBannerTypes, impression.banner.blockedTypes);
-        loadNumbers(requiredDurations, impression.video.requiredDurationsSeconds);
-        loadNumbers(deliveryMethods, impression.video.deliveryMethods);
+        // The lists of an absent format are outdated. No creative of that format can bid, whatever its class returns.
+        if (!acceptsOnlyVideos()) {
+            loadMedia(banner, impression.banner);
+            loadCodes(blockedBannerTypes, impression.banner.blockedTypes);
+        }
+        if (impression.video.isPresent) {
+            loadVideo(impression.video);
+        }
         loadStrings(excludedCreativeIds, impression.excludedCreativeIds, Normalization.NONE);
-        long protocolList = impression.video.protocols;
-        loadNumbers(protocols, protocolList == Spans.EMPTY ? impression.video.deprecatedProtocols : protocolList);
         loadDeals(impression);
     }
 
@@ -155,7 +161,7 @@ final class Query {
     /** Returns false if the impression or its pod excludes every video that declares {@code durationSeconds}. */
     boolean allowsDuration(int durationSeconds) {
         return getImpression().video.isInDurationRange(durationSeconds)
-                && requiredDurations.allows(terms.hashNumber(durationSeconds))
+                && requiredDurations.allows(terms.encodeCode(durationSeconds))
                 && findPodCapacityViolation(durationSeconds) == null;
     }
 
@@ -241,9 +247,8 @@ final class Query {
         if (deal.allowedAdvertisers == Spans.EMPTY) {
             return null;
         }
-        LongList domainTerms = advertiser.domainTerms();
-        for (int index = 0; index < domainTerms.size(); index++) {
-            if (dealAdvertisers.contains(domainTerms.getLong(index) + dealIndex)) {
+        for (long domainTerm : advertiser.domainTerms().terms) {
+            if (dealAdvertisers.contains(domainTerm + dealIndex)) {
                 return null;
             }
         }
@@ -255,9 +260,9 @@ final class Query {
         return pods.isInPod(index);
     }
 
-    /** Records that {@code creative} may be bid on the selected impression. */
-    void reserveCreative(IndexedCreative creative) {
-        pods.reserveCreative(impressionIndex, creative);
+    /** Records that a creative may be bid on the selected impression. */
+    void reserveCreative(IndexedCampaign campaign, int creativeIndex) {
+        pods.reserveCreative(impressionIndex, campaign, creativeIndex);
     }
 
     @Nullable
@@ -269,8 +274,8 @@ final class Query {
         return pods.computeAvailableSeconds(impressionIndex);
     }
 
-    boolean isDuplicateInPod(IndexedCreative creative) {
-        return pods.isDuplicate(impressionIndex, creative);
+    boolean isDuplicateInPod(IndexedCampaign campaign, int creativeIndex) {
+        return pods.isDuplicate(impressionIndex, campaign, creativeIndex);
     }
 
     boolean isDuplicateInPod(long podKey) {
@@ -326,7 +331,11 @@ final class Query {
 
     private void loadFormats(Impression impression) {
         TermSet formats = getTerms(Terms.FORMAT);
-        loadNumbers(formats, impression.banner.formats);
+        formats.clear();
+        long sizes = impression.banner.formats;
+        for (int index = Spans.getStart(sizes); index < Spans.getEnd(sizes); index++) {
+            formats.add(terms.hashNumber(getRequest().getElement(index)));
+        }
         if (impression.banner.width > 0 && impression.banner.height > 0) {
             formats.add(terms.hashBannerSize(impression.banner.width, impression.banner.height));
         }
@@ -335,10 +344,17 @@ final class Query {
         }
     }
 
+    private void loadVideo(Impression.Video source) {
+        loadMedia(video, source);
+        loadCodes(requiredDurations, source.requiredDurationsSeconds);
+        loadCodes(deliveryMethods, source.deliveryMethods);
+        loadCodes(protocols, source.protocols == Spans.EMPTY ? source.deprecatedProtocols : source.protocols);
+    }
+
     private void loadMedia(MediaTerms target, Impression.Media media) {
         loadStrings(target.mimeTypes, media.mimeTypes, Normalization.LOWER_CASE);
-        loadNumbers(target.blockedAttributes, media.blockedAttributes);
-        loadNumbers(target.apiFrameworks, media.apiFrameworks);
+        loadCodes(target.blockedAttributes, media.blockedAttributes);
+        loadCodes(target.apiFrameworks, media.apiFrameworks);
     }
 
     private void loadDeals(Impression impression) {
@@ -371,10 +387,10 @@ final class Query {
         }
     }
 
-    private void loadNumbers(TermSet target, long list) {
+    private void loadCodes(TermSet target, long list) {
         target.clear();
         for (int index = Spans.getStart(list); index < Spans.getEnd(list); index++) {
-            target.add(terms.hashNumber(getRequest().getElement(index)));
+            target.add(terms.encodeCode(getRequest().getElement(index)));
         }
     }
 

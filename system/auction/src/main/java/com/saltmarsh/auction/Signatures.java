@@ -54,9 +54,9 @@ final class Signatures {
 
     /** A campaign that can pay only some of its prices has both bits. A deal's fixed price can be below the bid price. */
     static long computeBudgetBits(IndexedCampaign campaign, long refusedPriceMicros) {
-        long minPriceMicros = campaign.hasTerm(Terms.DEAL, Terms.OPEN_AUCTION) ? campaign.bidPriceMicros : 1;
+        long minPriceMicros = campaign.hasTerm(Terms.DEAL, Terms.OPEN_AUCTION) ? campaign.getBidPriceMicros() : 1;
         return (RefusedPrices.canPay(refusedPriceMicros, minPriceMicros) ? FUNDED : 0)
-                | (RefusedPrices.canPay(refusedPriceMicros, campaign.maxPriceMicros) ? 0 : EXHAUSTED);
+                | (RefusedPrices.canPay(refusedPriceMicros, campaign.getMaxPriceMicros()) ? 0 : EXHAUSTED);
     }
 
     long computeSignature(IndexedCampaign campaign, long refusedPriceMicros) {

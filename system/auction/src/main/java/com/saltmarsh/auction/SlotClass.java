@@ -1,6 +1,5 @@
 package com.saltmarsh.auction;
 
-import it.unimi.dsi.fastutil.longs.LongList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,11 +7,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param podKeys the video's keys for one {@code poddedupe} setting
  */
-record SlotClass(int durationSeconds, int podSeconds, LongList podKeys) implements CreativeClass {
+record SlotClass(int durationSeconds, int podSeconds, TermList podKeys) implements CreativeClass {
+    @Override
+    public long computeFingerprint() {
+        return podKeys.computeFingerprint(Terms.combineHash(Terms.combineHash(0, durationSeconds), podSeconds));
+    }
+
     @Override
     public @Nullable Rule findViolation(Query query) {
-        for (int index = 0; index < podKeys.size(); index++) {
-            if (query.isDuplicateInPod(podKeys.getLong(index))) {
+        for (long podKey : podKeys.terms) {
+            if (query.isDuplicateInPod(podKey)) {
                 return Rule.PODDEDUPE;
             }
         }

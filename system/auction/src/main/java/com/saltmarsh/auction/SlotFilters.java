@@ -2,6 +2,7 @@ package com.saltmarsh.auction;
 
 import com.saltmarsh.openrtb.AdCom;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -23,10 +24,12 @@ final class SlotFilters {
     }
 
     void addCampaign(IndexedCampaign campaign) {
-        int offset = campaign.campaignIndex * SETTING_COUNT;
+        int offset = campaign.getCampaignIndex() * SETTING_COUNT;
         filterIds = IntArrays.grow(filterIds, offset + SETTING_COUNT);
         for (int setting = 0; setting < SETTING_COUNT; setting++) {
-            filterIds[offset + setting] = filtersBySetting[setting].acquireFilter(listClasses(campaign, setting));
+            filterIds[offset + setting] = campaign.hasTerm(Terms.FORMAT, Terms.VIDEO)
+                    ? acquireFilter(campaign, setting)
+                    : CreativeFilters.UNRESTRICTED;
         }
     }
 
@@ -73,17 +76,21 @@ final class SlotFilters {
         }
     }
 
-    private static List<CreativeClass> listClasses(IndexedCampaign campaign, int setting) {
+    private int acquireFilter(IndexedCampaign campaign, int setting) {
         List<CreativeClass> classes = new ArrayList<>();
-        for (IndexedCreative creative : campaign.creatives) {
-            if (creative.markup() instanceof VideoClass video) {
+        var classFingerprints = new LongArrayList();
+        for (int index = 0; index < campaign.getCreativeCount(); index++) {
+            if (campaign.getMarkup(index) instanceof VideoClass video) {
                 var slotClass = new SlotClass(
-                        video.durationSeconds(), video.getPodSeconds(), Pods.selectKeys(creative, setting));
-                if (!classes.contains(slotClass)) {
+                        video.durationSeconds(), video.getPodSeconds(), Pods.selectKeys(campaign, index, setting));
+                long fingerprint = slotClass.computeFingerprint();
+                if (!classFingerprints.contains(fingerprint)) {
+                    classFingerprints.add(fingerprint);
                     classes.add(slotClass);
                 }
             }
         }
-        return classes;
+        long fingerprint = TermList.wrap(classFingerprints.toLongArray()).computeFingerprint(0);
+        return filtersBySetting[setting].acquireFilter(fingerprint, () -> classes);
     }
 }

@@ -1,7 +1,6 @@
 package com.saltmarsh.auction;
 
 import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
 
 /**
@@ -76,31 +75,34 @@ final class TermSet {
         return indexOf(term) != ABSENT;
     }
 
-    boolean containsAny(LongList values) {
-        for (int index = 0; size > 0 && index < values.size(); index++) {
-            if (contains(values.getLong(index))) {
+    /** Reads the terms of {@code values} only if their Bloom filter overlaps that of this set. */
+    boolean containsAny(TermList values) {
+        if ((bloomFilter & values.bloomFilter) == 0) {
+            return false;
+        }
+        for (long term : values.terms) {
+            if (contains(term)) {
                 return true;
             }
         }
         return false;
     }
 
-    /** Reads {@code values}, which costs two cache misses, only if their Bloom filter overlaps that of this set. */
-    boolean containsAny(LongList values, long valuesBloomFilter) {
-        return (bloomFilter & valuesBloomFilter) != 0 && containsAny(values);
-    }
-
-    static long computeBloomFilter(LongList values) {
-        return values.longStream().reduce(0, (filter, term) -> filter | (1L << term));
-    }
-
-    boolean containsAll(LongList values) {
-        for (int index = 0; index < values.size(); index++) {
-            if (!contains(values.getLong(index))) {
+    boolean containsAll(TermList values) {
+        if (values.isEmpty()) {
+            return true;
+        }
+        for (long term : values.terms) {
+            if (!contains(term)) {
                 return false;
             }
         }
         return true;
+    }
+
+    /** Returns a word that has the bit {@code 1L << term} of each term. */
+    long getBloomFilter() {
+        return bloomFilter;
     }
 
     /** Reads the set as an allow list, which restricts nothing while it is empty. */
@@ -108,7 +110,7 @@ final class TermSet {
         return size == 0 || contains(term);
     }
 
-    boolean allowsAny(LongList values) {
+    boolean allowsAny(TermList values) {
         return size == 0 || containsAny(values);
     }
 

@@ -10,10 +10,7 @@ import com.saltmarsh.openrtb.Spans;
 import com.saltmarsh.openrtb.Words;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import java.lang.ref.WeakReference;
 import java.util.Arrays;
-import java.util.Map;
-import java.util.WeakHashMap;
 
 /**
  * Converts targeting values to terms. A term is the seeded 64-bit hash of a normalized value, so the index needs no
@@ -36,6 +33,7 @@ final class Terms {
     static final long VIDEO = 2;
 
     private static final long WWW_PREFIX = 'w' | ('w' << 8) | ('w' << 16) | ('.' << 24);
+    private static final long SCHEME_SEPARATOR = ':' | ('/' << 8) | ('/' << 16);
     private static final long STORE_ID_PREFIX = 'i' | ('d' << 8);
 
     /** How a string is normalized before it is hashed. */
@@ -49,7 +47,6 @@ final class Terms {
 
     private final long seed;
     private final Long2LongOpenHashMap countryTermsByCodeHash = new Long2LongOpenHashMap(512);
-    private final Map<Object, WeakReference<Object>> internedValues = new WeakHashMap<>();
 
     Terms(long seed) {
         this.seed = HashCommon.murmurHash3(seed ^ 0x9E3779B97F4A7C15L);
@@ -91,7 +88,17 @@ final class Terms {
         return HashCommon.murmurHash3(seed + number);
     }
 
-    /** Hashes a span of padded UTF-8 text. Allocates only to normalize a URL or non-ASCII text. */
+    /** Returns the term of an AdCOM code or a duration. Those below 64 have distinct bits in a {@link TermSet}'s filter. */
+    long encodeCode(long code) {
+        return code * (seed | 1);
+    }
+
+    /** Returns a hash of a sequence, given the hash of its prefix and its last value. */
+    static long combineHash(long prefixHash, long value) {
+        return HashCommon.murmurHash3(prefixHash + value + 0x9E3779B97F4A7C15L) + prefixHash * 0xD6E8FEB86659FD93L;
+    }
+
+    /** Hashes a span of padded UTF-8 text. Allocates only to normalize an unusual URL or non-ASCII text. */
     long hashSpan(byte[] text, long span, Normalization normalization) {
         return switch (normalization) {
             case NONE -> hashBytes(text, span, /* ignoresCase= */ false);
@@ -99,28 +106,18 @@ final class Terms {
                 Words.isAscii(text, span)
                         ? hashBytes(text, span, /* ignoresCase= */ true)
                         : hashId(LetterCase.convertToLowerCase(Spans.decodeString(text, span)));
-            case DOMAIN ->
-                isPlainHost(text, span)
-                        ? hashBytes(text, removeWwwPrefix(text, span), /* ignoresCase= */ true)
+            case DOMAIN -> {
+                long host = findPlainHost(text, span);
+                yield host != Spans.EMPTY
+                        ? hashBytes(text, removeWwwPrefix(text, host), /* ignoresCase= */ true)
                         : hashId(Domains.normalizeDomain(Spans.decodeString(text, span)));
+            }
             case APP_ID -> hashSpan(text, removeStoreIdPrefix(text, span), Normalization.LOWER_CASE);
             case COUNTRY -> {
                 long codeHash = hashSpan(text, span, Normalization.LOWER_CASE);
                 yield countryTermsByCodeHash.getOrDefault(codeHash, codeHash);
             }
         };
-    }
-
-    /** Returns the one instance that equals {@code value}, for as long as a campaign refers to it. */
-    @SuppressWarnings("unchecked") // Equal values have the same class.
-    <T> T internValue(T value) {
-        WeakReference<Object> reference = internedValues.get(value);
-        Object interned = reference == null ? null : reference.get();
-        if (interned != null) {
-            return (T) interned;
-        }
-        internedValues.put(value, new WeakReference<>(value));
-        return value;
     }
 
     private long hashString(String value, Normalization normalization) {
@@ -138,19 +135,22 @@ final class Terms {
         return hash;
     }
 
-    /** Returns whether {@link Domains#getHost} would change nothing but the case. */
-    private static boolean isPlainHost(byte[] text, long span) {
+    /**
+     * Returns the span that {@link Domains#getHost} would return in lower case, for an ASCII host with at most a scheme
+     * and a path. Returns an empty span for every other text.
+     */
+    private static long findPlainHost(byte[] text, long span) {
+        int start = Spans.getStart(span);
         int end = Spans.getEnd(span);
-        for (int index = Spans.getStart(span); index < end; index += Long.BYTES) {
-            long word = Words.readPrefix(text, index, end - index);
-            long plainBytes = Words.flagRange(convertToLowerCase(word), '_', 'z')
-                    | Words.flagRange(word, '0', '9')
-                    | Words.flagRange(word, '-', '.');
-            if ((word & Words.HIGH_BITS) != 0 || Long.bitCount(plainBytes) < Math.min(end - index, Long.BYTES)) {
-                return false;
+        int hostEnd = Words.findNameEnd(text, start, end);
+        if (hostEnd + 3 <= end && Words.readPrefix(text, hostEnd, 3) == SCHEME_SEPARATOR) {
+            start = hostEnd + 3;
+            hostEnd = Words.findNameEnd(text, start, end);
+            if (hostEnd < end && text[hostEnd] == '/') {
+                end = hostEnd;
             }
         }
-        return span == Spans.EMPTY || text[end - 1] != '.';
+        return hostEnd == end && start < end && text[end - 1] != '.' ? Spans.createSpan(start, end) : Spans.EMPTY;
     }
 
     private static long removeWwwPrefix(byte[] text, long span) {

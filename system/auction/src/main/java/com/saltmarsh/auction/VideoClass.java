@@ -6,7 +6,6 @@ import com.saltmarsh.campaign.MarkupFacts.MediaFile;
 import com.saltmarsh.openrtb.AdCom;
 import com.saltmarsh.openrtb.Impression.Video;
 import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,14 +27,14 @@ record VideoClass(
         boolean isSkippable,
         long mimeTerm,
         List<Encoding> encodings,
-        List<LongList> nonLinearApiTerms)
+        List<TermList> nonLinearApiTerms)
         implements MarkupClass {
 
     /** Outside the range of a request's codes, so that no {@code protocols} list admits an unknown protocol. */
     private static final long UNKNOWN_PROTOCOL_CODE = Long.MAX_VALUE;
 
     /** A media file. It needs one of {@code apiTerms} if there are any, and one of {@code deliveryTerms}. */
-    record Encoding(long mimeTerm, LongList apiTerms, int minBitrateKbps, int maxBitrateKbps, LongList deliveryTerms) {
+    record Encoding(long mimeTerm, TermList apiTerms, int minBitrateKbps, int maxBitrateKbps, TermList deliveryTerms) {
         static Encoding of(MediaFile file, String declaredType, Terms terms) {
             String mimeType = file.mimeType().isEmpty() || file.mimeType().equalsIgnoreCase(declaredType)
                     ? declaredType
@@ -47,10 +46,16 @@ record VideoClass(
             };
             return new Encoding(
                     terms.hashIgnoringCase(mimeType),
-                    hashFrameworks(file.apiFramework(), terms),
+                    MarkupClass.hashCodes(listFrameworks(file.apiFramework()), terms),
                     file.minBitrateKbps(),
                     file.maxBitrateKbps(),
                     MarkupClass.hashCodes(deliveryMethods, terms));
+        }
+
+        long computeFingerprint(long seed) {
+            long fingerprint = Terms.combineHash(seed, mimeTerm);
+            fingerprint = Terms.combineHash(Terms.combineHash(fingerprint, minBitrateKbps), maxBitrateKbps);
+            return deliveryTerms.computeFingerprint(apiTerms.computeFingerprint(fingerprint));
         }
 
         @Nullable
@@ -79,10 +84,10 @@ record VideoClass(
         return new VideoClass(
                 Common.of(creative, terms),
                 creative.durationSeconds(),
-                terms.hashNumber(creative.durationSeconds()),
+                terms.encodeCode(creative.durationSeconds()),
                 markupSeconds,
-                terms.hashNumber(markupSeconds),
-                terms.hashNumber(protocol == MarkupFacts.UNKNOWN_PROTOCOL ? UNKNOWN_PROTOCOL_CODE : protocol),
+                terms.encodeCode(markupSeconds),
+                terms.encodeCode(protocol == MarkupFacts.UNKNOWN_PROTOCOL ? UNKNOWN_PROTOCOL_CODE : protocol),
                 facts.hasLinear(),
                 facts.hasNonLinear(),
                 facts.isSkippable(),
@@ -91,8 +96,9 @@ record VideoClass(
                         .map(file -> Encoding.of(file, declaredType, terms))
                         .toList(),
                 facts.nonLinearApiFrameworks().stream()
-                        .map(name -> hashFrameworks(name, terms))
+                        .map(VideoClass::listFrameworks)
                         .distinct()
+                        .map(frameworks -> MarkupClass.hashCodes(frameworks, terms))
                         .toList());
     }
 
@@ -104,17 +110,16 @@ record VideoClass(
                 : Math.ceilDiv(markupMillis, 1000);
     }
 
-    private static LongList hashFrameworks(String name, Terms terms) {
-        List<Integer> frameworks = switch (name) {
+    private static List<Integer> listFrameworks(String name) {
+        return switch (name) {
             case "VPAID" -> AdCom.VPAID_FRAMEWORKS;
             case "SIMID" -> AdCom.SIMID_FRAMEWORKS;
             case "MRAID" -> AdCom.MRAID_FRAMEWORKS;
             default -> List.of();
         };
-        return MarkupClass.hashCodes(frameworks, terms);
     }
 
-    private static boolean supportsApi(Query query, LongList apiTerms) {
+    private static boolean supportsApi(Query query, TermList apiTerms) {
         return apiTerms.isEmpty() || query.video.apiFrameworks.containsAny(apiTerms);
     }
 
@@ -141,6 +146,31 @@ record VideoClass(
         hash = HashCommon.murmurHash3(hash + video.linearity);
         hash = HashCommon.murmurHash3(hash + video.podDurationSeconds);
         return HashCommon.murmurHash3(hash + query.computeAvailablePodSeconds());
+    }
+
+    @Override
+    public long computeFingerprint() {
+        long fingerprint = Terms.combineHash(common.computeFingerprint(), Terms.VIDEO);
+        int flags = (hasLinear ? 1 : 0) | (hasNonLinear ? 2 : 0) | (isSkippable ? 4 : 0);
+        for (long value : new long[] {
+            durationSeconds,
+            durationTerm,
+            markupSeconds,
+            markupDurationTerm,
+            protocolTerm,
+            flags,
+            mimeTerm,
+            encodings.size()
+        }) {
+            fingerprint = Terms.combineHash(fingerprint, value);
+        }
+        for (Encoding encoding : encodings) {
+            fingerprint = encoding.computeFingerprint(fingerprint);
+        }
+        for (TermList apiTerms : nonLinearApiTerms) {
+            fingerprint = apiTerms.computeFingerprint(fingerprint);
+        }
+        return fingerprint;
     }
 
     @Override

@@ -1,7 +1,7 @@
 package com.saltmarsh.campaign;
 
+import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Pattern;
 
 /**
  * One ad of a campaign. A banner has {@code width} and {@code height}; a video has {@code durationSeconds} and
@@ -20,7 +20,7 @@ public record Creative(
         CreativeMetadata metadata,
         MarkupFacts facts) {
 
-    private static final Pattern CATEGORY_SEPARATOR = Pattern.compile("[,;|]");
+    private static final String CATEGORY_SEPARATORS = ",;|";
 
     /** The kind of impression that a creative fits. */
     public enum Format {
@@ -85,11 +85,20 @@ public record Creative(
 
     /** Returns the codes in {@code categories}, whose values may have spaces around them or be lists, as in a CSV cell. */
     public List<String> listCategoryCodes() {
-        return categories.stream()
-                .flatMap(CATEGORY_SEPARATOR::splitAsStream)
-                .map(String::strip)
-                .filter(code -> !code.isEmpty())
-                .toList();
+        List<String> codes = new ArrayList<>(categories.size());
+        for (String category : categories) {
+            int start = 0;
+            for (int end = 0; end <= category.length(); end++) {
+                if (end == category.length() || CATEGORY_SEPARATORS.indexOf(category.charAt(end)) >= 0) {
+                    String code = category.substring(start, end).strip();
+                    if (!code.isEmpty()) {
+                        codes.add(code);
+                    }
+                    start = end + 1;
+                }
+            }
+        }
+        return codes;
     }
 
     /** Returns the creative with facts that are derived from its markup again. */

@@ -5,13 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.saltmarsh.auction.BruteForceMatcher.Match;
 import com.saltmarsh.auction.BruteForceMatcher.Request;
 import com.saltmarsh.campaign.Campaign;
+import com.saltmarsh.campaign.CampaignPart;
 import com.saltmarsh.openrtb.TestRequests;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
@@ -35,8 +38,7 @@ class CampaignIndexPropertyTest {
             for (int edit = 0; edit < 40; edit++) {
                 int campaignIndex = random.nextInt(campaigns.length);
                 if (random.nextBoolean()) {
-                    campaigns[campaignIndex] = market.drawCampaign();
-                    index.put(campaignIndex, campaigns[campaignIndex]);
+                    campaigns[campaignIndex] = editCampaign(index, campaignIndex, campaigns[campaignIndex]);
                 } else {
                     exhausted.set(campaignIndex, random.nextBoolean());
                     index.setExhausted(campaignIndex, exhausted.get(campaignIndex));
@@ -44,6 +46,29 @@ class CampaignIndexPropertyTest {
             }
             checkRandomRequest(index, campaigns, exhausted);
         }
+        IntStream.range(0, campaigns.length).forEach(index::remove);
+        CampaignEncoder encoder = index.encoder;
+        assertThat(List.of(encoder.advertisers, encoder.contents, encoder.markups, encoder.sharedLists))
+                .allMatch(table -> table.getValueCount() == 0);
+    }
+
+    /** Puts a new campaign that keeps random parts of {@code previous}, and returns the combination. */
+    private Campaign editCampaign(CampaignIndex index, int campaignIndex, Campaign previous) {
+        Campaign edit = market.drawCampaign();
+        var keptParts = EnumSet.allOf(CampaignPart.class);
+        keptParts.removeIf(_ -> random.nextInt(3) > 0);
+        index.put(campaignIndex, /* revision= */ 0, edit, keptParts);
+        return new Campaign(
+                edit.id(),
+                edit.advertiserId(),
+                edit.status(),
+                0,
+                edit.bidPriceMicros(),
+                edit.maxBidPriceMicros(),
+                edit.startTime(),
+                edit.endTime(),
+                (keptParts.contains(CampaignPart.TARGETING) ? previous : edit).targeting(),
+                (keptParts.contains(CampaignPart.CREATIVES) ? previous : edit).creatives());
     }
 
     private void checkRandomRequest(CampaignIndex index, Campaign[] campaigns, BitSet exhausted) {

@@ -31,9 +31,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class ConcurrentSearchTest {
-    private static final int CAMPAIGN_COUNT = 400;
+    private static final int CAMPAIGN_COUNT = 300;
     private static final int READER_COUNT = 3;
-    private static final int READS_PER_READER = 400;
+    private static final int READS_PER_READER = 1500;
     private static final Instant NOW = Instant.ofEpochMilli(5);
 
     /** The state of one campaign after a write. Each write changes either the campaign or its exhaustion. */

@@ -30,6 +30,7 @@ class IndexFilterPropertyTest {
     private static final String[] COUNTRIES = Locale.getISOCountries();
 
     private final Terms terms = new Terms(0);
+    private final CampaignEncoder encoder = new CampaignEncoder(terms);
     private final TreeMap<Integer, IndexedCampaign> activeCampaigns = new TreeMap<>();
     private final BitSet exhausted = new BitSet();
     private CampaignIndex index;
@@ -63,8 +64,7 @@ class IndexFilterPropertyTest {
     private void editCampaign(int campaignIndex, boolean isActive) {
         Campaign campaign = drawCampaign(isActive);
         index.put(campaignIndex, campaign);
-        activeCampaigns.compute(
-                campaignIndex, (_, _) -> isActive ? IndexedCampaign.of(campaignIndex, 0, campaign, terms) : null);
+        activeCampaigns.compute(campaignIndex, (_, _) -> isActive ? encoder.encode(campaignIndex, campaign) : null);
     }
 
     private int checkRandomRequest() {
