@@ -51,6 +51,10 @@ final class ScenarioFixture {
     }
 
     ScenarioFixture(Durability durability, WitnessPolicy policy, Duration deadline, List<String> walletZones) {
+        this(durability, policy, deadline, walletZones, /* embedsBidder= */ false);
+    }
+
+    ScenarioFixture(Durability durability, WitnessPolicy policy, Duration deadline, List<String> walletZones, boolean embedsBidder) {
         var latencies = new Latencies(_ -> 200_000, _ -> 1_000_000, _ -> 1_000_000, _ -> 0);
         cluster = new SimulatedCluster(
                 scheduler,
@@ -63,8 +67,7 @@ final class ScenarioFixture {
                         latencies,
                         _ -> new SyntheticMatcher(),
                         true,
-                        policy),
-                walletZones);
+                        policy, embedsBidder), walletZones);
         receiptChecker = new DurabilityChecker(cluster);
         receiptChecker.forbidLoss();
         List.of(new MoneyChecker(cluster), receiptChecker, new FloorChecker(cluster))

@@ -178,14 +178,14 @@ final class ActiveLease {
             delayNanos = pipeline.runTimers(clock.getNanos());
         }
         delayNanos =
-                Math.min(delayNanos, witnessTable.selectActiveWitnesses(ticked, router.getSwitchCostNanos(), nowNanos));
+                Math.min(delayNanos, witnessTable.bypassLateWitnesses(ticked, router.getSwitchCostNanos(), pipeline::tryAbandonWitnesses, nowNanos));
         log.requestSync(ticked);
         pipeline.sendResponses();
         long confirmedVersion = pipeline.deliveries.confirmCatalogVersion(catalog.getVersion());
         if (ticked) {
             streamTable.endInactiveStreams(config.timeouts().streamTimeout(), nowNanos);
             witnessTable.checkWitnesses();
-            witnessTable.removeWaitingRequests(pipeline::tryAbandonWitnesses);
+            
             wallet.sweepAccounts();
             supersededEntries.removeExpiredEntries();
             router.onTick(nowNanos);

@@ -52,6 +52,9 @@ final class StreamChain {
     /** The number of other bidders' open streams that this bidder is a witness of. */
     int witnessedStreamCount;
 
+    /** The witnesses of the embedded bidder's newest open stream that this bidder is one of. */
+    @Nullable StreamWitnesses embeddedWitnesses;
+
     private boolean permitsBids;
     private long bidderDecidedSequence;
 

@@ -1,5 +1,6 @@
 package com.saltmarsh.protocol.cell;
 
+import org.jspecify.annotations.Nullable;
 import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.message.WitnessMessage.CopyAck;
 import java.util.Arrays;
@@ -56,6 +57,9 @@ final class StreamWitnesses implements OfferCopies {
 
     private record WaitingRequest(long sequence, PendingRequest request, long sinceNanos) {}
 
+    /** Null for the first stream of a connection. */
+    private final @Nullable BidderStream bidder;
+
     private final List<BidderStream> members;
     private final int ackCount;
     private final int activeCount;
@@ -82,10 +86,11 @@ final class StreamWitnesses implements OfferCopies {
     /** The witnesses that are silent toward the bidder too. */
     private int unreachableMask;
 
-    StreamWitnesses(List<BidderStream> members, int ackCount, int activeCount, boolean isIdle, long runningNanos) {
+    StreamWitnesses(@Nullable BidderStream bidder, List<BidderStream> members, int ackCount, int activeCount, boolean isIdle, long runningNanos) {
         this.activeCount = activeCount;
         this.isIdle = isIdle;
-        this.members = members;
+        this.bidder = bidder;
+ this.members = members;
         this.ackCount = ackCount;
         copies = new Copy[members.size()];
         delaysNanos = new long[members.size()];
@@ -97,7 +102,7 @@ final class StreamWitnesses implements OfferCopies {
     }
 
     static StreamWitnesses createEmpty() {
-        return new StreamWitnesses(List.of(), 0, 0, /* isIdle= */ false, 0);
+        return new StreamWitnesses(null, List.of(), 0, 0, /* isIdle= */ false, 0);
     }
 
     List<BidderStream> getMembers() {
@@ -150,8 +155,25 @@ final class StreamWitnesses implements OfferCopies {
                 delaysNanos[delayCount++] = copies[index].estimateDelayNanos(nowNanos);
             }
         }
+        long delayNanos = findQuorumDelayNanos(delayCount);
+        if (bidder == null || bidder.isEmbedded()) {
+            return delayNanos;
+        }
+        for (int index = 0; index < copies.length; index++) {
+            delaysNanos[index] = getStallNanos(members.get(index), nowNanos);
+        }
+        return Math.max(delayNanos, Math.max(getStallNanos(bidder, nowNanos), findQuorumDelayNanos(copies.length)));
+    }
+
+    private long findQuorumDelayNanos(int delayCount) {
         Arrays.sort(delaysNanos, 0, delayCount);
         return delayCount == 0 ? 0 : delaysNanos[ackCount - 1];
+    }
+
+    /** While the embedded bidder has the requests, only its copies show at once that a standalone bidder has stalled. */
+    private static long getStallNanos(BidderStream standalone, long nowNanos) {
+        StreamWitnesses witnesses = standalone.chain.embeddedWitnesses;
+        return witnesses == null ? 0 : witnesses.getBacklogNanos(standalone, nowNanos);
     }
 
     /** Returns how long {@code witness} has owed an acknowledgement; 0 if it is no member. */
@@ -250,7 +272,7 @@ final class StreamWitnesses implements OfferCopies {
         BidderStream witness = members.get(index);
         long delayNanos = witness.state == BidderStream.State.ENDED || copies[index].nextSequence < 0
                 ? Long.MAX_VALUE / 2
-                : Math.max(copies[index].estimateDelayNanos(nowNanos), witness.getBacklogNanos(nowNanos));
+                : Math.max(copies[index].estimateDelayNanos(nowNanos), Math.max(witness.getBacklogNanos(nowNanos), getStallNanos(witness, nowNanos)));
         return delayNanos + (isActive(index) ? 0 : MIN_SWITCH_GAIN_NANOS + switchCostNanos);
     }
 
@@ -263,12 +285,15 @@ final class StreamWitnesses implements OfferCopies {
         waitingRequests.add(new WaitingRequest(sequence, request, nowNanos));
     }
 
-    /** Removes the oldest waiting requests while {@code remover} accepts them and the time that they have waited. */
+    /**
+     * Removes the oldest waiting requests while {@code remover} accepts them and the time that they have waited. That is
+     * {@link Long#MAX_VALUE} if they can no longer be witnessed.
+     */
     void removeWaitingRequests(long nowNanos, BiPredicate<PendingRequest, Long> remover) {
         while (!waitingRequests.isEmpty()
                 && remover.test(
                         waitingRequests.element().request(),
-                        nowNanos - waitingRequests.element().sinceNanos())) {
+                        hasQuorum() && !isIdle ? nowNanos - waitingRequests.element().sinceNanos() : Long.MAX_VALUE)) {
             waitingRequests.remove();
         }
     }

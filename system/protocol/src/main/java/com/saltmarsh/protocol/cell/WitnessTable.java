@@ -168,18 +168,21 @@ final class WitnessTable {
     }
 
     /**
-     * Moves on from late witnesses, and returns the delay until the next call. Streams without an unwitnessed offer are
-     * visited only if {@code includeIdle}.
+     * Moves streams from late witnesses to standby ones, and requests to other streams if {@code remover} accepts them; see
+     * {@link StreamWitnesses#removeWaitingRequests}. Returns the delay until the next call. Streams without an unwitnessed
+     * offer are visited only if {@code includeIdle}.
      */
-    long selectActiveWitnesses(boolean includeIdle, long switchCostNanos, long nowNanos) {
+    long bypassLateWitnesses(boolean includeIdle, long switchCostNanos, BiPredicate<PendingRequest, Long> remover, long nowNanos) {
         long delayNanos = Long.MAX_VALUE;
         for (int index = 0; index < streams.size(); index++) {
             BidderStream stream = streams.get(index);
             for (OfferStream offerStream : stream.chain.openStreams) {
-                if (offerStream.witnesses.hasStandby()
-                        && (offerStream.witnesses.hasUnwitnessedOffers()
-                                || (includeIdle && offerStream.witnesses.hasEndedWitness()))) {
-                    updateActiveWitnesses(stream, offerStream, switchCostNanos, nowNanos);
+                StreamWitnesses witnesses = offerStream.witnesses;
+                witnesses.removeWaitingRequests(nowNanos, remover);
+                if (witnesses.hasUnwitnessedOffers() || (includeIdle && witnesses.hasEndedWitness())) {
+                    if (witnesses.hasStandby()) {
+                        updateActiveWitnesses(stream, offerStream, switchCostNanos, nowNanos);
+                    }
                     delayNanos = StreamWitnesses.MIN_SWITCH_GAIN_NANOS;
                 }
             }
@@ -194,13 +197,7 @@ final class WitnessTable {
         }
     }
 
-    /** See {@link StreamWitnesses#removeWaitingRequests}. */
-    void removeWaitingRequests(BiPredicate<PendingRequest, Long> remover) {
-        for (BidderStream stream : streams) {
-            stream.chain.openStreams.forEach(
-                    offerStream -> offerStream.witnesses.removeWaitingRequests(clock.getNanos(), remover));
-        }
-    }
+    
 
     /**
      * Returns a request for each stream whose witnesses are lost, leaving, lagging or too few. A successor that may not bid
@@ -282,12 +279,14 @@ final class WitnessTable {
                 int ackCount = stream.chain.policy.shrinkTo(members.size()).ackCount();
                 // An embedded bidder has most of its cell's traffic, whose retained offers a standby would take too
                 // long to copy.
-                var witnesses = new StreamWitnesses(
-                        members,
+                var witnesses = new StreamWitnesses(stream, members,
                         ackCount,
                         stream.isEmbedded() ? members.size() : ackCount,
                         stream.chain.requestsIdleSuccessor,
                         ticker.getRunningNanos());
+                if (stream.isEmbedded()) {
+                    members.forEach(member -> member.chain.embeddedWitnesses = witnesses);
+                }
                 stream.chain.addSuccessor(new OfferStream(streamId, log, witnesses));
                 applyFloor(stream);
                 bySuccessorId.put(streamId, stream);
@@ -320,6 +319,9 @@ final class WitnessTable {
         bySuccessorId.remove(offerStream.id);
         for (BidderStream witness : offerStream.witnesses.getMembers()) {
             witness.chain.witnessedStreamCount--;
+            if (offerStream.witnesses.equals(witness.chain.embeddedWitnesses)) {
+                witness.chain.embeddedWitnesses = null;
+            }
             witness.send(new StopCopy(offerStream.id));
         }
     }
@@ -343,6 +345,10 @@ final class WitnessTable {
     }
 
     private void startSwitch(BidderStream stream, OfferStream successor) {
+        if (stream.hasOpenBatch()) {
+            // Its requests were routed for the present witnesses, and the successor may be idle.
+            stream.sendBatch(clock.getNanos());
+        }
         stream.chain.switching = true;
         updateActiveWitnesses(stream, successor, 0, clock.getNanos());
         stream.send(new StreamSwitch(successor.id));
