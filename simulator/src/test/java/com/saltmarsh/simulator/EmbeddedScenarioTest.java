@@ -1,17 +1,17 @@
 package com.saltmarsh.simulator;
 
-import com.saltmarsh.protocol.model.NodeInfo;
-import com.saltmarsh.protocol.ledger.AdminCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.saltmarsh.protocol.cell.Caller;
 import com.saltmarsh.protocol.cell.EmbeddedState;
+import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.CellLease;
 import com.saltmarsh.protocol.ledger.ClosedStream;
 import com.saltmarsh.protocol.ledger.LedgerStream;
 import com.saltmarsh.protocol.model.CopyFloor;
 import com.saltmarsh.protocol.model.LeaseState;
 import com.saltmarsh.protocol.model.LeaseTerms.Durability;
+import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.NodeInfo.Role;
 import com.saltmarsh.protocol.model.WitnessPolicy;
 import com.saltmarsh.simulator.cluster.ClusterObserver;
@@ -168,7 +168,7 @@ class EmbeddedScenarioTest {
         startDefaultCell();
         CellLease lease = fixture.findLease(gateway);
         long streamId = findEmbeddedStream().getId();
-        
+
         getBidder(0).getProcess().kill();
         getBidder(1).getProcess().pauseFor(Duration.ofSeconds(4));
         gateway.getProcess().kill();
@@ -307,8 +307,8 @@ class EmbeddedScenarioTest {
         var witness = getBidder(0).getProcess().getInfo();
         getBidder(0).getProcess().kill();
         cluster.getConsensus()
-                .proposeCommand(new AdminCommand.RegisterNode(
-                        new NodeInfo(Role.BIDDER, witness.name(), 1, "g", "", "", "")));
+                .proposeCommand(
+                        new AdminCommand.RegisterNode(new NodeInfo(Role.BIDDER, witness.name(), 1, "g", "", "", "")));
         fixture.runForSeconds(1);
 
         assertThat(cluster.getLedger().getTopology().getBidFloor()).isEqualTo(CopyFloor.TWO_HOSTS);

@@ -54,7 +54,12 @@ final class ScenarioFixture {
         this(durability, policy, deadline, walletZones, /* embedsBidder= */ false);
     }
 
-    ScenarioFixture(Durability durability, WitnessPolicy policy, Duration deadline, List<String> walletZones, boolean embedsBidder) {
+    ScenarioFixture(
+            Durability durability,
+            WitnessPolicy policy,
+            Duration deadline,
+            List<String> walletZones,
+            boolean embedsBidder) {
         var latencies = new Latencies(_ -> 200_000, _ -> 1_000_000, _ -> 1_000_000, _ -> 0);
         cluster = new SimulatedCluster(
                 scheduler,
@@ -67,7 +72,9 @@ final class ScenarioFixture {
                         latencies,
                         _ -> new SyntheticMatcher(),
                         true,
-                        policy, embedsBidder), walletZones);
+                        policy,
+                        embedsBidder),
+                walletZones);
         receiptChecker = new DurabilityChecker(cluster);
         receiptChecker.forbidLoss();
         List.of(new MoneyChecker(cluster), receiptChecker, new FloorChecker(cluster))

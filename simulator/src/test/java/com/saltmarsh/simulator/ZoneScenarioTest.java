@@ -97,6 +97,8 @@ class ZoneScenarioTest {
             heal.run();
             fixture.scheduler.runFor(Duration.ofMillis(200));
         }
+        // The last retransmission can follow the partition's end by 400 ms. A witness stays slow for 5 s.
+        fixture.scheduler.runFor(Duration.ofMillis(500));
 
         assertBidsSurviveZoneLoss(fixture, gateway, localBidders);
         assertThat(fixture.answers).containsOnly("bid");

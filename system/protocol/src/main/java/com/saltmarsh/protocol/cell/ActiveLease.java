@@ -177,15 +177,17 @@ final class ActiveLease {
             // Its offers join this poll's sync, and may need grants.
             delayNanos = pipeline.runTimers(clock.getNanos());
         }
-        delayNanos =
-                Math.min(delayNanos, witnessTable.bypassLateWitnesses(ticked, router.getSwitchCostNanos(), pipeline::tryAbandonWitnesses, nowNanos));
+        delayNanos = Math.min(
+                delayNanos,
+                witnessTable.bypassLateWitnesses(
+                        ticked, router.getSwitchCostNanos(), pipeline::tryAbandonWitnesses, nowNanos));
         log.requestSync(ticked);
         pipeline.sendResponses();
         long confirmedVersion = pipeline.deliveries.confirmCatalogVersion(catalog.getVersion());
         if (ticked) {
             streamTable.endInactiveStreams(config.timeouts().streamTimeout(), nowNanos);
             witnessTable.checkWitnesses();
-            
+
             wallet.sweepAccounts();
             supersededEntries.removeExpiredEntries();
             router.onTick(nowNanos);

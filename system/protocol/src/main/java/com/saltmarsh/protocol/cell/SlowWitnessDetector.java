@@ -16,6 +16,9 @@ final class SlowWitnessDetector {
     private long score;
     private boolean isSlow;
 
+    /** The bidder last reached the witness while the gateway did not, so the delay is on the gateway's link. */
+    boolean isRelayed;
+
     /** {@code overdueNanos} is the age of the witness's oldest outstanding reply, minus the deadline. */
     void onTick(long overdueNanos) {
         if (overdueNanos >= 0 && overdueNanos < MAX_OVERDUE_NANOS) {

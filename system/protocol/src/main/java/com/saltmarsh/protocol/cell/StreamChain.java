@@ -53,7 +53,8 @@ final class StreamChain {
     int witnessedStreamCount;
 
     /** The witnesses of the embedded bidder's newest open stream that this bidder is one of. */
-    @Nullable StreamWitnesses embeddedWitnesses;
+    @Nullable
+    StreamWitnesses embeddedWitnesses;
 
     private boolean permitsBids;
     private long bidderDecidedSequence;

@@ -1,6 +1,5 @@
 package com.saltmarsh.protocol.cell;
 
-import org.jspecify.annotations.Nullable;
 import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.message.WitnessMessage.CopyAck;
 import java.util.Arrays;
@@ -10,6 +9,7 @@ import java.util.PriorityQueue;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** The witnesses of one stream, which never change, and how far they have acknowledged it. Only {@code activeCount}
  * of them are active and get its offers. Another takes over, with the retained offers, when it would be faster. */
@@ -86,11 +86,17 @@ final class StreamWitnesses implements OfferCopies {
     /** The witnesses that are silent toward the bidder too. */
     private int unreachableMask;
 
-    StreamWitnesses(@Nullable BidderStream bidder, List<BidderStream> members, int ackCount, int activeCount, boolean isIdle, long runningNanos) {
+    StreamWitnesses(
+            @Nullable BidderStream bidder,
+            List<BidderStream> members,
+            int ackCount,
+            int activeCount,
+            boolean isIdle,
+            long runningNanos) {
         this.activeCount = activeCount;
         this.isIdle = isIdle;
         this.bidder = bidder;
- this.members = members;
+        this.members = members;
         this.ackCount = ackCount;
         copies = new Copy[members.size()];
         delaysNanos = new long[members.size()];
@@ -272,7 +278,9 @@ final class StreamWitnesses implements OfferCopies {
         BidderStream witness = members.get(index);
         long delayNanos = witness.state == BidderStream.State.ENDED || copies[index].nextSequence < 0
                 ? Long.MAX_VALUE / 2
-                : Math.max(copies[index].estimateDelayNanos(nowNanos), Math.max(witness.getBacklogNanos(nowNanos), getStallNanos(witness, nowNanos)));
+                : Math.max(
+                        copies[index].estimateDelayNanos(nowNanos),
+                        Math.max(witness.getBacklogNanos(nowNanos), getStallNanos(witness, nowNanos)));
         return delayNanos + (isActive(index) ? 0 : MIN_SWITCH_GAIN_NANOS + switchCostNanos);
     }
 
@@ -293,7 +301,9 @@ final class StreamWitnesses implements OfferCopies {
         while (!waitingRequests.isEmpty()
                 && remover.test(
                         waitingRequests.element().request(),
-                        hasQuorum() && !isIdle ? nowNanos - waitingRequests.element().sinceNanos() : Long.MAX_VALUE)) {
+                        hasQuorum() && !isIdle
+                                ? nowNanos - waitingRequests.element().sinceNanos()
+                                : Long.MAX_VALUE)) {
             waitingRequests.remove();
         }
     }

@@ -172,7 +172,8 @@ final class WitnessTable {
      * {@link StreamWitnesses#removeWaitingRequests}. Returns the delay until the next call. Streams without an unwitnessed
      * offer are visited only if {@code includeIdle}.
      */
-    long bypassLateWitnesses(boolean includeIdle, long switchCostNanos, BiPredicate<PendingRequest, Long> remover, long nowNanos) {
+    long bypassLateWitnesses(
+            boolean includeIdle, long switchCostNanos, BiPredicate<PendingRequest, Long> remover, long nowNanos) {
         long delayNanos = Long.MAX_VALUE;
         for (int index = 0; index < streams.size(); index++) {
             BidderStream stream = streams.get(index);
@@ -196,8 +197,6 @@ final class WitnessTable {
             stream.send(new ActiveWitnesses(offerStream.id, offerStream.witnesses.getActiveMask()));
         }
     }
-
-    
 
     /**
      * Returns a request for each stream whose witnesses are lost, leaving, lagging or too few. A successor that may not bid
@@ -279,7 +278,9 @@ final class WitnessTable {
                 int ackCount = stream.chain.policy.shrinkTo(members.size()).ackCount();
                 // An embedded bidder has most of its cell's traffic, whose retained offers a standby would take too
                 // long to copy.
-                var witnesses = new StreamWitnesses(stream, members,
+                var witnesses = new StreamWitnesses(
+                        stream,
+                        members,
                         ackCount,
                         stream.isEmbedded() ? members.size() : ackCount,
                         stream.chain.requestsIdleSuccessor,
@@ -373,8 +374,13 @@ final class WitnessTable {
         // A pause of the gateway does not count against a witness.
         long dueNanos = ticker.getDueNanos();
         chain.slowWitnessDetectors.forEach((witness, detector) -> {
+            if (chain.current.witnesses.getMembers().contains(witness)) {
+                detector.isRelayed = !detector.isSlow() && chain.current.witnesses.isReachableFromBidder(witness);
+            } else if (!witness.hasUnansweredBatch()) {
+                detector.isRelayed = false;
+            }
             detector.onTick(Math.max(
-                            witness.getBacklogNanos(dueNanos),
+                            detector.isRelayed ? 0 : witness.getBacklogNanos(dueNanos),
                             chain.current.witnesses.getBacklogNanos(witness, dueNanos))
                     - deadlineNanos);
             // Regular heartbeats can stay in phase with periodic stalls, and so miss them.
