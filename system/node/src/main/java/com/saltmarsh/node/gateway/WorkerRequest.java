@@ -66,6 +66,11 @@ final class WorkerRequest implements Caller {
     }
 
     @Override
+    public boolean needsStandaloneBidder() {
+        return ranking == null;
+    }
+
+    @Override
     public void deliverBids(Delivery delivery) {
         returnAnswer(delivery);
     }

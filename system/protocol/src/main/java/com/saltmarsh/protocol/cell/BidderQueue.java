@@ -26,6 +26,7 @@ final class BidderQueue {
     /** An unused bidder's service time approaches the cell's lowest in this time, so that it is measured again. */
     private static final int SERVICE_DECAY_TICKS = 128;
 
+    private static final int FAILURE_SAMPLE_COUNT = 4;
     private static final int UTILIZATION_TICKS = 16;
     private static final int MIN_ROUND_TRIP_RISE_TICKS = 256;
 
@@ -46,6 +47,9 @@ final class BidderQueue {
     private long firstFinishNanos;
     private long lastFinishNanos;
 
+    /** The recent share of auctions that failed, as when the pricer throws. */
+    private double failureShare;
+
     private long tickBusyNanos;
     private double utilization;
 
@@ -54,7 +58,7 @@ final class BidderQueue {
     }
 
     static int computeWeight(PendingRequest request) {
-        return 1 + request.body.length / BYTES_PER_WEIGHT;
+        return request.ranking != null ? 1 : 1 + request.body.length / BYTES_PER_WEIGHT;
     }
 
     boolean isEmpty() {
@@ -80,15 +84,21 @@ final class BidderQueue {
      * @param queueNanos how long the batch waited in the bidder for earlier ones
      * @param busyNanos how long its auctions took
      * @param expiredCount its requests that the bidder answered with a timeout, which mostly take no time
+     * @param failedCount those whose auction failed
      */
-    List<PendingRequest> finishBatch(long queueNanos, long busyNanos, int expiredCount, long nowNanos) {
+    List<PendingRequest> finishBatch(
+            long queueNanos, long busyNanos, int expiredCount, int failedCount, long nowNanos) {
         SentBatch batch = batches.remove();
         long finishNanos = batch.sendNanos() + queueNanos + busyNanos;
         long roundTripNanos = Math.max(0, nowNanos - finishNanos);
         roundTrip.recordSample(roundTripNanos);
         minRoundTripNanos = Math.min(minRoundTripNanos, roundTripNanos);
-        if (batch.weight() > expiredCount || busyNanos > estimateWorkNanos(batch.weight()) && expiredCount > 0) {
-            recordServiceTime(Math.max(1, batch.weight() - expiredCount), busyNanos);
+        int servedWeight = batch.weight() - expiredCount - failedCount;
+        if (servedWeight > 0 || (expiredCount > 0 && busyNanos > estimateWorkNanos(batch.weight()))) {
+            recordServiceTime(Math.max(1, servedWeight), busyNanos);
+        }
+        if (!batch.requests().isEmpty()) {
+            failureShare += ((double) failedCount / batch.requests().size() - failureShare) / FAILURE_SAMPLE_COUNT;
         }
         tickBusyNanos += batch.weight() > 0 ? busyNanos : 0;
         predictFinishTimes(finishNanos);
@@ -137,6 +147,11 @@ final class BidderQueue {
         return batches.isEmpty() ? 0 : nowNanos - firstFinishNanos;
     }
 
+    /** A failure is quick, so without this cost a failing bidder would attract the cell's requests. */
+    long getFailureCostNanos() {
+        return (long) (failureShare * tuning.deadlineNanos());
+    }
+
     long getBacklogNanos(long nowNanos) {
         return batches.isEmpty() ? 0 : nowNanos - batches.getFirst().sendNanos();
     }
@@ -172,6 +187,7 @@ final class BidderQueue {
         } else if (tickBusyNanos == 0) {
             serviceNanos -= Math.max(0, serviceNanos - lowestServiceNanos) / SERVICE_DECAY_TICKS;
         }
+        failureShare -= failureShare / SERVICE_DECAY_TICKS;
         utilization += ((double) tickBusyNanos / elapsedNanos - utilization) / UTILIZATION_TICKS;
         tickBusyNanos = 0;
     }

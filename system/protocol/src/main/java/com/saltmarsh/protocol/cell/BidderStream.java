@@ -52,6 +52,12 @@ final class BidderStream {
     /** The wallet has reported that the bidder lost it. No offer becomes a bid after that, even one in flight. */
     boolean isIsolated;
 
+    /** The pricer that the bidder has; empty if it has none. */
+    String pricerName = "";
+
+    /** The pricer that its batches ask for; empty for the built-in prices. */
+    String activePricerName = "";
+
     /** The value of the latest {@link StreamBlocked}. */
     private boolean isBlocked = true;
 
@@ -189,11 +195,15 @@ final class BidderStream {
     /** Removes the oldest unanswered batch, which {@code reply} answers, and returns its requests. */
     List<PendingRequest> takeBatch(ReplyBatch reply, long nowNanos) {
         int expiredCount = 0;
+        int failedCount = 0;
         for (AuctionReply auction : reply.replies()) {
-            expiredCount += auction instanceof NoOffer(NoBidReason reason) && reason == NoBidReason.TIMEOUT ? 1 : 0;
+            if (auction instanceof NoOffer(NoBidReason reason)) {
+                expiredCount += reason == NoBidReason.TIMEOUT ? 1 : 0;
+                failedCount += reason == NoBidReason.UNAVAILABLE ? 1 : 0;
+            }
         }
         List<PendingRequest> requests =
-                queue.finishBatch(reply.queueNanos(), reply.serviceNanos(), expiredCount, nowNanos);
+                queue.finishBatch(reply.queueNanos(), reply.serviceNanos(), expiredCount, failedCount, nowNanos);
         silentTickCount = 0;
         dispatchCount -= requests.size();
         return requests;
@@ -216,7 +226,9 @@ final class BidderStream {
      */
     long estimateLatencyNanos(long nowNanos) {
         return Math.max(
-                queue.estimateReplyNanos(nowNanos) + queue.estimateWorkNanos(batchWeight + 1),
+                queue.estimateReplyNanos(nowNanos)
+                        + queue.estimateWorkNanos(batchWeight + 1)
+                        + queue.getFailureCostNanos(),
                 chain.getNextCopies().estimateDelayNanos(nowNanos));
     }
 

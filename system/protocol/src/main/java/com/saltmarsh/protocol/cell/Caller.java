@@ -14,6 +14,11 @@ public interface Caller {
     /** A funded and recorded bid, with what is needed to render it. */
     record Bid(Receipt receipt, CatalogEntry campaign, Candidate candidate, FundingSource source) {}
 
+    /** Returns whether the auction would take too much of the cell's thread, as when a worker had no time to match it. */
+    default boolean needsStandaloneBidder() {
+        return false;
+    }
+
     /** Returns the request's {@code tmax} if it is known before a bidder replies, or else 0. */
     default int getTmaxMillis() {
         return 0;

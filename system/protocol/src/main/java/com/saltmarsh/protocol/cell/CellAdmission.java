@@ -14,6 +14,7 @@ final class CellAdmission {
 
     private final GatewayTuning tuning;
     private final StreamRouter router;
+    private final BidderDemand demand = new BidderDemand();
     private long tickWaitNanos;
     private int tickRequestCount;
     private long meanWaitNanos;
@@ -25,14 +26,22 @@ final class CellAdmission {
 
     /** Call this once for each arriving request. */
     boolean tryAdmit(PendingRequest request, int inFlightCount, long nowNanos) {
-        StreamRouter.Forecast forecast = router.forecastRequest(nowNanos);
+        boolean isAdmitted = hasTime(request, nowNanos) && inFlightCount < GatewayTuning.MAX_IN_FLIGHT_REQUESTS;
+        if (!router.prefersEmbeddedBidder(request)) {
+            demand.recordRequest(isAdmitted);
+        }
+        return isAdmitted;
+    }
+
+    private boolean hasTime(PendingRequest request, long nowNanos) {
+        Forecast forecast = router.forecastRequest(request, nowNanos);
         long ageNanos = nowNanos - request.arrivalNanos;
         long waitNanos = ageNanos + forecast.queueNanos;
         long totalWaitNanos = waitNanos + forecast.excessDelayNanos;
         tickWaitNanos += Math.min(totalWaitNanos, tuning.deadlineNanos());
         tickRequestCount++;
         long timeoutNanos = request.cutoffNanos - request.arrivalNanos;
-        if (ageNanos >= timeoutNanos || inFlightCount >= GatewayTuning.MAX_IN_FLIGHT_REQUESTS) {
+        if (ageNanos >= timeoutNanos) {
             return false;
         }
         long slackNanos = timeoutNanos - forecast.unloadedLatencyNanos;
@@ -48,7 +57,13 @@ final class CellAdmission {
         return meanWaitNanos > tuning.standingWaitNanos();
     }
 
+    /** Returns the standalone bidders that the offered requests need at the target utilization. */
+    double computeRequiredBidderCount() {
+        return demand.computeRequiredBidderCount();
+    }
+
     void onTick() {
+        demand.onTick(router.getStandaloneLoad());
         meanWaitNanos += (tickWaitNanos / Math.max(1, tickRequestCount) - meanWaitNanos) / MEAN_WAIT_TICKS;
         tickWaitNanos = 0;
         tickRequestCount = 0;

@@ -47,7 +47,7 @@ final class RequestHedger {
             if (waitNanos < minWaitNanos) {
                 return minWaitNanos - waitNanos;
             }
-            BidderStream stream = findFasterStream(request.streamId, nowNanos - request.sendNanos, nowNanos);
+            BidderStream stream = findFasterStream(request, request.streamId, nowNanos - request.sendNanos, nowNanos);
             if (stream == null) {
                 return retryIntervalNanos;
             }
@@ -60,13 +60,15 @@ final class RequestHedger {
     }
 
     /** Returns whether a wait is long, and another bidder would have been much faster. */
-    boolean shouldHedge(long waitNanos, long nowNanos) {
-        return waitNanos >= minWaitNanos && findFasterStream(0, waitNanos, nowNanos) != null;
+    boolean shouldHedge(PendingRequest request, long waitNanos, long nowNanos) {
+        return waitNanos >= minWaitNanos && findFasterStream(request, 0, waitNanos, nowNanos) != null;
     }
 
     /** An idle bidder looks fast even when its host is saturated, so an overloaded cell does not hedge. */
-    private @Nullable BidderStream findFasterStream(long excludedStreamId, long waitNanos, long nowNanos) {
-        BidderStream stream = admission.isOverloaded() ? null : router.findPreferredStream(excludedStreamId, nowNanos);
+    private @Nullable BidderStream findFasterStream(
+            PendingRequest request, long excludedStreamId, long waitNanos, long nowNanos) {
+        BidderStream stream =
+                admission.isOverloaded() ? null : router.findPreferredStream(request, excludedStreamId, nowNanos);
         return stream != null
                         && stream.estimateLatencyNanos(nowNanos) * MIN_LATENCY_RATIO
                                         + router.estimateSwitchCostNanos(stream)
