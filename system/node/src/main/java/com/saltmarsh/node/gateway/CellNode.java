@@ -20,6 +20,7 @@ import com.saltmarsh.protocol.message.CellMessage.LogReport;
 import com.saltmarsh.receipt.LogListener;
 import com.saltmarsh.transport.ConnectionListener;
 import io.netty.channel.EventLoop;
+import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.time.Duration;
@@ -154,6 +155,12 @@ public final class CellNode implements AutoCloseable {
     }
 
     private void addGauges(PrometheusRegistry registry) {
+        CounterWithCallback.builder()
+                .name("saltmarsh_gateway_embedded_auctions_total")
+                .help("Requests that the embedded bidder was given")
+                .callback(counter -> counter.call(
+                        driver.readState(cell::getEmbeddedAuctionCount).doubleValue()))
+                .register(registry);
         GaugeWithCallback.builder()
                 .name("saltmarsh_gateway_embedded_bidder")
                 .help(

@@ -339,6 +339,11 @@ public final class Cell implements ProtocolNode {
         return lease != null && lease.isReady();
     }
 
+    /** Returns the number of requests that the embedded bidder has been given since this node's start. */
+    public long getEmbeddedAuctionCount() {
+        return embeddedBidder == null ? 0 : embeddedBidder.getAuctionCount();
+    }
+
     public EmbeddedState getEmbeddedState() {
         if (embeddedBidder == null) {
             return EmbeddedState.OFF;

@@ -8,6 +8,7 @@ import com.saltmarsh.protocol.bidder.Bidder;
 import com.saltmarsh.protocol.bidder.Matcher;
 import com.saltmarsh.protocol.message.BidderMessage.StreamAssignment;
 import com.saltmarsh.protocol.message.Message;
+import com.saltmarsh.protocol.message.StreamMessage.AuctionBatch;
 import com.saltmarsh.protocol.message.WitnessMessage.CopyRequest;
 import java.util.ArrayDeque;
 import java.util.HashSet;
@@ -44,6 +45,8 @@ final class EmbeddedBidder {
         @Override
         public void send(Message message) {
             if (!isClosed) {
+                auctionCount +=
+                        message instanceof AuctionBatch batch ? batch.requests().size() : 0;
                 deliveries.add(new Delivery(peer, message));
             }
         }
@@ -64,6 +67,7 @@ final class EmbeddedBidder {
     private final String gatewayAddress;
     private final ArrayDeque<Delivery> deliveries = new ArrayDeque<>();
     private final Set<Connection> witnessConnections = new HashSet<>();
+    private long auctionCount;
 
     EmbeddedBidder(ProtocolNode cell, CellConfig config, Clock clock, Matcher matcher, EventListener listener) {
         this.cell = cell;
@@ -108,6 +112,10 @@ final class EmbeddedBidder {
             }
         }
         return hasMessages;
+    }
+
+    long getAuctionCount() {
+        return auctionCount;
     }
 
     /** See {@link ProtocolNode#poll}. */
