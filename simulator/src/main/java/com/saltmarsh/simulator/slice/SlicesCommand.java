@@ -57,6 +57,9 @@ public final class SlicesCommand implements Callable<Integer> {
     @Option(names = "--deadline-ms", description = "The gateways' deadline.")
     private int deadlineMillis = 10;
 
+    @Option(names = "--standalone", description = "Run no auction in a gateway, as in a cluster with a pricer.")
+    private boolean isStandalone;
+
     @Override
     public Integer call() {
         boolean allTargetsMet = true;
@@ -82,7 +85,8 @@ public final class SlicesCommand implements Callable<Integer> {
                     commitMicros,
                     network,
                     durability,
-                    Duration.ofMillis(deadlineMillis));
+                    Duration.ofMillis(deadlineMillis),
+!isStandalone);
             for (SliceWorkload workload : workloads) {
                 SliceResult result = new SliceSimulation(workload, config).runWorkload();
                 System.out.print(result.formatReport());
