@@ -18,11 +18,36 @@ record SliceConfig(
         NetworkProfile network,
         Durability durability,
         Duration deadline,
-boolean embedsBidder) {
- /** Runs every auction on a standalone bidder. */
- SliceConfig(long seed, GrantMode grantMode, int requestsPerSecond, int durationSeconds, int cellCount, int bidderCount, int campaignCount, long roundTripMicros, long commitMicros, NetworkProfile network, Durability durability, Duration deadline) {
-this(seed, grantMode, requestsPerSecond, durationSeconds, cellCount, bidderCount, campaignCount, roundTripMicros, commitMicros, network, durability, deadline, /* embedsBidder= */ false);
-}
+        boolean embedsBidder) {
+    /** Runs every auction on a standalone bidder. */
+    SliceConfig(
+            long seed,
+            GrantMode grantMode,
+            int requestsPerSecond,
+            int durationSeconds,
+            int cellCount,
+            int bidderCount,
+            int campaignCount,
+            long roundTripMicros,
+            long commitMicros,
+            NetworkProfile network,
+            Durability durability,
+            Duration deadline) {
+        this(
+                seed,
+                grantMode,
+                requestsPerSecond,
+                durationSeconds,
+                cellCount,
+                bidderCount,
+                campaignCount,
+                roundTripMicros,
+                commitMicros,
+                network,
+                durability,
+                deadline,
+                /* embedsBidder= */ false);
+    }
 
     /** Uses a gateway's default durability and deadline. */
     SliceConfig(

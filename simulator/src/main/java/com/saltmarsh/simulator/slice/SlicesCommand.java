@@ -86,7 +86,7 @@ public final class SlicesCommand implements Callable<Integer> {
                     network,
                     durability,
                     Duration.ofMillis(deadlineMillis),
-!isStandalone);
+                    !isStandalone);
             for (SliceWorkload workload : workloads) {
                 SliceResult result = new SliceSimulation(workload, config).runWorkload();
                 System.out.print(result.formatReport());

@@ -113,7 +113,7 @@ public final class WalletWarmUp implements Connection {
         // The wallet refuses the exhausted candidates, and all of the second request.
         deliverMessage(new GrantBatch(
                 leaseId,
-                0,
+                TimeUnit.MINUTES.toNanos(1),
                 List.of(
                         new GrantRequest(streamId, index, candidates),
                         new GrantRequest(streamId, index + 1, candidates))));

@@ -3,7 +3,6 @@ package com.saltmarsh.protocol.wallet;
 import com.saltmarsh.protocol.Clock;
 import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.LeaderCommand;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
 
@@ -24,7 +23,7 @@ final class CommandPipeline {
     private final Clock clock;
     private final ArrayDeque<Entry> uncommitted = new ArrayDeque<>();
     private final ArrayDeque<DeferredCommand> deferred = new ArrayDeque<>();
-    private final Long2IntOpenHashMap deferredGrantCounts = new Long2IntOpenHashMap();
+
     private long fastCommitNanos;
 
     CommandPipeline(long term, ReplicatedLog log, Clock clock) {
@@ -43,12 +42,12 @@ final class CommandPipeline {
      */
     void appendCommand(LeaderCommand command, Consumer<CommandResult> continuation) {
         deferred.add(new DeferredCommand(command, continuation));
-        if (command instanceof LeaderCommand.RecordGrants batch
-                && batch.answered()
-                && deferred.size() < MAX_DEFERRED_COMMANDS) {
-            deferredGrantCounts.addTo(batch.leaseId(), batch.grants().size());
-        } else {
-            appendDeferredCommands(/* isUrgent= */ !(command instanceof LeaderCommand.ApplyReport));
+        boolean isAnswered = command instanceof LeaderCommand.RecordGrants batch && batch.answered();
+        if (!isAnswered || deferred.size() >= MAX_DEFERRED_COMMANDS) {
+            boolean isRoutine = isAnswered
+                    || command instanceof LeaderCommand.ApplyReport
+                    || command instanceof LeaderCommand.SetAllowances;
+            appendDeferredCommands(/* isUrgent= */ !isRoutine);
         }
     }
 
@@ -57,12 +56,8 @@ final class CommandPipeline {
         deferred.add(new DeferredCommand(command, continuation));
     }
 
-    int countDeferredGrants(long leaseId) {
-        return deferredGrantCounts.get(leaseId);
-    }
-
     void appendDeferredCommands(boolean isUrgent) {
-        deferredGrantCounts.clear();
+
         while (!deferred.isEmpty()) {
             DeferredCommand next = deferred.remove();
             uncommitted.add(new Entry(clock.getNanos(), next.continuation()));
