@@ -68,6 +68,7 @@ class MemoryGrantTest {
         assertThat(wallet.getSpend().leasedMicros()).isZero();
 
         first.requestGrants(firstStream, 1);
+        wallet.commitAll();
         first.requestGrants(firstStream, 1);
         wallet.commitAll();
         assertThat(wallet.getSpend().leasedMicros()).isEqualTo(65 * PRICE);
