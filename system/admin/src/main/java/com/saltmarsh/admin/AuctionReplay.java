@@ -141,7 +141,7 @@ final class AuctionReplay {
             Accounts accounts = campaigns.getAccounts();
             for (int index = 0; index < campaigns.size(); index++) {
                 catalogIndex.put(index, campaigns.getCampaign(index));
-                long unspentMicros = accounts.getAvailableMicros(index) + accounts.get(index, Accounts.Field.LEASED);
+                long unspentMicros = accounts.getUnleasedMicros(index) + accounts.get(index, Accounts.Field.LEASED);
                 catalogIndex.setRefusedPrice(
                         index,
                         RefusedPrice.computeRefusedPrice(

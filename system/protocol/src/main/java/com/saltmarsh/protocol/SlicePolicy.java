@@ -12,6 +12,9 @@ public final class SlicePolicy {
     public static final int MAX_CELL_STANDING_PRICES = 256;
     /** The smallest slice that a bidder is offered, in prices. */
     public static final int BIDDER_STANDING_PRICES = 2;
+    /** A slice this many times its target is returned down to the target. */
+    public static final int EXCESS_FACTOR = 4;
+
     /** Recent demand is halved at this interval, so it averages three seconds of traffic. */
     public static final long DEMAND_HALF_LIFE_NANOS = 2_000_000_000;
 
@@ -85,6 +88,31 @@ public final class SlicePolicy {
     public static long computeReportIntervalNanos(int cellCount) {
         return Math.clamp(
                 cellCount * FLEET_REPORT_INTERVAL_NANOS, MIN_REPORT_INTERVAL_NANOS, MAX_REPORT_INTERVAL_NANOS);
+    }
+
+    /** Returns the largest slice of a cell without demand. */
+    public static long computeFullSlice(long maxPrice) {
+        return MAX_CELL_STANDING_PRICES * maxPrice;
+    }
+
+    /** Returns what a new lease gets. If the cap has fewer prices than there are cells, the first leases get one each. */
+    public static long computeStandingSlice(long cap, int cellCount, long price, long maxPrice) {
+        return cap < price ? 0 : Math.clamp(computeShare(cap, cellCount, price), price, computeFullSlice(maxPrice));
+    }
+
+    /** A renewed slice follows the size that refills and returns give to a cell. Any other must fit into a cell's limit. */
+    public static boolean isStandingSliceOutdated(long slice, long target, boolean isRenewed) {
+        return isRenewed
+                ? slice < target || slice / EXCESS_FACTOR > target
+                : slice <= target / 2 || slice - slice / 4 > target;
+    }
+
+    /**
+     * Returns the money for renewals. It is 0 unless the cells, which hold {@code leased}, are far below the cap, because a
+     * renewal is not checked against the cap, and a grant cannot use a pool.
+     */
+    public static long computeRenewalPool(long cap, long leased, int cellCount, long maxPrice) {
+        return cap / 2 / Math.max(1, cellCount) >= computeFullSlice(maxPrice) && leased <= cap / 2 ? cap / 4 : 0;
     }
 
     public static int computeCellStandingPrices(long limit, long price) {

@@ -34,7 +34,10 @@ final class ValueGenerator {
 
     public record DeltaContent(List<CatalogEntry> entries, int ledgerVersion) {}
 
-    public record AccountColumns(LongColumn values, LongColumn allowances) {}
+    public record AccountColumns(LongColumn values, LongColumn allowances, LongColumn standingSlices) {}
+
+    public record HoldingFields(
+            LongColumn differences, boolean isIndexedByCampaign, int adoptedCount, long highSum, long lowSum) {}
 
     private ValueGenerator() {}
 
@@ -96,10 +99,12 @@ final class ValueGenerator {
                 new AuditLog(createColumn(random), createLong(random), List.of((AuditEntry)
                         createValue(AuditEntry.class, seed)));
             case "LongColumn" -> createColumn(random);
-            case "Holdings" -> new Holdings(createColumn(random));
+            case "Holdings" ->
+                Holdings.read(new WireReader(Codecs.deriveCodec(HoldingFields.class)
+                        .encode((HoldingFields) createValue(HoldingFields.class, seed))));
             case "Accounts" ->
                 Accounts.read(new WireReader(Codecs.deriveCodec(AccountColumns.class)
-                        .encode(new AccountColumns(createColumn(random), createColumn(random)))));
+                        .encode(new AccountColumns(createColumn(random), createColumn(random), createColumn(random)))));
             case "Catalog" -> {
                 var catalog = new Catalog();
                 for (int revision = 1; revision <= 3; revision++) {

@@ -120,7 +120,8 @@ class WriteOffReceiptsTest {
                 0,
                 List.of(),
                 List.of(new SuccessorRequest(
-                        predecessorId, List.of(firstWitness.getId(), secondWitness.getId()), /* isIdle= */ false)));
+                        predecessorId, List.of(firstWitness.getId(), secondWitness.getId()), /* isIdle= */ false)),
+                0);
         applyCommand(new LeaderCommand.ApplyReport(report, WalletFixture.createAmounts(SLICE_MICROS)));
         return ledger.getLeaseTable().findOpenStream(gateway.lease.findSuccessorId(predecessorId));
     }

@@ -2,6 +2,7 @@ package com.saltmarsh.protocol.ledger;
 
 import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.Grant;
+import com.saltmarsh.protocol.model.StandingCredits;
 import java.util.List;
 
 /** What applying a {@link Command} did. Every replica computes the same result. */
@@ -32,7 +33,7 @@ public sealed interface CommandResult {
     record WrittenOff(long chargedMicros) implements CommandResult {}
 
     /** The refills that a report obtained. */
-    record Refilled(Amounts refills) implements CommandResult {}
+    record Refilled(Amounts refills, StandingCredits credits) implements CommandResult {}
 
     /** The on-demand grants that were accepted. */
     record Granted(List<Grant> grants) implements CommandResult {}

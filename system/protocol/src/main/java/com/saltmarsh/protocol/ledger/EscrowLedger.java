@@ -35,6 +35,7 @@ final class EscrowLedger {
     final AdjustmentIds adjustmentIds;
     final Escrow escrow;
     final ReportValidator validator;
+    final StandingSliceRules standingSliceRules;
     final PruneRules pruneRules;
     final LateReceiptRules lateReceiptRules;
     final TimeRules timeRules;
@@ -47,10 +48,11 @@ final class EscrowLedger {
                 snapshot.campaigns(), snapshot.leases().restoreId(), campaignListener, this::isRevisionConfirmed);
         recoveredReceipts = PagedList.copyOf(snapshot.recoveredReceipts());
         adjustmentIds = new AdjustmentIds(snapshot.nextAdjustmentId(), recoveredReceipts);
-        escrow = new Escrow(campaigns.getAccounts(), recoveredReceipts, adjustmentIds, campaignListener);
+        escrow = new Escrow(campaigns, recoveredReceipts, adjustmentIds, campaignListener);
         leases = new LeaseTable(snapshot.leases(), escrow, listener);
         validator = new ReportValidator(campaigns, leases, escrow);
-        reportRules = new ReportRules(campaigns, leases, escrow);
+        standingSliceRules = new StandingSliceRules(campaigns, leases, escrow);
+        reportRules = new ReportRules(campaigns, leases, escrow, standingSliceRules);
         recoveryRules = new RecoveryRules(leases, escrow, listener);
         pruneRules = new PruneRules(snapshot.prunedReceipts(), recoveredReceipts);
         lateReceiptRules = new LateReceiptRules(campaigns, leases, pruneRules, recoveredReceipts, adjustmentIds);
@@ -213,7 +215,7 @@ final class EscrowLedger {
                 accounts.get(campaignIndex, Field.SPENT),
                 accounts.get(campaignIndex, Field.LEASED),
                 accounts.get(campaignIndex, Field.IN_DOUBT),
-                accounts.getAvailableMicros(campaignIndex) + (budgetMicros - accounts.get(campaignIndex, Field.BUDGET)),
+                accounts.getUnleasedMicros(campaignIndex) + (budgetMicros - accounts.get(campaignIndex, Field.BUDGET)),
                 accounts.get(campaignIndex, Field.PRESUMED),
                 asOfMillis,
                 isOverdue);

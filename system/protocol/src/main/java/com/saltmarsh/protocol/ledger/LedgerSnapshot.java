@@ -11,6 +11,7 @@ import com.saltmarsh.protocol.model.LongColumn;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
+import com.saltmarsh.protocol.model.StandingCredits;
 import com.saltmarsh.protocol.model.TokenTable;
 import com.saltmarsh.wire.ClusterVersion;
 import com.saltmarsh.wire.Codec;
@@ -95,7 +96,8 @@ public record LedgerSnapshot(
             @Since(3) boolean hasLostGrantLimits,
             @Since(3) LongColumn lostGrantLimits,
             @Since(3) boolean retiredFlag,
-            @Since(3) long minReceiptMillis) {}
+            @Since(3) long minReceiptMillis,
+            @Since(4) StandingCredits lastCredits) {}
 
     /** The state of a {@link LedgerStream}. */
     public record Stream(

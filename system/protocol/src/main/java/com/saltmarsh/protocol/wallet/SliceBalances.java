@@ -1,55 +1,118 @@
 package com.saltmarsh.protocol.wallet;
 
+import com.saltmarsh.protocol.ledger.Accounts;
 import com.saltmarsh.protocol.ledger.Accounts.Field;
-import com.saltmarsh.protocol.ledger.CampaignTable;
 import com.saltmarsh.protocol.ledger.CellLease;
+import com.saltmarsh.protocol.ledger.LeaseTable;
 import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.message.CellMessage.CellReport;
 import com.saltmarsh.protocol.model.LeaseState;
 import com.saltmarsh.protocol.model.LongColumn;
+import com.saltmarsh.protocol.model.StandingCredits;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.IdentityHashMap;
+import java.util.List;
 
 /**
- * Upper bounds on the unspent slices of open leases, for sizing only. The ledger's holdings are too high for that: they
- * include on-demand grants and unreported spend, which can exceed a small campaign's whole cap.
+ * Upper bounds on the unspent slices of open leases, for sizing only. They are the ledger's holdings without on-demand
+ * grants, corrected by the balances that cells state: unreported spend can exceed a small campaign's whole cap, and a request
+ * must not wait for its recall. See journal/standing-slices.md.
  */
 final class SliceBalances {
-    private final IdentityHashMap<CellLease, LongColumn> byLease = new IdentityHashMap<>();
-    private final LongColumn totals = new LongColumn();
+    /** The balances of one lease. */
+    final class CellBalances {
+        private final CellLease lease;
 
-    /** Starts from the ledger's holdings, until the cells state their balances. */
-    SliceBalances(Ledger ledger) {
-        CampaignTable campaigns = ledger.getCampaigns();
-        for (int campaignIndex = 0; campaignIndex < campaigns.size(); campaignIndex++) {
-            totals.set(campaignIndex, campaigns.getAccounts().get(campaignIndex, Field.LEASED));
+        /** The stated balances plus their refills, until the ledger's slices have fallen to them. */
+        private final Int2LongOpenHashMap statedBalances = new Int2LongOpenHashMap();
+
+        /** What the stated balances add to the ledger's slices. */
+        private final Int2LongOpenHashMap corrections = new Int2LongOpenHashMap();
+
+        private CellBalances(CellLease lease) {
+            this.lease = lease;
         }
-        for (CellLease lease : ledger.getLeaseTable().getLeases()) {
-            if (lease.getState() != LeaseState.IN_DOUBT) {
-                byLease.put(lease, lease.copyHoldings());
+
+        long getMicros(int campaignIndex) {
+            return lease.getSliceMicros(campaignIndex) + corrections.get(campaignIndex);
+        }
+
+        void setMicros(int campaignIndex, long micros) {
+            statedBalances.put(campaignIndex, micros);
+            setCorrection(campaignIndex, micros - lease.getSliceMicros(campaignIndex));
+        }
+
+        /** The ledger's slices now include the spend, returns, refills and {@code credits} of {@code report}. */
+        void onReportCommitted(CellReport report, StandingCredits credits) {
+            if (statedBalances.isEmpty()) {
+                return;
+            }
+            // A credit raises the cell's balance, so what the cell stated before it is no upper bound.
+            credits.forEachRenewal(
+                    report.listSliceSpend(),
+                    (campaignIndex, _) -> statedBalances.replace(campaignIndex, Long.MAX_VALUE));
+            statedBalances.int2LongEntrySet().removeIf(stated -> {
+                int campaignIndex = stated.getIntKey();
+                boolean isAdopted =
+                        campaignIndex >= credits.firstAdoptedIndex() && campaignIndex < lease.getAdoptedCount();
+                long micros = isAdopted ? 0 : Math.min(0, stated.getLongValue() - lease.getSliceMicros(campaignIndex));
+                setCorrection(campaignIndex, micros);
+                return micros == 0;
+            });
+        }
+
+        private void setCorrection(int campaignIndex, long micros) {
+            long previousMicros =
+                    micros == 0 ? corrections.remove(campaignIndex) : corrections.put(campaignIndex, micros);
+            if (micros != previousMicros) {
+                correctionTotals.add(campaignIndex, micros - previousMicros);
             }
         }
+
+        private void clearCorrections() {
+            corrections
+                    .int2LongEntrySet()
+                    .fastForEach(entry -> correctionTotals.add(entry.getIntKey(), -entry.getLongValue()));
+        }
+    }
+
+    private final Accounts accounts;
+    private final LeaseTable leases;
+    private final IdentityHashMap<CellLease, CellBalances> byLease = new IdentityHashMap<>();
+    private final LongColumn correctionTotals = new LongColumn();
+    private List<CellLease> fencedLeases = List.of();
+
+    SliceBalances(Ledger ledger) {
+        accounts = ledger.getCampaigns().getAccounts();
+        leases = ledger.getLeaseTable();
+        removeEndedLeases();
     }
 
     long getTotalMicros(int campaignIndex) {
-        return totals.get(campaignIndex);
-    }
-
-    void setBalance(LongColumn balances, int campaignIndex, long micros) {
-        totals.add(campaignIndex, micros - balances.get(campaignIndex));
-        balances.set(campaignIndex, micros);
+        long micros = accounts.get(campaignIndex, Field.LEASED)
+                - leases.getGrantedMicros(campaignIndex)
+                + correctionTotals.get(campaignIndex);
+        for (int index = 0; index < fencedLeases.size(); index++) {
+            CellLease lease = fencedLeases.get(index);
+            micros -= lease.getState() == LeaseState.FENCED ? lease.getHeldMicros(campaignIndex) : 0;
+        }
+        return Math.max(0, micros);
     }
 
     /** Frees the share of the cap that fenced and closed leases had. */
     void removeEndedLeases() {
+        fencedLeases = leases.getLeases().stream()
+                .filter(lease -> lease.getState() == LeaseState.FENCED)
+                .toList();
         byLease.forEach((lease, balances) -> {
             if (!lease.isOpen()) {
-                balances.forEachNonZero((campaignIndex, micros) -> totals.add(campaignIndex, -micros));
+                balances.clearCorrections();
             }
         });
         byLease.keySet().removeIf(lease -> !lease.isOpen());
     }
 
-    /** Only {@link #setBalance} may change the result. */
-    LongColumn getBalances(CellLease lease) {
-        return byLease.computeIfAbsent(lease, _ -> new LongColumn());
+    CellBalances getBalances(CellLease lease) {
+        return byLease.computeIfAbsent(lease, CellBalances::new);
     }
 }

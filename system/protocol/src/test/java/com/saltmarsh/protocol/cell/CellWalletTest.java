@@ -13,6 +13,8 @@ import com.saltmarsh.protocol.model.CatalogEntry;
 import com.saltmarsh.protocol.model.CopyFloor;
 import com.saltmarsh.protocol.model.LeaseState;
 import com.saltmarsh.protocol.model.LedgerTime;
+import com.saltmarsh.protocol.model.StandingCredits;
+import com.saltmarsh.wire.WireWriter;
 import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -132,12 +134,18 @@ class CellWalletTest {
     }
 
     @Test
-    void requestsRefillForDemandBeforeFirstSlicesOfImport() {
+    void requestsRefillForDemandBeforeUnpaidStandingSlices() {
         int campaignCount = 10_000;
         var definition = new CampaignDefinition("imported", PRICE, PRICE, Long.MAX_VALUE, new byte[0], new byte[0]);
         for (int index = 1; index < campaignCount; index++) {
             wallet.putCampaign(new CatalogEntry(index, index + 1, definition));
         }
+        assertThat(wallet.getAdoptableCount()).isEqualTo(campaignCount);
+        var slices = new WireWriter();
+        for (int index = 0; index < campaignCount; index++) {
+            StandingCredits.writeSlice(slices, 2 * PRICE, /* isPaid= */ false);
+        }
+        wallet.applyStandingCredits(List.of(), new StandingCredits(new byte[0], 0, slices.toByteArray()));
         wallet.addDemand(wallet.findAccount(campaignCount - 1), PRICE);
 
         assertThat(wallet.hasRefillBacklog()).isTrue();
@@ -171,6 +179,7 @@ class CellWalletTest {
                         LedgerTime.UNKNOWN,
                         1,
                         createAmounts(micros),
+                        StandingCredits.NONE,
                         createAmounts(0),
                         List.of(),
                         List.of(),

@@ -9,6 +9,7 @@ import com.saltmarsh.protocol.model.CopyFloor;
 import com.saltmarsh.protocol.model.LeaseState;
 import com.saltmarsh.protocol.model.LedgerTime;
 import com.saltmarsh.protocol.model.NoBidReason;
+import com.saltmarsh.protocol.model.StandingCredits;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,6 +35,7 @@ abstract class PipelineFixture extends CellFixture implements Caller {
                 new LedgerTime(0, clock.getEpochMillis()),
                 0,
                 new Amounts(),
+                StandingCredits.NONE,
                 new Amounts(),
                 List.of(),
                 List.of(),
