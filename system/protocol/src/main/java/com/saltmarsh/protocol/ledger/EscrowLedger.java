@@ -101,6 +101,15 @@ final class EscrowLedger {
                 command.terms(), command.timeMillis(), legacyTimeRules.getMaxAsOfMillis(), formatVersion >= 2));
     }
 
+    CommandResult lowerBudgets(LeaderCommand.LowerBudgets command, int formatVersion) {
+        CommandResult result = campaigns.lowerBudgets(command, formatVersion);
+        if (formatVersion >= 4) {
+            // Otherwise money that returns later would raise the charge of a write-off.
+            command.decreases().forEach((campaignIndex, _) -> escrow.lostGrantLimiter.lowerLimits(campaignIndex));
+        }
+        return result;
+    }
+
     CommandResult openStream(long leaseId, NodeInfo bidder) {
         return applyToLease(leaseId, OPEN, lease -> new Opened(leases.openStream(lease, bidder)));
     }

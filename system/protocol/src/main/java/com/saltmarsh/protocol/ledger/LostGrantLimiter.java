@@ -60,7 +60,7 @@ final class LostGrantLimiter {
         }
     }
 
-    /** Follows each payment from the campaign's available money to a lease. */
+    /** Follows each payment from the campaign's available money to a lease, a pool or a budget decrease. */
     void lowerLimits(int campaignIndex) {
         for (int index = 0; index < limitedLeases.size(); index++) {
             LongColumn limits = Objects.requireNonNull(limitedLeases.get(index).lostGrantLimits);
