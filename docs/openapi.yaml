@@ -44,10 +44,19 @@ paths:
     get:
       operationId: listCampaigns
       tags: [campaigns]
-      summary: List campaigns in order of creation
+      summary: Search, sort and list campaigns
       parameters:
+        - {name: campaign_id, in: query, schema: {type: string}, description: Only this campaign}
         - $ref: "#/components/parameters/AdvertiserId"
         - $ref: "#/components/parameters/Status"
+        - $ref: "#/components/parameters/State"
+        - $ref: "#/components/parameters/Search"
+        - name: sort
+          in: query
+          schema: {type: string, pattern: "^-?(created|name|spent|spend_rate|budget|budget_used|end_time)$", default: created}
+          description: A leading - sorts in descending order. Ties are in order of creation.
+        - {name: view, in: query, schema: {enum: [full, summary], default: full}, description: A summary omits targeting and creatives}
+        - {name: totals, in: query, schema: {type: boolean, default: false}, description: Adds totals over all pages}
         - $ref: "#/components/parameters/PageSize"
         - $ref: "#/components/parameters/PageToken"
       responses:
@@ -60,7 +69,19 @@ paths:
                 required: [campaigns, list_version]
                 properties:
                   list_version: {type: string, description: For the list_version parameter of a write}
-                  campaigns: {type: array, items: {$ref: "#/components/schemas/Campaign"}}
+                  campaigns:
+                    type: array
+                    items: {anyOf: [{$ref: "#/components/schemas/Campaign"}, {$ref: "#/components/schemas/CampaignSummary"}]}
+                  totals:
+                    type: object
+                    description: Of all campaigns that match the filters, from the last committed figures
+                    required: [campaign_count, budget_micros, spent_micros, spend_micros_per_second, state_counts]
+                    properties:
+                      campaign_count: {type: integer}
+                      budget_micros: {type: integer, description: May exceed 64 bits}
+                      spent_micros: {type: integer}
+                      spend_micros_per_second: {type: integer}
+                      state_counts: {type: object, additionalProperties: {type: integer}, description: Ignores the state filter}
                   delivery:
                     type: object
                     description: For each campaign of the page, by id
@@ -148,6 +169,7 @@ paths:
       description: An invalid or conflicting line refuses the whole import. If spend passes a lower budget after the commit, only that campaign's change is undone, and the 409 says so.
       security: [{adminToken: []}]
       parameters:
+        - {name: max_differences, in: query, schema: {type: integer, minimum: 0}, description: Limits the differences that a dry run lists}
         - {name: dry_run, in: query, schema: {type: boolean, default: false}}
         - $ref: "#/components/parameters/Overwrite"
         - $ref: "#/components/parameters/ListVersion"
@@ -194,6 +216,8 @@ paths:
         - {name: format, in: query, schema: {enum: [ndjson, csv], default: ndjson}}
         - $ref: "#/components/parameters/AdvertiserId"
         - $ref: "#/components/parameters/Status"
+        - $ref: "#/components/parameters/State"
+        - $ref: "#/components/parameters/Search"
       responses:
         "200":
           description: One line per campaign, or one CSV row per creative
@@ -264,6 +288,40 @@ paths:
       summary: List nodes and cell leases
       responses:
         "200": {$ref: "#/components/responses/Cluster"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/gateways:
+    get:
+      operationId: listGateways
+      tags: [gateways]
+      summary: Get each gateway's traffic counters and faults, at most 500 ms old
+      responses:
+        "200":
+          description: The registered gateways. One that does not answer within 1 s has no status.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [gateways]
+                properties:
+                  gateways:
+                    type: array
+                    items:
+                      type: object
+                      required: [name]
+                      properties:
+                        name: {type: string}
+                        status:
+                          type: object
+                          description: Counts since the gateway's start
+                          required: [uptime_millis, request_count, unserved_count, invalid_count, bid_count, bid_micros, alerts]
+                          properties:
+                            uptime_millis: {type: integer}
+                            request_count: {type: integer}
+                            unserved_count: {type: integer, description: "No-bids for timeout, overload or unavailable"}
+                            invalid_count: {type: integer, description: Responses with status 400}
+                            bid_count: {type: integer}
+                            bid_micros: {type: integer}
+                            alerts: {type: array, items: {type: string}, description: The runbook's alerts whose condition holds now}
         default: {$ref: "#/components/responses/Problem"}
   /v1/leases/{id}:write-off:
     post:
@@ -405,6 +463,21 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Upgrade"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/tokens:self:
+    get:
+      operationId: getOwnToken
+      tags: [tokens]
+      summary: Get the name and scope of the caller's token
+      responses:
+        "200":
+          description: The token of the Authorization header
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [name, scope]
+                properties: {name: {type: string}, scope: {$ref: "#/components/schemas/Scope"}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/tokens:
     get:
       operationId: listTokens
@@ -479,6 +552,7 @@ paths:
         - {name: from, in: query, required: true, schema: {type: string, format: date}, description: The first day to include}
         - {name: to, in: query, required: true, schema: {type: string, format: date}, description: The first day to exclude}
         - $ref: "#/components/parameters/AdvertiserId"
+        - {name: campaign_id, in: query, schema: {type: string}, description: Only this campaign's rows}
         - $ref: "#/components/parameters/ExportFormat"
         - $ref: "#/components/parameters/AllowIncomplete"
       responses:
@@ -674,6 +748,8 @@ components:
     LeaseId: {name: id, in: path, required: true, schema: {type: integer}}
     AdvertiserId: {name: advertiser_id, in: query, schema: {type: string}}
     Status: {name: status, in: query, schema: {enum: [active, paused]}}
+    State: {name: state, in: query, schema: {enum: [active, not_started, exhausted, paused, ended]}, description: The state in delivery}
+    Search: {name: search, in: query, schema: {type: string}, description: "Up to 16 words, each of which must occur in the name, id or advertiser_id, without case"}
     PageSize: {name: page_size, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
     PageToken: {name: page_token, in: query, schema: {type: string}, description: An earlier next_page_token}
     AllowStale:
@@ -798,6 +874,7 @@ components:
       required: [id, advertiser_id, budget_micros, bid_price_micros, creatives]
       properties:
         id: {$ref: "#/components/schemas/Id"}
+        name: {type: string, minLength: 1, maxLength: 256, description: A label for people}
         advertiser_id: {$ref: "#/components/schemas/Id"}
         status: {enum: [active, paused], default: active}
         budget_micros: {type: integer, format: int64, minimum: 1}
@@ -825,6 +902,11 @@ components:
               description: OpenRTB device types. A request may also use names, such as phone.
             segments: {$ref: "#/components/schemas/Values"}
         creatives: {type: array, minItems: 1, maxItems: 64, items: {$ref: "#/components/schemas/Creative"}}
+    CampaignSummary:
+      type: object
+      description: The fields of Campaign except targeting and creatives
+      required: [id, advertiser_id, status, budget_micros, bid_price_micros]
+      not: {required: [creatives]}
     Creative:
       type: object
       additionalProperties: false

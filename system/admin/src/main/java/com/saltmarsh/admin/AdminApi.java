@@ -18,6 +18,7 @@ public final class AdminApi {
     private final DeliveryMonitor delivery;
     private final ReportAgeMonitor reportAges;
     private final CampaignEndpoints campaigns;
+    private final CampaignList campaignList;
     private final ImportEndpoints imports;
     private final AuditEndpoints audit;
     private final SpendEndpoints spend;
@@ -34,8 +35,9 @@ public final class AdminApi {
         var campaignWriter = new CampaignWriter(ledgerClient, clock, recorder);
         delivery = new DeliveryMonitor(ledgerClient, clock);
         reportAges = new ReportAgeMonitor(ledgerClient, clock);
-        campaigns = new CampaignEndpoints(ledgerClient, campaignWriter, delivery, reportAges, clock);
-        imports = new ImportEndpoints(ledgerClient, campaignWriter);
+        campaigns = new CampaignEndpoints(ledgerClient, campaignWriter);
+        campaignList = new CampaignList(ledgerClient, campaignWriter, delivery, reportAges, clock);
+        imports = new ImportEndpoints(ledgerClient, campaignWriter, campaignList);
         audit = new AuditEndpoints(ledgerClient);
         spend = new SpendEndpoints(wallet, clock, recorder, reportAges);
         explain = new ExplainEndpoint(wallet, clock, reportAges);
@@ -62,9 +64,9 @@ public final class AdminApi {
     public void addRoutes(Router router) {
         router.addRoute(
                         "GET",
-                        "/v1/campaigns{?advertiser_id,status,page_size,page_token}",
+                        "/v1/campaigns{?campaign_id,advertiser_id,status,state,search,sort,view,totals,page_size,page_token}",
                         READ_ONLY,
-                        campaigns::listCampaigns)
+                        campaignList::listCampaigns)
                 .addRoute("GET", "/v1/campaigns/{id}", READ_ONLY, campaigns::getCampaign)
                 .addRoute(
                         "PUT",
@@ -76,13 +78,13 @@ public final class AdminApi {
                 .addRoute("POST", "/v1/campaigns/{id}:resume", ADMIN, campaigns::resumeCampaign)
                 .addRoute(
                         "POST",
-                        "/v1/campaigns:import{?dry_run,overwrite,list_version,confirm_high_price}",
+                        "/v1/campaigns:import{?dry_run,max_differences,overwrite,list_version,confirm_high_price}",
                         ADMIN,
                         CampaignBatch.MAX_FILE_BYTES,
                         imports::importCampaigns)
                 .addRoute(
                         "GET",
-                        "/v1/campaigns:export{?format,advertiser_id,status}",
+                        "/v1/campaigns:export{?format,advertiser_id,status,state,search}",
                         READ_ONLY,
                         imports::exportCampaigns)
                 .addRoute("GET", "/v1/audit{?campaign_id,page_size,page_token}", READ_ONLY, audit::listEntries)

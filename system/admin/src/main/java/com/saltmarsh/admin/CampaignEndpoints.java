@@ -1,7 +1,5 @@
 package com.saltmarsh.admin;
 
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.saltmarsh.admin.CampaignPreconditions.Decision;
 import com.saltmarsh.admin.CampaignPreconditions.Target;
 import com.saltmarsh.admin.format.SubmissionParser;
@@ -11,75 +9,23 @@ import com.saltmarsh.campaign.CampaignJson;
 import com.saltmarsh.campaign.InvalidCampaignException;
 import com.saltmarsh.http.HttpExchange;
 import com.saltmarsh.http.HttpProblem;
-import com.saltmarsh.protocol.Clock;
 import com.saltmarsh.protocol.ledger.AdminCommand.CampaignChange;
 import com.saltmarsh.protocol.ledger.CampaignState;
-import com.saltmarsh.protocol.ledger.CampaignTable;
 import com.saltmarsh.protocol.ledger.CommandResult.CampaignsPut;
-import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.ledger.WriteVersion;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The endpoints of single campaigns and their list. A campaign's entity tag is its {@link WriteVersion}. */
+/** The endpoints of single campaigns. A campaign's entity tag is its {@link WriteVersion}. */
 final class CampaignEndpoints {
     private final LedgerClient ledgerClient;
     private final CampaignWriter writer;
-    private final DeliveryMonitor delivery;
-    private final Clock clock;
-    private final ReportAgeMonitor reportAges;
 
-    CampaignEndpoints(
-            LedgerClient ledgerClient,
-            CampaignWriter writer,
-            DeliveryMonitor delivery,
-            ReportAgeMonitor reportAges,
-            Clock clock) {
-        this.reportAges = reportAges;
-        this.clock = clock;
-        this.delivery = delivery;
+    CampaignEndpoints(LedgerClient ledgerClient, CampaignWriter writer) {
         this.ledgerClient = ledgerClient;
         this.writer = writer;
-    }
-
-    /** Returns the filter of the query parameters {@code advertiser_id} and {@code status}. */
-    static Predicate<Campaign> parseFilter(HttpExchange exchange) {
-        String advertiserId = exchange.getQueryParameter("advertiser_id");
-        String status = Exchanges.getChoice(exchange, "status", "", "active", "paused");
-        return campaign -> (advertiserId == null || campaign.advertiserId().equals(advertiserId))
-                && (status.isEmpty() || campaign.status().name().equalsIgnoreCase(status));
-    }
-
-    void listCampaigns(HttpExchange exchange) {
-        writer.recoverCampaigns();
-        Predicate<Campaign> filter = parseFilter(exchange);
-        int pageSize = Exchanges.getPageSize(exchange);
-        long readStartMillis = clock.getEpochMillis();
-        Map<Long, Long> overdueLeases = reportAges.findOverdueLeases(LedgerClient.TIMEOUT);
-        LedgerView ledger = ledgerClient.copyLedger();
-        CampaignTable campaigns = ledger.getCampaigns();
-        ObjectNode body = JsonNodeFactory.instance.objectNode();
-        body.put("list_version", CampaignPreconditions.formatListVersion(campaigns));
-        var page = new JsonPage(body.putArray("campaigns"), pageSize);
-        ObjectNode deliveries = body.putObject("delivery");
-        var describer = delivery.createDescriber(ledger, readStartMillis, overdueLeases);
-        for (int index = (int) Exchanges.getPageToken(exchange, 0, campaigns.size());
-                index < campaigns.size();
-                index++) {
-            Campaign campaign = campaigns.getCampaign(index);
-            if (filter.test(campaign)) {
-                if (page.isFull()) {
-                    body.put("next_page_token", Integer.toString(index));
-                    break;
-                }
-                page.addEntry(CampaignJson.toTree(campaign));
-                deliveries.set(campaign.id(), describer.apply(campaign, index));
-            }
-        }
-        Exchanges.sendJson(exchange, 200, body);
     }
 
     void getCampaign(HttpExchange exchange) {

@@ -66,6 +66,8 @@ final class DailySpendEndpoint {
         boolean allowIncomplete = Exchanges.getBoolean(exchange, "allow_incomplete");
         int fromDay = toEpochDay(fromDate);
         int toDay = toEpochDay(toDate);
+        String campaignId = exchange.getQueryParameter("campaign_id");
+        int campaignIndex = campaignId == null ? -1 : ledgerClient.requireCampaignIndex(campaignId);
         tryCloseDays(toDay);
         reportWaiter.awaitReports(toDay * DailyRow.DAY_MILLIS, allowIncomplete);
 
@@ -105,6 +107,7 @@ final class DailySpendEndpoint {
                             day.getValue().stream().map(ledgerClient.getHistory()::readDaySegment))
                     .flatMap(List::stream)
                     .filter(row -> row.campaignIndex() < ledger.getCampaigns().size()
+                            && (campaignId == null || row.campaignIndex() == campaignIndex)
                             && (advertiserId == null || advertiserId.equals(advertisers.getAdvertiserId(row))))
                     .sorted(Comparator.comparingInt(DailyRow::changeCount))
                     .forEach(row -> totals.addRow(row.withKey(

@@ -37,7 +37,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The import and export of many campaigns, as NDJSON or CSV. */
@@ -56,7 +55,10 @@ final class ImportEndpoints {
     private final LedgerClient ledgerClient;
     private final CampaignWriter writer;
 
-    ImportEndpoints(LedgerClient ledgerClient, CampaignWriter writer) {
+    private final CampaignList campaignList;
+
+    ImportEndpoints(LedgerClient ledgerClient, CampaignWriter writer, CampaignList campaignList) {
+        this.campaignList = campaignList;
         this.ledgerClient = ledgerClient;
         this.writer = writer;
     }
@@ -100,6 +102,9 @@ final class ImportEndpoints {
 
     /** Streams the differences, which can be several times as large as the file. */
     private void previewImport(HttpExchange exchange) throws IOException {
+        String limit = exchange.getQueryParameter("max_differences");
+        long maxDifferenceCount =
+                limit == null ? Long.MAX_VALUE : Exchanges.parseInteger("max_differences", limit, 0, Integer.MAX_VALUE);
         CampaignTable campaigns = ledgerClient.copyLedger().getCampaigns();
         CampaignPreconditions preconditions = parsePreconditions(exchange, campaigns);
         // The response shows what an import with its list_version would do.
@@ -119,6 +124,7 @@ final class ImportEndpoints {
                         true, createdCount, modifications.size(), file.changes().size(), file)
                 .put("list_version", CampaignPreconditions.formatListVersion(campaigns));
         Iterator<ObjectNode> differences = modifications.stream()
+                .limit(maxDifferenceCount)
                 .map(change -> describeChange(change, campaigns))
                 .iterator();
         Exchanges.streamJson(exchange, summary.putPOJO("differences", differences));
@@ -141,12 +147,12 @@ final class ImportEndpoints {
         writer.recoverCampaigns();
         boolean isCsv = Exchanges.getChoice(exchange, "format", "ndjson", "ndjson", "csv")
                 .equals("csv");
-        Predicate<Campaign> filter = CampaignEndpoints.parseFilter(exchange);
+        CampaignFilter filter = CampaignFilter.parse(exchange);
         CampaignTable campaigns = ledgerClient.copyLedger().getCampaigns();
         String contentType = isCsv ? "text/csv; charset=utf-8" : Exchanges.NDJSON;
         try (var output =
                 new BufferedWriter(new OutputStreamWriter(exchange.openResponseStream(200, contentType), UTF_8))) {
-            CampaignExporter.writeCampaigns(campaigns, filter, isCsv, output);
+            CampaignExporter.writeCampaigns(campaigns, campaignList.createPredicate(filter, campaigns), isCsv, output);
         }
     }
 

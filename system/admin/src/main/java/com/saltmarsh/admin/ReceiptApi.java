@@ -99,7 +99,7 @@ public final class ReceiptApi {
                         receipts::exportReceipts)
                 .addRoute(
                         "GET",
-                        "/v1/spend/daily{?from,to,advertiser_id,format,allow_incomplete}",
+                        "/v1/spend/daily{?from,to,advertiser_id,campaign_id,format,allow_incomplete}",
                         READ_ONLY,
                         dailySpend::listRows)
                 .addRoute("GET", "/v1/receipts:status", READ_ONLY, receipts::getReplicationStatus)

@@ -50,8 +50,13 @@ public final class TokenApi {
 
     public void addRoutes(Router router) {
         router.addRoute("GET", "/v1/tokens", ADMIN, this::listTokens)
+                .addRoute("GET", "/v1/tokens:self", Scope.READ_ONLY, TokenApi::getOwnToken)
                 .addRoute("POST", "/v1/tokens{?name,scope,revocation_count}", ADMIN, this::addToken)
                 .addRoute("DELETE", "/v1/tokens/{name}", ADMIN, this::revokeToken);
+    }
+
+    private static void getOwnToken(HttpExchange exchange) {
+        Exchanges.sendJson(exchange, 200, describeToken(exchange.getTokenName(), exchange.getTokenScope()));
     }
 
     private void listTokens(HttpExchange exchange) {

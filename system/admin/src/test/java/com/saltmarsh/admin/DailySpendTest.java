@@ -63,6 +63,15 @@ class DailySpendTest extends ReceiptApiFixture {
     }
 
     @Test
+    void selectsRowsOfOneCampaign() {
+        recoverStream(List.of());
+        admin.putCampaign("idle", "idle.example", 1_000_000, 2_500).expectStatus(201);
+        String target = "/v1/spend/daily?from=2027-01-01&to=2027-02-01&campaign_id=";
+        assertThat(admin.sendGet(target + "sale").getBody()).contains("sale");
+        assertThat(admin.sendGet(target + "idle").getBody()).isEmpty();
+    }
+
+    @Test
     void escapesIdsForSpreadsheetsExceptInRawCsv() {
         recoverStream(List.of());
         setAdvertiser("jan-001");
@@ -96,6 +105,7 @@ class DailySpendTest extends ReceiptApiFixture {
             from=2027-01-01&to=2027-01-02T00:00:00Z,          400, must be a UTC date
             from=2027-01-02&to=2027-01-02,                    400, which is excluded
             from=2027-01-01&to=2027-01-02&advertiser_id=typo, 404, advertiser_id=typo
+            from=2027-01-01&to=2027-01-02&campaign_id=typo,   404, id=typo
             """)
     void refusesInvalidQuery(String query, int expectedStatus, String expectedDetail) {
         assertThat(admin.sendGet("/v1/spend/daily?" + query)

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param maxBidPriceMicros equal to {@code bidPriceMicros} if no maximum is set
  * @param seat the buyer seat on whose behalf the campaign bids; empty if it has none
  * @param isPriceAtMaximum whether a maximum is set although {@code bidPriceMicros} equals it
+ * @param name a label for people; empty if it has none
  */
 public record Campaign(
         String id,
@@ -23,7 +24,8 @@ public record Campaign(
         Targeting targeting,
         List<Creative> creatives,
         String seat,
-        boolean isPriceAtMaximum) {
+        boolean isPriceAtMaximum,
+        String name) {
 
     /** Whether the advertiser allows the campaign to bid. */
     public enum Status {
@@ -82,7 +84,8 @@ public record Campaign(
                 targeting,
                 creatives,
                 seat,
-                false);
+                false,
+                "");
     }
 
     /** Returns false if the maximum follows the price. */
@@ -104,7 +107,8 @@ public record Campaign(
                 targeting,
                 creatives,
                 seat,
-                maxBidPriceMicros == bidPriceMicros);
+                maxBidPriceMicros == bidPriceMicros,
+                name);
     }
 
     public Campaign withCreatives(List<Creative> newCreatives) {
@@ -120,7 +124,8 @@ public record Campaign(
                 targeting,
                 newCreatives,
                 seat,
-                isPriceAtMaximum);
+                isPriceAtMaximum,
+                name);
     }
 
     public Campaign withBudgetMicros(long newBudgetMicros) {
@@ -136,7 +141,8 @@ public record Campaign(
                 targeting,
                 creatives,
                 seat,
-                isPriceAtMaximum);
+                isPriceAtMaximum,
+                name);
     }
 
     public Campaign withStatus(Status newStatus) {
@@ -152,6 +158,24 @@ public record Campaign(
                 targeting,
                 creatives,
                 seat,
-                isPriceAtMaximum);
+                isPriceAtMaximum,
+                name);
+    }
+
+    public Campaign withName(String newName) {
+        return new Campaign(
+                id,
+                advertiserId,
+                status,
+                budgetMicros,
+                bidPriceMicros,
+                maxBidPriceMicros,
+                startTime,
+                endTime,
+                targeting,
+                creatives,
+                seat,
+                isPriceAtMaximum,
+                newName);
     }
 }

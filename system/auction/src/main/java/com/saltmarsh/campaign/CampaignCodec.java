@@ -63,6 +63,7 @@ public final class CampaignCodec {
         writer.writeBytes(encodeTargeting(campaign.targeting()));
         writer.writeList(campaign.creatives(), (creative, output) -> writeCreative(creative, output, version));
         writer.writeString(campaign.seat());
+        OptionalFields.writeFields(campaign, writer);
         return writer.toByteArray();
     }
 
@@ -76,13 +77,7 @@ public final class CampaignCodec {
 
     /** Decodes the result of {@link #encode}, and throws {@link WireFormatException} for malformed bytes. */
     public static Campaign decode(byte[] bytes) {
-        var reader = new WireReader(bytes);
-        Campaign campaign = readCampaign(reader, Set.of());
-        if (reader.hasRemaining()) {
-            throw new WireFormatException(
-                    "campaign ends at position=%d, before length=%d".formatted(reader.position(), bytes.length));
-        }
-        return campaign;
+        return readCampaign(new WireReader(bytes), Set.of());
     }
 
     /** The {@code skippedParts} are empty in the result. */
@@ -99,7 +94,7 @@ public final class CampaignCodec {
         long budgetMicros = reader.readLong();
         long bidPriceMicros = reader.readLong();
         long maxBidPriceMicros = reader.readLong();
-        return new Campaign(
+        var campaign = new Campaign(
                 id,
                 advertiserId,
                 status,
@@ -111,7 +106,9 @@ public final class CampaignCodec {
                 readTargeting(reader, version, skippedParts.contains(CampaignPart.TARGETING)),
                 skipsCreatives ? List.of() : reader.readList(input -> readCreative(input, version)),
                 skipsCreatives || version == FIRST_VERSION ? "" : reader.readString(),
-                maxBidPriceMicros == PRICE_AT_MAXIMUM);
+                maxBidPriceMicros == PRICE_AT_MAXIMUM,
+                "");
+        return skipsCreatives ? campaign : OptionalFields.readFields(campaign, reader);
     }
 
     /** Moves {@code reader} to the targeting's length. */

@@ -64,9 +64,9 @@ public final class CampaignJson {
     }
 
     public static ObjectNode toTree(Campaign campaign) {
-        ObjectNode tree = MAPPER.createObjectNode()
-                .put("id", campaign.id())
-                .put("advertiser_id", campaign.advertiserId())
+        ObjectNode tree = MAPPER.createObjectNode().put("id", campaign.id());
+        putOptionalString(tree, "name", campaign.name());
+        tree.put("advertiser_id", campaign.advertiserId())
                 .put("status", campaign.status().name().toLowerCase(Locale.ROOT))
                 .put("budget_micros", campaign.budgetMicros())
                 .put("bid_price_micros", campaign.bidPriceMicros());
@@ -101,7 +101,9 @@ public final class CampaignJson {
                 fields.readTime("end_time"),
                 fields.readObject("targeting", CampaignJson::readTargeting, Targeting.ANY),
                 fields.readObjects("creatives", CampaignJson::readCreative),
-                fields.readString("seat"));
+                fields.readString("seat"),
+                false,
+                fields.readString("name"));
     }
 
     private static Targeting readTargeting(JsonFields fields) {

@@ -59,6 +59,9 @@ public final class CampaignValidator {
             addError("id", campaign.id(), "must not be a dot segment of a URL path");
         }
         checkName("advertiser_id", campaign.advertiserId(), MAX_ID_LENGTH);
+        if (!campaign.name().isEmpty()) {
+            checkValue("name", campaign.name());
+        }
         if (!campaign.seat().isEmpty()) {
             checkName("seat", campaign.seat(), MAX_ID_LENGTH);
         }

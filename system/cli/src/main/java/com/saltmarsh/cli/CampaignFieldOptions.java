@@ -32,6 +32,9 @@ final class CampaignFieldOptions {
             description = "Fields in the API's JSON form. Other options override them.")
     private @Nullable Path file;
 
+    @Option(names = "--name", paramLabel = "TEXT", description = "A label for people.")
+    private @Nullable String name;
+
     @Option(names = "--advertiser", paramLabel = "ID", description = "The advertiser's id.")
     private @Nullable String advertiserId;
 
@@ -132,6 +135,7 @@ final class CampaignFieldOptions {
     /** Returns a copy of {@code campaign} with the options applied. */
     ObjectNode applyOptions(ObjectNode campaign) throws IOException {
         ObjectNode patch = readFile();
+        setField(patch, "name", "--name", name, text -> text);
         setField(patch, "advertiser_id", "--advertiser", advertiserId, text -> text);
         setField(patch, "seat", "--seat", seat, text -> text);
         setField(patch, "status", "--status", status, text -> text);

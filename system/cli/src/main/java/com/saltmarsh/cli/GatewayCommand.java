@@ -1,5 +1,6 @@
 package com.saltmarsh.cli;
 
+import com.saltmarsh.admin.GatewayStatusService;
 import com.saltmarsh.admin.TokenCopy;
 import com.saltmarsh.admin.TokenService;
 import com.saltmarsh.node.NativeLibraries;
@@ -143,6 +144,7 @@ final class GatewayCommand implements NodeStartCommand {
         tokenCopy.startWriting();
         context.tokenRequester().startRenewing();
         var tokenService = new TokenService(tokenCopy::flushTokens);
+        var statusService = new GatewayStatusService(process.getRegistry());
         var serverIdentity = new ServerIdentity(
                 nodeOptions.getName(), config.terms().gateway().peerAddress());
         context.transport()
@@ -155,7 +157,9 @@ final class GatewayCommand implements NodeStartCommand {
                                 ReceiptNode.SERVICE,
                                 receipts::createListener,
                                 TokenService.SERVICE,
-                                () -> tokenService));
+                                () -> tokenService,
+                                GatewayStatusService.SERVICE,
+                                () -> statusService));
         var incarnationFile = new IncarnationFile(nodeOptions.getDataDirectory());
         boolean hasCrashed = incarnationFile.exists();
         incarnationFile.writeIncarnation(config.terms().gateway().incarnation());

@@ -1,5 +1,6 @@
 package com.saltmarsh.http;
 
+import com.saltmarsh.security.Scope;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -36,6 +37,7 @@ public final class HttpExchange {
     private final HttpHeaders responseHeaders = new DefaultHttpHeaders();
     private Map<String, String> pathParameters = Map.of();
     private String tokenName = "";
+    private @Nullable Scope tokenScope;
     private byte[] body = new byte[0];
     private Runnable authorizationCheck = () -> {};
     private @Nullable OutputStream responseStream;
@@ -77,6 +79,11 @@ public final class HttpExchange {
     /** Returns the name of the caller's token, which is empty on a public route. */
     public String getTokenName() {
         return tokenName;
+    }
+
+    /** Must not be called on a public route. */
+    public Scope getTokenScope() {
+        return Objects.requireNonNull(tokenScope, "tokenScope");
     }
 
     /** Returns false once the caller has closed the connection, as it does after a timeout. */
@@ -133,8 +140,9 @@ public final class HttpExchange {
         this.pathParameters = pathParameters;
     }
 
-    void setTokenName(String tokenName) {
+    void setToken(String tokenName, Scope tokenScope) {
         this.tokenName = tokenName;
+        this.tokenScope = tokenScope;
     }
 
     void setAuthorizationCheck(Runnable authorizationCheck) {

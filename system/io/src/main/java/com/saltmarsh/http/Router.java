@@ -98,7 +98,7 @@ public final class Router {
                     "token name=%s has scope=%s, and this call needs scope=%s"
                             .formatted(token.name(), token.scope().getLabel(), scope.getLabel()));
         }
-        exchange.setTokenName(token.name());
+        exchange.setToken(token.name(), token.scope());
     }
 
     /** A misspelled {@code dry_run} would otherwise apply a change, and a misspelled filter return everything. */

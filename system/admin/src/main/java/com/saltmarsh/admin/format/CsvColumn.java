@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** A column of the campaign CSV format, and the JSON field that it holds. */
 enum CsvColumn {
     ID(Parent.CAMPAIGN, "id", Type.TEXT, "campaign_id"),
+    NAME(Parent.CAMPAIGN, "name", Type.TEXT, "campaign_name"),
     ADVERTISER_ID(Parent.CAMPAIGN, "advertiser_id", Type.TEXT),
     SEAT(Parent.CAMPAIGN, "seat", Type.TEXT),
     STATUS(Parent.CAMPAIGN, "status", Type.TEXT),

@@ -20,7 +20,8 @@ public enum CampaignField {
     DOMAINS,
     DEVICE_TYPES,
     SEGMENTS,
-    CREATIVES;
+    CREATIVES,
+    NAME;
 
     /** Returns the field's bit in a stored set of fields. */
     int getMask() {
@@ -63,6 +64,7 @@ public enum CampaignField {
             case DEVICE_TYPES -> campaign.targeting().deviceTypes();
             case SEGMENTS -> campaign.targeting().segments();
             case CREATIVES -> campaign.creatives();
+            case NAME -> campaign.name();
         };
     }
 
@@ -92,6 +94,7 @@ public enum CampaignField {
                         source.apply(SEGMENTS).targeting().segments()),
                 source.apply(CREATIVES).creatives(),
                 source.apply(SEAT).seat(),
-                source.apply(PRICES).isPriceAtMaximum()));
+                source.apply(PRICES).isPriceAtMaximum(),
+                source.apply(NAME).name()));
     }
 }

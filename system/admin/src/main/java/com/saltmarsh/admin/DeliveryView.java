@@ -1,0 +1,81 @@
+package com.saltmarsh.admin;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.saltmarsh.protocol.ledger.Accounts;
+import com.saltmarsh.protocol.ledger.Accounts.Field;
+import java.util.Locale;
+
+/**
+ * The state and the spend rate of every campaign at one moment.
+ *
+ * @param earlierAccounts the accounts {@code intervalNanos} ago
+ * @param intervalNanos 0 if there is no earlier sample
+ */
+record DeliveryView(Accounts accounts, Accounts earlierAccounts, long intervalNanos, long nowMillis) {
+    /** Whether a campaign can bid, or the first reason why it cannot. */
+    enum State {
+        ENDED,
+        PAUSED,
+        EXHAUSTED,
+        NOT_STARTED,
+        ACTIVE;
+
+        String getLabel() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    long getSpentMicros(int index) {
+        return accounts.get(index, Field.SPENT);
+    }
+
+    long getBudgetMicros(int index) {
+        return accounts.get(index, Field.REQUESTED_BUDGET);
+    }
+
+    long getMicrosPerSecond(int index) {
+        long recentMicros = getSpentMicros(index) - earlierAccounts.get(index, Field.SPENT);
+        return recentMicros <= 0 ? 0 : Math.round(recentMicros * 1e9 / intervalNanos);
+    }
+
+    State getState(int index, CampaignSummary campaign) {
+        if (nowMillis >= campaign.endMillis()) {
+            return State.ENDED;
+        }
+        if (campaign.isPaused()) {
+            return State.PAUSED;
+        }
+        if (isExhausted(index, campaign)) {
+            return State.EXHAUSTED;
+        }
+        return nowMillis < campaign.startMillis() ? State.NOT_STARTED : State.ACTIVE;
+    }
+
+    ObjectNode describeDelivery(int index, CampaignSummary campaign, boolean isStale) {
+        ObjectNode description = JsonNodeFactory.instance
+                .objectNode()
+                .put("state", getState(index, campaign).getLabel())
+                .put("spent_micros", getSpentMicros(index));
+        if (isStale) {
+            description.put("stale", true);
+        } else if (intervalNanos > 0) {
+            description.put("spend_micros_per_second", getMicrosPerSecond(index));
+        }
+        return description;
+    }
+
+    private boolean isExhausted(int index, CampaignSummary campaign) {
+        long unspentMicros = getBudgetMicros(index) - getSpentMicros(index);
+        if (unspentMicros >= campaign.bidPriceMicros()) {
+            return false;
+        }
+        // A fixed-price deal can cost less than the bid price.
+        long earlierUnspentMicros = getBudgetMicros(index) - earlierAccounts.get(index, Field.SPENT);
+        boolean spendsRemainder = campaign.hasDeals()
+                && unspentMicros > 0
+                && unspentMicros < earlierUnspentMicros
+                && earlierUnspentMicros < campaign.bidPriceMicros();
+        return !spendsRemainder;
+    }
+}
