@@ -18,6 +18,7 @@
     <module>raft</module>
     <module>receipts</module>
     <module>admin</module>
+    <module>console</module>
     <module>node</module>
     <module>tools</module>
     <module>cli</module>

@@ -10,6 +10,7 @@ import com.saltmarsh.cluster.LocalCluster;
 import com.saltmarsh.cluster.LocalCluster.NodeState;
 import com.saltmarsh.cluster.LocalCluster.NodeStatus;
 import com.saltmarsh.cluster.NodeRole;
+import com.saltmarsh.console.ConsoleRoutes;
 import com.saltmarsh.os.CpuSet;
 import com.saltmarsh.os.TimeSlices;
 import com.saltmarsh.process.UsageException;
@@ -166,6 +167,11 @@ final class ClusterCommand {
             cluster.start(optionsByRole);
             cluster.scale(gatewayCount, bidderCount);
             printStatus(cluster, /* showsFloors= */ false);
+            System.err.printf(
+                    "Console: %s%s (sign in with admin_token of %s)%n",
+                    cluster.readManifest().getHttpUrls(NodeRole.WALLET).getFirst(),
+                    ConsoleRoutes.PATH,
+                    cluster.getDirectory().resolve("cluster.json"));
             return 0;
         }
 

@@ -1,6 +1,7 @@
 package com.saltmarsh.node.wallet;
 
 import com.saltmarsh.admin.AdminApi;
+import com.saltmarsh.admin.GatewayStatusApi;
 import com.saltmarsh.admin.NodeTokens;
 import com.saltmarsh.admin.ReceiptApi;
 import com.saltmarsh.admin.ReplicaAdministrator;
@@ -13,6 +14,7 @@ import com.saltmarsh.admin.TokenMigration;
 import com.saltmarsh.admin.TokenService;
 import com.saltmarsh.admin.UpgradeApi;
 import com.saltmarsh.admin.WalletBackup;
+import com.saltmarsh.console.ConsoleRoutes;
 import com.saltmarsh.http.HealthEndpoints;
 import com.saltmarsh.http.HttpServer;
 import com.saltmarsh.http.Router;
@@ -152,6 +154,8 @@ public final class WalletNode {
         receiptApi.addRoutes(router);
         receiptApi.startLeaderTasks(wallet.getLog()::isLeading, process.getRegistry());
         new TokenApi(wallet, transport).addRoutes(router);
+        new GatewayStatusApi(wallet, transport).addRoutes(router);
+        ConsoleRoutes.addRoutes(router);
         new ReplicaApi(new ReplicaAdministrator(raftTransport, raftConfig.replicas()), wallet).addRoutes(router);
         HttpServer.start(EventLoops.createLoop("http"), process.getHttpBinding(), router, process.getTokens());
 

@@ -1,0 +1,248 @@
+// Every field of a campaign: its label, and its conversions to and from text. The forms, the settings and the
+// descriptions of changes are all derived from these tables.
+
+import { formatJson, parseJson } from "./api.js";
+import {
+  CPM_SCALE,
+  formatCpm,
+  formatDecimal,
+  formatExactDollars,
+  formatTime,
+  parseDecimal,
+  TOTAL_SCALE,
+} from "./format.js";
+
+/**
+ * @typedef {object} FieldType
+ * @property {(value: Json) => string} toInput
+ * @property {(text: string) => Json} parseInput throws an error that says what to enter
+ * @property {(value: Json) => string} [toDisplay] defaults to `toInput`
+ * @property {string} [inputType] the type of an input element, or "textarea"
+ * @property {string} [prefix]
+ * @property {string[]} [choices]
+ *
+ * @typedef {object} Field
+ * @property {string} path member names, separated by dots
+ * @property {string} label
+ * @property {FieldType} type
+ * @property {number} [columnCount] of 12; default 4
+ * @property {string} [help]
+ * @property {boolean} [isRequired]
+ * @property {string[]} [formats] the creative formats that have the field; default all
+ */
+
+const DEVICE_TYPES = [
+  "mobile or tablet",
+  "desktop",
+  "connected TV",
+  "phone",
+  "tablet",
+  "connected device",
+  "set-top box",
+  "OOH",
+];
+
+/** @param {string} text @returns {number} */
+function parseInteger(text) {
+  if (!/^\d{1,9}$/.test(text.trim())) {
+    throw new RangeError(`"${text}" must be a whole number.`);
+  }
+  return Number(text);
+}
+
+/** A list whose values contain separators is written as a JSON array. @param {(text: string) => Json} parseElement @returns {FieldType} */
+function createListType(parseElement) {
+  return {
+    toInput: (value) => {
+      const elements = /** @type {Json[]} */ (value).map(String);
+      return elements.some((element) => /^[[\s]|[,\n]|\s$/.test(element)) ? formatJson(value) : elements.join(", ");
+    },
+    parseInput: (text) => {
+      if (text.startsWith("[")) {
+        return /** @type {Json} */ (parseJson(text));
+      }
+      const elements = text.split(/[,\n]/).map((element) => element.trim());
+      return elements.filter(Boolean).map(parseElement);
+    },
+  };
+}
+
+/** @param {number} scale @param {(micros: Micros) => string} formatAmount @returns {FieldType} */
+function createAmountType(scale, formatAmount) {
+  return {
+    prefix: "$",
+    toInput: (value) => formatDecimal(/** @type {Micros} */ (value), scale),
+    parseInput: (text) => parseDecimal(text, scale),
+    toDisplay: (value) => formatAmount(/** @type {Micros} */ (value)),
+  };
+}
+
+/** @type {FieldType} */
+const TEXT = { toInput: String, parseInput: (text) => text.trim() };
+/** @type {FieldType} */
+const MARKUP = { toInput: String, parseInput: String, inputType: "textarea" };
+/** @type {FieldType} */
+const INTEGER = { toInput: String, parseInput: parseInteger };
+/** @type {FieldType} */
+const TIME = {
+  inputType: "datetime-local",
+  toInput: (value) => String(value).slice(0, 16),
+  parseInput: (text) => `${text}:00Z`,
+  toDisplay: (value) => formatTime(String(value)),
+};
+const DOLLARS = createAmountType(TOTAL_SCALE, formatExactDollars);
+const CPM = createAmountType(CPM_SCALE, formatCpm);
+const CODES = createListType(parseInteger);
+const LIST = createListType(String);
+// Unlike an input element, a text area keeps the line breaks of a pasted column.
+const LONG_LIST = { ...LIST, inputType: "textarea" };
+/** @type {FieldType} */
+const DEVICES = {
+  ...createListType((text) => (/^\d+$/.test(text) ? parseInteger(text) : text)),
+  // The API has no name for type 1 alone.
+  toInput: (value) =>
+    /** @type {number[]} */ (value).map((code) => (code > 1 && DEVICE_TYPES[code - 1]) || code).join(", "),
+  toDisplay: (value) => /** @type {number[]} */ (value).map((code) => DEVICE_TYPES[code - 1] ?? code).join(", "),
+};
+
+/** @type {{title: string, note?: string, fields: Field[]}[]} */
+export const CAMPAIGN_SECTIONS = [
+  {
+    title: "Basics",
+    fields: [
+      { path: "name", label: "Name", type: TEXT, columnCount: 8 },
+      {
+        path: "id",
+        label: "Campaign id",
+        type: TEXT,
+        isRequired: true,
+        help: "The cid of its bids. It cannot change.",
+      },
+      { path: "advertiser_id", label: "Advertiser", type: TEXT, isRequired: true },
+      { path: "seat", label: "Seat", type: TEXT },
+      { path: "status", label: "Status", type: { ...TEXT, choices: ["active", "paused"] } },
+    ],
+  },
+  {
+    title: "Budget and flight",
+    fields: [
+      {
+        path: "budget_micros",
+        label: "Budget",
+        type: DOLLARS,
+        isRequired: true,
+        help: "A hard limit. Every sent bid is charged.",
+      },
+      { path: "bid_price_micros", label: "Bid CPM", type: CPM, isRequired: true },
+      {
+        path: "max_bid_price_micros",
+        label: "Maximum CPM",
+        type: CPM,
+        help: "The highest floor to meet. Default: the bid.",
+      },
+      { path: "start_time", label: "Start", type: TIME, help: "In UTC." },
+      { path: "end_time", label: "End", type: TIME, help: "In UTC. Bidding stops at this time." },
+    ],
+  },
+  {
+    title: "Targeting",
+    note: "Separate values with commas. An empty list matches every request.",
+    fields: [
+      {
+        path: "targeting.countries",
+        label: "Countries",
+        type: LIST,
+        columnCount: 6,
+        help: "ISO codes, such as US or DEU.",
+      },
+      {
+        path: "targeting.device_types",
+        label: "Device types",
+        type: DEVICES,
+        columnCount: 6,
+        help: "Such as phone, tablet, desktop or connected TV.",
+      },
+      { path: "targeting.domains", label: "Domains and apps", type: LONG_LIST },
+      { path: "targeting.segments", label: "Segments", type: LONG_LIST },
+      { path: "targeting.deal_ids", label: "Deals", type: LONG_LIST },
+    ],
+  },
+];
+
+/** @type {Field[]} */
+export const CREATIVE_FIELDS = [
+  {
+    path: "id",
+    label: "Creative id",
+    type: TEXT,
+    isRequired: true,
+    columnCount: 6,
+    help: "Exchanges need it to be unique across campaigns.",
+  },
+  { path: "format", label: "Format", type: { ...TEXT, choices: ["banner", "video"] }, columnCount: 2 },
+  { path: "width", label: "Width", type: INTEGER, isRequired: true, columnCount: 2, formats: ["banner"] },
+  { path: "height", label: "Height", type: INTEGER, isRequired: true, columnCount: 2, formats: ["banner"] },
+  { path: "duration_seconds", label: "Seconds", type: INTEGER, isRequired: true, columnCount: 2, formats: ["video"] },
+  { path: "mime_type", label: "MIME type", type: TEXT, isRequired: true, columnCount: 2, formats: ["video"] },
+  { path: "markup", label: "Markup", type: MARKUP, isRequired: true, columnCount: 12 },
+  {
+    path: "advertiser_domain",
+    label: "Advertiser domain",
+    type: TEXT,
+    columnCount: 6,
+    help: "Many exchanges reject a bid without it.",
+  },
+  { path: "categories", label: "Categories", type: LIST, columnCount: 6, help: "Such as IAB1 or IAB18-5." },
+];
+
+/** The fields that most creatives leave empty. @type {Field[]} */
+export const ADVANCED_CREATIVE_FIELDS = [
+  { path: "language", label: "Language", type: TEXT },
+  { path: "app_bundle", label: "Advertised app", type: TEXT },
+  { path: "mime_types", label: "Loaded MIME types", type: LIST },
+  { path: "attributes", label: "Attributes", type: CODES, help: "AdCOM numbers." },
+  { path: "api_frameworks", label: "API frameworks", type: CODES, help: "AdCOM numbers." },
+  { path: "category_taxonomy", label: "Category taxonomy", type: INTEGER, help: "Default: 1, IAB 1.0." },
+];
+
+export const CAMPAIGN_FIELDS = CAMPAIGN_SECTIONS.flatMap(({ fields }) => fields);
+export const ALL_CREATIVE_FIELDS = [...CREATIVE_FIELDS, ...ADVANCED_CREATIVE_FIELDS];
+
+/** Returns undefined for an absent member and for an empty list. @param {JsonObject | undefined} object @param {string} path @returns {Json | undefined} */
+export function getValue(object, path) {
+  /** @type {Json | undefined} */
+  let value = object;
+  for (const name of path.split(".")) {
+    value = /** @type {JsonObject | undefined} */ (value)?.[name];
+  }
+  return isEmpty(value) ? undefined : value;
+}
+
+/** Returns a copy of `object` with the member changed. @template {JsonObject} T @param {T} object @param {string} path @param {Json | undefined} value @returns {T} */
+export function withValue(object, path, value) {
+  const [name = "", ...rest] = path.split(".");
+  const member = rest.length ? withValue(/** @type {JsonObject} */ (object[name] ?? {}), rest.join("."), value) : value;
+  return { ...object, [name]: member };
+}
+
+/** @param {Json | undefined} value @returns {value is null | undefined} */
+export function isEmpty(value) {
+  return value === undefined || value === null || (Array.isArray(value) && value.length === 0);
+}
+
+/**
+ * Describes the value of a path such as `budget_micros` or `creatives[0].width`.
+ * @param {string} path
+ * @param {Json | undefined} value
+ * @returns {{label: string, text: string}}
+ */
+export function describeValue(path, value) {
+  const [, index, memberPath] = /^creatives\[(\d+)]\.?(.*)$/.exec(path) ?? [];
+  const field = (index ? ALL_CREATIVE_FIELDS : CAMPAIGN_FIELDS).find((field) => field.path === (memberPath ?? path));
+  const name = field?.label ?? memberPath ?? path;
+  const formatValue = field?.type.toDisplay ?? field?.type.toInput ?? formatJson;
+  return {
+    label: index ? [`Creative ${Number(index) + 1}`, name].filter(Boolean).join(": ") : name,
+    text: isEmpty(value) ? "" : formatValue(value),
+  };
+}
